@@ -1,0 +1,1 @@
+//! Types shared by all Tidegate crates.
