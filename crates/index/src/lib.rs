@@ -1,0 +1,4 @@
+//! Indexes derived from the row store, each with its own watermark.
+
+pub mod slot_set;
+pub mod vector_index;

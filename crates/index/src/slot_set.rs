@@ -1,0 +1,105 @@
+//! A dense bitmap of slots.
+
+/// A set of slots with one bit per slot. It grows on insertion.
+#[derive(Clone, Debug, Default)]
+pub struct SlotSet {
+    words: Vec<u64>,
+}
+
+impl SlotSet {
+    /// Returns whether `slot` is in the set.
+    #[inline]
+    pub fn contains(&self, slot: u32) -> bool {
+        self.words
+            .get(slot as usize / 64)
+            .is_some_and(|word| word >> (slot % 64) & 1 != 0)
+    }
+
+    /// Adds `slot` and returns whether it was absent.
+    #[inline]
+    pub fn insert(&mut self, slot: u32) -> bool {
+        let word_index = slot as usize / 64;
+        if word_index >= self.words.len() {
+            self.words.resize(word_index + 1, 0);
+        }
+        let word = &mut self.words[word_index];
+        let was_absent = *word >> (slot % 64) & 1 == 0;
+        *word |= 1 << (slot % 64);
+        was_absent
+    }
+
+    /// Removes `slot` and returns whether it was present.
+    #[inline]
+    pub fn remove(&mut self, slot: u32) -> bool {
+        let was_present = self.contains(slot);
+        if was_present {
+            self.words[slot as usize / 64] &= !(1 << (slot % 64));
+        }
+        was_present
+    }
+
+    /// Removes every slot and keeps the allocation.
+    pub fn clear(&mut self) {
+        self.words.fill(0);
+    }
+
+    /// Counts the slots in the set, in time proportional to the largest slot ever inserted.
+    pub fn count_slots(&self) -> usize {
+        self.words
+            .iter()
+            .map(|word| word.count_ones() as usize)
+            .sum()
+    }
+
+    /// Iterates over the slots in ascending order.
+    pub fn iter(&self) -> impl Iterator<Item = u32> + '_ {
+        self.words
+            .iter()
+            .zip(0u32..)
+            .flat_map(|(&word, word_index)| {
+                let clear_lowest_bit =
+                    |bits: &u64| Some(bits & (bits - 1)).filter(|&bits| bits != 0);
+                std::iter::successors(Some(word).filter(|&bits| bits != 0), clear_lowest_bit)
+                    .map(move |bits| word_index * 64 + bits.trailing_zeros())
+            })
+    }
+
+    /// Returns the bitmap: slot `s` is bit `s % 64` of word `s / 64`. Later slots are absent.
+    #[inline]
+    pub fn as_words(&self) -> &[u64] {
+        &self.words
+    }
+}
+
+impl Extend<u32> for SlotSet {
+    fn extend<I: IntoIterator<Item = u32>>(&mut self, slots: I) {
+        for slot in slots {
+            self.insert(slot);
+        }
+    }
+}
+
+impl FromIterator<u32> for SlotSet {
+    fn from_iter<I: IntoIterator<Item = u32>>(slots: I) -> Self {
+        let mut set = Self::default();
+        set.extend(slots);
+        set
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn inserts_removes_and_iterates_across_word_boundaries() {
+        let mut set: SlotSet = [200, 0, 63, 64].into_iter().collect();
+        assert!(!set.insert(63));
+        assert!(set.remove(0));
+        assert!(!set.remove(1_000));
+        assert_eq!(set.iter().collect::<Vec<_>>(), [63, 64, 200]);
+        assert_eq!(set.count_slots(), 3);
+        set.clear();
+        assert_eq!(set.iter().next(), None);
+    }
+}
