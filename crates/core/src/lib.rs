@@ -1,1 +1,17 @@
-//! Types shared by all Tidegate crates.
+//! Types shared by all Tidegate crates: timestamps, session tokens, log commands, limits and errors.
+//!
+//! This crate performs no I/O and reads no clock.
+
+mod collection;
+pub mod command;
+mod error;
+pub mod limits;
+mod timestamp;
+mod token;
+pub mod validation;
+
+pub use collection::{CollectionId, CollectionSettings, IndexKind, Metric};
+pub use command::Command;
+pub use error::{Error, ErrorCode, Result};
+pub use timestamp::{Timestamp, Watermark};
+pub use token::{ClusterIdentity, RowKey, SessionToken};

@@ -1,0 +1,129 @@
+//! The commands that the log orders and the row store applies.
+//!
+//! A command is encoded once, by the node that accepts the request. Decoding borrows ids, vectors
+//! and attributes from the log entry. Field and variant order are part of the stored format.
+
+use serde::{Deserialize, Serialize, Serializer};
+use smallvec::SmallVec;
+
+use crate::{CollectionSettings, Error, Result};
+
+/// One atomic change.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Command<'a> {
+    /// The bytes of a UUIDv7. Commands with the same id apply at most once.
+    pub request_id: Option<[u8; 16]>,
+    /// Name of the collection, resolved when the command is applied.
+    pub collection: &'a str,
+    /// The change.
+    #[serde(borrow)]
+    pub operation: Operation<'a>,
+}
+
+/// The change that a [`Command`] makes to its collection.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Operation<'a> {
+    /// Creates the collection, or succeeds if it exists with the same settings.
+    CreateCollection(CollectionSettings),
+    /// Removes the collection and its rows.
+    DropCollection,
+    /// Changes rows.
+    #[serde(borrow)]
+    Write(Write<'a>),
+}
+
+/// Changes to rows with distinct ids.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Write<'a> {
+    /// Rows to insert or replace.
+    #[serde(borrow)]
+    pub upserts: SmallVec<[Upsert<'a>; 1]>,
+    /// Ids of rows to delete.
+    #[serde(borrow)]
+    pub deletes: SmallVec<[&'a str; 1]>,
+}
+
+/// A whole row.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Upsert<'a> {
+    /// The row id.
+    pub id: &'a str,
+    /// Little-endian float32 components, without alignment.
+    #[serde(serialize_with = "serialize_bytes")]
+    pub vector: &'a [u8],
+    /// A compact JSON object.
+    pub attributes: &'a str,
+}
+
+const _: () = assert!(
+    cfg!(target_endian = "little"),
+    "vectors are stored little-endian"
+);
+
+fn serialize_bytes<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
+}
+
+impl<'a> Upsert<'a> {
+    /// Creates an upsert that borrows its fields.
+    pub fn new(id: &'a str, vector: &'a [f32], attributes: &'a str) -> Self {
+        Self {
+            id,
+            vector: bytemuck::cast_slice(vector),
+            attributes,
+        }
+    }
+
+    /// Returns the components of the vector.
+    pub fn iter_components(&self) -> impl ExactSizeIterator<Item = f32> + 'a {
+        self.vector
+            .as_chunks()
+            .0
+            .iter()
+            .copied()
+            .map(f32::from_le_bytes)
+    }
+}
+
+impl<'a> Command<'a> {
+    /// Returns the log representation.
+    pub fn encode(&self) -> Vec<u8> {
+        const INFALLIBLE: &str = "every sequence in a command has a known length";
+        let size = postcard::experimental::serialized_size(self).expect(INFALLIBLE);
+        let mut bytes = vec![0; size];
+        postcard::to_slice(self, &mut bytes).expect(INFALLIBLE);
+        bytes
+    }
+
+    /// Parses the log representation.
+    pub fn decode(bytes: &'a [u8]) -> Result<Self> {
+        postcard::from_bytes(bytes)
+            .map_err(|error| Error::invalid_argument(format!("command is malformed: {error}")))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use smallvec::smallvec;
+
+    use super::*;
+
+    #[test]
+    fn write_round_trips() {
+        let upsert = Upsert::new("a", &[1.0, -2.5], r#"{"team":"billing"}"#);
+        let command = Command {
+            request_id: Some([7; 16]),
+            collection: "notes",
+            operation: Operation::Write(Write {
+                upserts: smallvec![upsert],
+                deletes: smallvec!["b"],
+            }),
+        };
+        let bytes = command.encode();
+        assert_eq!(
+            format!("{:?}", Command::decode(&bytes).unwrap()),
+            format!("{command:?}")
+        );
+        assert!(upsert.iter_components().eq([1.0, -2.5]));
+    }
+}

@@ -1,0 +1,167 @@
+//! The errors of the public API.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Watermark;
+use crate::validation::quote;
+
+/// A result whose error is one of the public API's.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Tells the caller what to do next. The variant order is part of the stored format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ErrorCode {
+    /// The request is malformed or exceeds a limit.
+    InvalidArgument,
+    /// The token is corrupt or belongs to another cluster.
+    InvalidToken,
+    /// The `request_id` is outside the deduplication window. An earlier copy may have applied.
+    RequestExpired,
+    /// The API key is missing or wrong.
+    Unauthenticated,
+    /// The API key does not allow the operation.
+    PermissionDenied,
+    /// The collection or row does not exist.
+    NotFound,
+    /// The collection exists with other settings.
+    AlreadyExists,
+    /// The request was shed before any effect.
+    Overloaded,
+    /// No index reached the required timestamp within the timeout.
+    NotReady,
+    /// This copy of the request was certainly not applied.
+    Unavailable,
+    /// The write may still commit.
+    OutcomeUnknown,
+    /// A condition of the write did not hold, so nothing changed.
+    FailedPrecondition,
+}
+
+impl ErrorCode {
+    /// Every code.
+    pub const ALL: [Self; 12] = [
+        Self::InvalidArgument,
+        Self::InvalidToken,
+        Self::RequestExpired,
+        Self::Unauthenticated,
+        Self::PermissionDenied,
+        Self::NotFound,
+        Self::AlreadyExists,
+        Self::Overloaded,
+        Self::NotReady,
+        Self::Unavailable,
+        Self::OutcomeUnknown,
+        Self::FailedPrecondition,
+    ];
+
+    /// Returns the name used in the public API.
+    pub const fn as_str(self) -> &'static str {
+        match self {
+            Self::InvalidArgument => "INVALID_ARGUMENT",
+            Self::InvalidToken => "INVALID_TOKEN",
+            Self::RequestExpired => "REQUEST_EXPIRED",
+            Self::Unauthenticated => "UNAUTHENTICATED",
+            Self::PermissionDenied => "PERMISSION_DENIED",
+            Self::NotFound => "NOT_FOUND",
+            Self::AlreadyExists => "ALREADY_EXISTS",
+            Self::Overloaded => "OVERLOADED",
+            Self::NotReady => "NOT_READY",
+            Self::Unavailable => "UNAVAILABLE",
+            Self::OutcomeUnknown => "OUTCOME_UNKNOWN",
+            Self::FailedPrecondition => "FAILED_PRECONDITION",
+        }
+    }
+
+    /// Returns the code whose public name is `name`.
+    pub fn from_name(name: &str) -> Option<Self> {
+        Self::ALL.into_iter().find(|code| code.as_str() == name)
+    }
+
+    /// Returns whether the same request may succeed later or on another node.
+    pub const fn is_retryable(self) -> bool {
+        matches!(
+            self,
+            Self::Overloaded | Self::NotReady | Self::Unavailable | Self::OutcomeUnknown
+        )
+    }
+}
+
+impl fmt::Display for ErrorCode {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(self.as_str())
+    }
+}
+
+/// An error as the client receives it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{code}: {message}")]
+pub struct Error {
+    /// The kind of error.
+    pub code: ErrorCode,
+    /// Names the field and the value.
+    pub message: String,
+    /// For `NOT_READY`, the node's watermark. For an answer such as `NOT_FOUND`, the watermark at
+    /// which it holds.
+    pub watermark: Option<Watermark>,
+    /// For an answer such as `NOT_FOUND`, the session token that covers `watermark`.
+    pub token: Option<String>,
+    /// Suggested delay before a retry.
+    pub retry_after_ms: Option<u32>,
+}
+
+impl Error {
+    /// Creates an error without optional fields.
+    pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
+        Self {
+            code,
+            message: message.into(),
+            watermark: None,
+            token: None,
+            retry_after_ms: None,
+        }
+    }
+
+    /// Creates an `INVALID_ARGUMENT` error.
+    pub fn invalid_argument(message: impl Into<String>) -> Self {
+        Self::new(ErrorCode::InvalidArgument, message)
+    }
+
+    /// Creates an `UNAVAILABLE` error.
+    pub fn unavailable(message: impl Into<String>) -> Self {
+        Self::new(ErrorCode::Unavailable, message)
+    }
+
+    /// Creates an `OUTCOME_UNKNOWN` error.
+    pub fn outcome_unknown(message: impl Into<String>) -> Self {
+        Self::new(ErrorCode::OutcomeUnknown, message)
+    }
+
+    /// Creates an `OVERLOADED` error.
+    pub fn overloaded(message: impl Into<String>, retry_after_ms: u32) -> Self {
+        Self::new(ErrorCode::Overloaded, message).with_retry_after_ms(retry_after_ms)
+    }
+
+    /// Creates the `NOT_FOUND` error for the collection `name`.
+    pub fn collection_not_found(name: &str) -> Self {
+        Self::new(
+            ErrorCode::NotFound,
+            format!("collection {} does not exist", quote(name)),
+        )
+    }
+
+    /// Sets the watermark.
+    #[must_use]
+    pub fn with_watermark(mut self, watermark: Watermark) -> Self {
+        self.watermark = Some(watermark);
+        self
+    }
+
+    /// Sets the suggested retry delay.
+    #[must_use]
+    pub fn with_retry_after_ms(mut self, retry_after_ms: u32) -> Self {
+        self.retry_after_ms = Some(retry_after_ms);
+        self
+    }
+}

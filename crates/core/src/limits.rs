@@ -1,0 +1,36 @@
+//! The limits and defaults of the public API.
+
+/// Largest vector dimension.
+pub const MAX_DIMENSION: usize = 4096;
+/// Largest `k` of a search.
+pub const MAX_K: usize = 1000;
+/// Longest row id, in bytes.
+pub const MAX_ID_BYTES: usize = 512;
+/// Longest collection name, in bytes.
+pub const MAX_COLLECTION_NAME_BYTES: usize = 255;
+/// Largest attributes object of one row, in bytes of compact JSON.
+pub const MAX_ATTRIBUTES_BYTES: usize = 64 << 10;
+/// Most ids in one write or `get`.
+pub const MAX_IDS_PER_REQUEST: usize = 10_000;
+/// Largest request body or gRPC request, in bytes.
+pub const MAX_REQUEST_BYTES: usize = 32 << 20;
+/// Deepest nesting of a filter.
+pub const MAX_FILTER_DEPTH: usize = 16;
+/// Longest session token, in bytes.
+pub const MAX_TOKEN_BYTES: usize = 512;
+/// Most rows that a session token names.
+pub const MAX_OWN_ROWS: usize = 16;
+/// Largest magnitude of a vector component. At [`MAX_DIMENSION`], every dot product and squared
+/// distance of such vectors is finite in float32.
+pub const MAX_COMPONENT_MAGNITUDE: f32 = 1e17;
+/// Under cosine, one component must reach this magnitude, so the squared norm is a normal float32.
+pub const MIN_COSINE_COMPONENT: f32 = 1e-15;
+/// Largest `timeout_ms`.
+pub const MAX_TIMEOUT_MS: u32 = 600_000;
+
+/// `timeout_ms` of a read that sets none.
+pub const DEFAULT_READ_TIMEOUT_MS: u32 = 1000;
+/// `timeout_ms` of a write that sets none.
+pub const DEFAULT_WRITE_TIMEOUT_MS: u32 = 5000;
+/// `max_staleness_ms` of a read that sets none.
+pub const DEFAULT_MAX_STALENESS_MS: u32 = 5000;

@@ -1,0 +1,97 @@
+//! Pairs each request message with its response message, so that callers can be generic.
+
+use crate::{ReadOptions, ReadReceipt, WriteOptions, WriteResponse, request, response};
+
+/// A request message.
+pub trait Operation: Clone + Send + Sync + 'static {
+    /// The message that answers the request.
+    type Response: Send + 'static;
+
+    /// Wraps the request for a multiplexed stream.
+    fn into_body(self) -> request::Body;
+
+    /// Wraps a response for a multiplexed stream.
+    fn wrap_response(response: Self::Response) -> response::Body;
+
+    /// Unwraps a response from a multiplexed stream.
+    fn unwrap_response(body: response::Body) -> tidegate_core::Result<Self::Response>;
+}
+
+/// A request that passes through the gate.
+pub trait ReadOperation: Operation {
+    /// Returns the read options, inserting the defaults if they are absent.
+    fn get_options_mut(&mut self) -> &mut ReadOptions;
+
+    /// Returns the receipt of `response`, inserting an empty one if it is absent.
+    fn get_receipt_mut(response: &mut Self::Response) -> &mut ReadReceipt;
+}
+
+/// A request that commits to the log.
+pub trait WriteOperation: Operation<Response = WriteResponse> {
+    /// Returns the write options, inserting the defaults if they are absent.
+    fn get_options_mut(&mut self) -> &mut WriteOptions;
+}
+
+macro_rules! implement_operation {
+    ($request:ident as $request_variant:ident => $response:ident as $response_variant:ident) => {
+        impl Operation for crate::$request {
+            type Response = crate::$response;
+
+            fn into_body(self) -> request::Body {
+                request::Body::$request_variant(self)
+            }
+
+            fn wrap_response(response: Self::Response) -> response::Body {
+                response::Body::$response_variant(response)
+            }
+
+            fn unwrap_response(body: response::Body) -> tidegate_core::Result<Self::Response> {
+                match body {
+                    response::Body::$response_variant(response) => Ok(response),
+                    response::Body::Error(error) => Err(error.into()),
+                    _ => Err(tidegate_core::Error::outcome_unknown(concat!(
+                        "the response is not a ",
+                        stringify!($response)
+                    ))),
+                }
+            }
+        }
+    };
+}
+
+macro_rules! implement_read_operation {
+    ($variant:ident: $request:ident => $response:ident) => {
+        implement_operation!($request as $variant => $response as $variant);
+
+        impl ReadOperation for crate::$request {
+            fn get_options_mut(&mut self) -> &mut ReadOptions {
+                self.options.get_or_insert_default()
+            }
+
+            fn get_receipt_mut(response: &mut Self::Response) -> &mut ReadReceipt {
+                response.receipt.get_or_insert_default()
+            }
+        }
+    };
+}
+
+macro_rules! implement_write_operation {
+    ($variant:ident: $request:ident) => {
+        implement_operation!($request as $variant => WriteResponse as Write);
+
+        impl WriteOperation for crate::$request {
+            fn get_options_mut(&mut self) -> &mut WriteOptions {
+                self.options.get_or_insert_default()
+            }
+        }
+    };
+}
+
+implement_operation!(StatusRequest as Status => StatusResponse as Status);
+implement_read_operation!(Search: SearchRequest => SearchResponse);
+implement_read_operation!(Get: GetRequest => GetResponse);
+implement_read_operation!(GetCollection: GetCollectionRequest => GetCollectionResponse);
+implement_read_operation!(ListCollections: ListCollectionsRequest => ListCollectionsResponse);
+implement_write_operation!(Write: WriteRequest);
+implement_write_operation!(CreateCollection: CreateCollectionRequest);
+implement_write_operation!(DeleteCollection: DeleteCollectionRequest);
