@@ -74,6 +74,9 @@ pub trait Reranker {
     /// It can be finite before the first call to [`rerank`](Self::rerank), from rows in the tail.
     /// A row that is not nearer than this cannot change the result.
     fn get_distance_bound(&self) -> f32;
+
+    /// Returns the exact distance of `slot` without keeping it, or `None` if it is invisible.
+    fn compute_distance(&self, slot: u32) -> Option<f32>;
 }
 
 /// An approximate nearest-neighbor index over the slots of one collection.
@@ -89,8 +92,8 @@ pub trait VectorIndex: Send + Sync {
 
     /// Removes `slots`, all of which are in the index.
     ///
-    /// Their vectors may already be overwritten and must not be read. Once this call returns, the
-    /// slots can be inserted again with other vectors.
+    /// Their vectors stay readable until this call returns. After that, the slots can be inserted
+    /// again with other vectors.
     fn remove(&self, slots: &[u32], context: UpdateContext<'_>);
 
     /// Does one step of deferred work, a few milliseconds at most, and returns whether more is due.
