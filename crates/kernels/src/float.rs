@@ -1,0 +1,247 @@
+//! Float32 distances.
+//!
+//! Sums use 16 lanes in a fixed order without fused multiply-add, so that every instruction set
+//! rounds identically.
+
+use tidegate_core::Metric;
+
+use crate::run_vectorized;
+
+const LANE_COUNT: usize = 16;
+
+/// Below this squared norm, float32 squares may have underflowed.
+const MIN_ACCURATE_SQUARED_NORM: f32 = 1e-30;
+
+/// Returns the sum of `term(a[i], b[i])`.
+#[inline(always)]
+fn sum_terms(a: &[f32], b: &[f32], term: impl Fn(f32, f32) -> f32) -> f32 {
+    assert_eq!(a.len(), b.len(), "vector dimensions differ");
+    let (a_chunks, a_remainder) = a.as_chunks::<LANE_COUNT>();
+    let (b_chunks, b_remainder) = b.as_chunks::<LANE_COUNT>();
+    let mut lanes = [0.0; LANE_COUNT];
+    for (a_chunk, b_chunk) in a_chunks.iter().zip(b_chunks) {
+        lanes = std::array::from_fn(|lane| lanes[lane] + term(a_chunk[lane], b_chunk[lane]));
+    }
+    // The barrier stops LLVM from narrowing the loop's vectors to suit the reduction.
+    let lanes = std::hint::black_box(lanes);
+    let halves: [f32; 8] = std::array::from_fn(|lane| lanes[lane] + lanes[lane + 8]);
+    let quarters: [f32; 4] = std::array::from_fn(|lane| halves[lane] + halves[lane + 4]);
+    let total = (quarters[0] + quarters[2]) + (quarters[1] + quarters[3]);
+    let remainder = a_remainder.iter().zip(b_remainder);
+    remainder.fold(total, |total, (&a, &b)| total + term(a, b))
+}
+
+#[inline(always)]
+pub(crate) fn sum_products(a: &[f32], b: &[f32]) -> f32 {
+    sum_terms(a, b, |a, b| a * b)
+}
+
+#[inline(always)]
+fn sum_squared_differences(a: &[f32], b: &[f32]) -> f32 {
+    sum_terms(a, b, |a, b| (a - b) * (a - b))
+}
+
+#[cold]
+fn compute_precise_dot(a: &[f32], b: &[f32]) -> f64 {
+    a.iter()
+        .zip(b)
+        .map(|(&a, &b)| f64::from(a) * f64::from(b))
+        .sum()
+}
+
+/// Returns the dot product of `a` and `b`. Panics if their lengths differ.
+pub fn compute_dot(a: &[f32], b: &[f32]) -> f32 {
+    run_vectorized(
+        #[inline(always)]
+        || sum_products(a, b),
+    )
+}
+
+/// Returns the squared Euclidean distance between `a` and `b`. Panics if their lengths differ.
+pub fn compute_squared_l2(a: &[f32], b: &[f32]) -> f32 {
+    run_vectorized(
+        #[inline(always)]
+        || sum_squared_differences(a, b),
+    )
+}
+
+/// Writes the dot product of `left` row `i` and `right` row `j` to `dots[i * right rows + j]`.
+///
+/// This matrix product is several times faster than [`compute_dot`] on each pair, and its rounding
+/// depends on the CPU. Panics unless the lengths agree with `dimension`.
+pub fn compute_dot_matrix(dimension: usize, left: &[f32], right: &[f32], dots: &mut [f32]) {
+    let (left_count, right_count) = (left.len() / dimension, right.len() / dimension);
+    assert_eq!(
+        left.len() % dimension + right.len() % dimension,
+        0,
+        "a row is incomplete"
+    );
+    assert_eq!(
+        dots.len(),
+        left_count * right_count,
+        "dots must hold one value per pair"
+    );
+    let (row_stride, dots_stride) = (dimension as isize, right_count as isize);
+    // SAFETY: the assertions show that the shapes and strides stay within the three slices.
+    unsafe {
+        matrixmultiply::sgemm(
+            left_count,
+            dimension,
+            right_count,
+            1.0,
+            left.as_ptr(),
+            row_stride,
+            1,
+            right.as_ptr(),
+            1,
+            row_stride,
+            0.0,
+            dots.as_mut_ptr(),
+            dots_stride,
+            1,
+        );
+    }
+}
+
+/// Scales `vector` to unit length. A zero vector stays zero.
+pub fn normalize(vector: &mut [f32]) {
+    run_vectorized(
+        #[inline(always)]
+        || {
+            let squared_norm = sum_products(vector, vector);
+            if squared_norm >= MIN_ACCURATE_SQUARED_NORM && squared_norm.is_finite() {
+                let inverse_norm = squared_norm.sqrt().recip();
+                vector.iter_mut().for_each(|value| *value *= inverse_norm);
+            } else {
+                let norm = compute_precise_dot(vector, vector)
+                    .sqrt()
+                    .max(f64::MIN_POSITIVE);
+                vector
+                    .iter_mut()
+                    .for_each(|value| *value = (f64::from(*value) / norm) as f32);
+            }
+        },
+    );
+}
+
+/// A query prepared for exact float32 distances to rows. Rows need not be normalized.
+#[derive(Clone, Debug)]
+pub struct ExactQuery {
+    metric: Metric,
+    vector: Vec<f32>,
+}
+
+impl ExactQuery {
+    /// Prepares `vector` for distances under `metric`.
+    pub fn new(metric: Metric, vector: &[f32]) -> Self {
+        let mut vector = vector.to_vec();
+        if metric == Metric::Cosine {
+            normalize(&mut vector);
+        }
+        Self { metric, vector }
+    }
+
+    /// Returns the query vector, which has unit length under cosine.
+    pub fn get_vector(&self) -> &[f32] {
+        &self.vector
+    }
+
+    /// Returns the distance to `row`. Panics if its dimension differs from the query's.
+    pub fn compute_distance(&self, row: &[f32]) -> f32 {
+        run_vectorized(
+            #[inline(always)]
+            || self.compute_distance_inline(row),
+        )
+    }
+
+    /// Writes the distance to each of the contiguous `rows` into `distances`.
+    pub fn compute_distances(&self, rows: &[f32], distances: &mut [f32]) {
+        let dimension = self.vector.len();
+        assert_eq!(
+            rows.len(),
+            distances.len() * dimension,
+            "rows must hold one row per distance"
+        );
+        run_vectorized(
+            #[inline(always)]
+            || {
+                for (row, distance) in rows.chunks_exact(dimension).zip(distances) {
+                    *distance = self.compute_distance_inline(row);
+                }
+            },
+        );
+    }
+
+    #[inline(always)]
+    fn compute_distance_inline(&self, row: &[f32]) -> f32 {
+        match self.metric {
+            Metric::L2 => sum_squared_differences(&self.vector, row),
+            Metric::Dot => -sum_products(&self.vector, row),
+            Metric::Cosine => {
+                let squared_norm = sum_products(row, row);
+                let cosine = if squared_norm >= MIN_ACCURATE_SQUARED_NORM {
+                    sum_products(&self.vector, row) / squared_norm.sqrt()
+                } else {
+                    let norm = compute_precise_dot(row, row).sqrt().max(f64::MIN_POSITIVE);
+                    (compute_precise_dot(&self.vector, row) / norm) as f32
+                };
+                -cosine.clamp(-1.0, 1.0)
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::InstructionSet;
+    use crate::arch::dispatch;
+
+    /// Generates two vectors of one dimension.
+    pub(crate) fn generate_vector_pair() -> impl Strategy<Value = (Vec<f32>, Vec<f32>)> {
+        prop::collection::vec((-4.0f32..4.0, -4.0f32..4.0), 1..300)
+            .prop_map(|pairs| pairs.into_iter().unzip())
+    }
+
+    proptest! {
+        #[test]
+        fn distances_match_float64_on_every_instruction_set((a, b) in generate_vector_pair()) {
+            let dot = compute_precise_dot(&a, &b);
+            let (a_squared, b_squared) = (compute_precise_dot(&a, &a), compute_precise_dot(&b, &b));
+            for (metric, expected, tolerance) in [
+                (Metric::Dot, -dot, 1e-5 * (a_squared + b_squared)),
+                (Metric::L2, a_squared + b_squared - 2.0 * dot, 1e-5 * (a_squared + b_squared)),
+                (Metric::Cosine, -dot / (a_squared * b_squared).sqrt(), 1e-5),
+            ] {
+                let query = ExactQuery::new(metric, &a);
+                let mut batch = [0.0; 2];
+                query.compute_distances(&b.repeat(2), &mut batch);
+                prop_assert!((f64::from(batch[1]) - expected).abs() <= tolerance);
+                for set in InstructionSet::list_supported() {
+                    let distance = dispatch!(set, run(#[inline(always)] || query.compute_distance_inline(&b)));
+                    prop_assert_eq!(distance, batch[1], "{:?}", set);
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn dot_matrix_has_one_row_per_left_row() {
+        let mut dots = [f32::NAN; 6];
+        compute_dot_matrix(
+            2,
+            &[1.0, 0.0, 1.0, 1.0],
+            &[1.0, 2.0, 3.0, 4.0, 5.0, 6.0],
+            &mut dots,
+        );
+        assert_eq!(dots, [1.0, 3.0, 5.0, 3.0, 7.0, 11.0]);
+    }
+
+    #[test]
+    fn cosine_is_accurate_when_squares_underflow() {
+        let query = ExactQuery::new(Metric::Cosine, &[3e-30, 4e-30]);
+        assert!((query.compute_distance(&[1e-40, 0.0]) + 0.6).abs() < 1e-6);
+    }
+}

@@ -1,0 +1,324 @@
+//! Rows quantized to one signed byte a dimension, with a scale for each row.
+
+use std::io::{self, Read, Write};
+
+use bytemuck::{Pod, Zeroable};
+use tidegate_core::Metric;
+
+use crate::arch::dispatch;
+use crate::{CACHE_LINE_BYTES, InstructionSet, SegmentedArray, normalize, run_vectorized};
+
+const MAX_CODE: f32 = 127.0;
+
+/// Adding 1.5 * 2^23 leaves a small float's nearest integer in the low bits of the sum.
+const ROUNDING_OFFSET: f32 = 12_582_912.0;
+
+/// One cache line of codes in `-127..=127`, padded with zeros.
+#[derive(Clone, Copy, Debug, Pod, Zeroable)]
+#[repr(C, align(64))]
+pub(crate) struct CodeLine(pub(crate) [i8; CACHE_LINE_BYTES]);
+
+/// What turns an integer dot product into a distance.
+#[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
+#[repr(C)]
+struct Factors {
+    scale: f32,
+    /// Of the dequantized vector, so that equal rows are at distance zero under l2.
+    squared_norm: f32,
+}
+
+/// Rounds `value`, whose magnitude must be below 2^22, in a form that vectorizes.
+#[inline(always)]
+pub(crate) fn round_to_integer(value: f32) -> i32 {
+    ((value + ROUNDING_OFFSET).to_bits() as i32).wrapping_sub(ROUNDING_OFFSET.to_bits() as i32)
+}
+
+/// Returns the largest magnitude in `values`.
+#[inline(always)]
+pub(crate) fn find_max_magnitude(values: &[f32]) -> f32 {
+    // Non-negative floats order like their bit patterns, and an integer maximum vectorizes.
+    f32::from_bits(
+        values
+            .iter()
+            .fold(0, |max, value| max.max(value.abs().to_bits())),
+    )
+}
+
+/// Writes `values / scale`, rounded and at most `max_code` in magnitude, and returns the scale.
+#[inline(always)]
+pub(crate) fn quantize_symmetric(values: &[f32], max_code: f32, codes: &mut [i8]) -> f32 {
+    let scale = (find_max_magnitude(values) / max_code).max(f32::MIN_POSITIVE);
+    let inverse_scale = scale.recip();
+    for (code, value) in codes.iter_mut().zip(values) {
+        *code = round_to_integer(value * inverse_scale) as i8;
+    }
+    scale
+}
+
+/// A vector prepared for distances to [`QuantizedRows`]. Reuse it to avoid allocation.
+#[derive(Clone, Debug, Default)]
+pub struct QuantizedQuery {
+    lines: Vec<CodeLine>,
+    factors: Factors,
+    values: Vec<f32>,
+}
+
+impl QuantizedQuery {
+    /// Returns the difference between two adjacent quantized values.
+    pub fn get_step(&self) -> f32 {
+        self.factors.scale
+    }
+
+    /// Returns the squared norm of the dequantized vector.
+    pub fn get_squared_norm(&self) -> f32 {
+        self.factors.squared_norm
+    }
+}
+
+/// A growable array of int8 rows that threads share.
+///
+/// No method takes a lock or exposes a reference to a row. A distance computed while another thread
+/// sets the same row is an arbitrary number, so callers publish a row only after setting it.
+/// Methods panic on a row index that was not reserved.
+pub struct QuantizedRows {
+    metric: Metric,
+    dimension: usize,
+    codes: SegmentedArray<CodeLine>,
+    factors: SegmentedArray<Factors>,
+}
+
+impl QuantizedRows {
+    /// Creates an array with no rows.
+    pub fn new(metric: Metric, dimension: usize) -> Self {
+        Self {
+            metric,
+            dimension,
+            codes: SegmentedArray::new(dimension.div_ceil(CACHE_LINE_BYTES)),
+            factors: SegmentedArray::new(1),
+        }
+    }
+
+    /// Makes the rows `0..row_count` usable. New rows are zero vectors.
+    pub fn reserve_rows(&self, row_count: usize) {
+        self.codes.reserve_rows(row_count);
+        self.factors.reserve_rows(row_count);
+    }
+
+    /// Returns the bytes that the reserved rows occupy.
+    pub fn get_memory_bytes(&self) -> usize {
+        self.codes.get_memory_bytes() + self.factors.get_memory_bytes()
+    }
+
+    /// Quantizes `vector` into row `index`.
+    pub fn set_row(&self, index: usize, vector: &[f32]) {
+        let mut encoded = QuantizedQuery::default();
+        self.encode_query(vector, &mut encoded);
+        self.store_query(index, &encoded);
+    }
+
+    /// Copies the already quantized `query` into row `index`.
+    pub fn store_query(&self, index: usize, query: &QuantizedQuery) {
+        // SAFETY: references to rows never leave this type, every bit pattern is a valid code or
+        // factor, and no address or length is derived from one.
+        unsafe {
+            self.codes.write_row(index, &query.lines);
+            self.factors.write_row(index, &[query.factors]);
+        }
+    }
+
+    /// Quantizes `vector` into `query`.
+    pub fn encode_query(&self, vector: &[f32], query: &mut QuantizedQuery) {
+        assert_eq!(
+            vector.len(),
+            self.dimension,
+            "vector has the wrong dimension"
+        );
+        vector.clone_into(&mut query.values);
+        if self.metric == Metric::Cosine {
+            normalize(&mut query.values);
+        }
+        query.lines.clear();
+        query
+            .lines
+            .resize(self.codes.get_row_length(), CodeLine::zeroed());
+        let codes = bytemuck::cast_slice_mut(&mut query.lines);
+        query.factors = run_vectorized(
+            #[inline(always)]
+            || {
+                let scale = quantize_symmetric(&query.values, MAX_CODE, codes);
+                let square_sum: i32 = codes.iter().map(|&code| i32::from(code).pow(2)).sum();
+                Factors {
+                    scale,
+                    squared_norm: square_sum as f32 * scale * scale,
+                }
+            },
+        );
+    }
+
+    /// Copies row `index` into `query`, for distances between rows.
+    pub fn load_query(&self, index: usize, query: &mut QuantizedQuery) {
+        self.codes.get_row(index).clone_into(&mut query.lines);
+        query.factors = self.factors.get_row(index)[0];
+    }
+
+    /// Returns the difference between two adjacent quantized values of row `index`.
+    #[inline]
+    pub fn get_step(&self, index: usize) -> f32 {
+        self.factors.get_row(index)[0].scale
+    }
+
+    /// Returns the squared norm of the dequantized row `index`.
+    #[inline]
+    pub fn get_squared_norm(&self, index: usize) -> f32 {
+        self.factors.get_row(index)[0].squared_norm
+    }
+
+    /// Writes row `index` in the form that [`Self::import_row`] reads.
+    pub fn export_row(&self, index: usize, writer: &mut dyn Write) -> io::Result<()> {
+        writer.write_all(bytemuck::cast_slice(self.factors.get_row(index)))?;
+        writer.write_all(&bytemuck::cast_slice(self.codes.get_row(index))[..self.dimension])
+    }
+
+    /// Reads row `index` from the output of [`Self::export_row`].
+    pub fn import_row(&self, index: usize, reader: &mut dyn Read) -> io::Result<()> {
+        let mut query = QuantizedQuery::default();
+        query
+            .lines
+            .resize(self.codes.get_row_length(), CodeLine::zeroed());
+        reader.read_exact(bytemuck::bytes_of_mut(&mut query.factors))?;
+        reader.read_exact(&mut bytemuck::cast_slice_mut(&mut query.lines)[..self.dimension])?;
+        self.store_query(index, &query);
+        Ok(())
+    }
+
+    /// Starts loading row `index` into the cache.
+    #[inline]
+    pub fn prefetch_row(&self, index: usize) {
+        self.codes.prefetch_row(index);
+        self.factors.prefetch_row(index);
+    }
+
+    /// Estimates the distance from `query` to row `index`.
+    #[inline]
+    pub fn estimate_distance(&self, query: &QuantizedQuery, index: usize) -> f32 {
+        let mut distance = [0.0];
+        self.estimate_distances(query, &[index as u32], &mut distance);
+        distance[0]
+    }
+
+    /// Estimates the distance from `query` to each of the rows `indexes`. It does not prefetch.
+    pub fn estimate_distances(
+        &self,
+        query: &QuantizedQuery,
+        indexes: &[u32],
+        distances: &mut [f32],
+    ) {
+        let rows = indexes
+            .iter()
+            .map(|&index| self.codes.get_row(index as usize));
+        let emit = |position: usize, dot| {
+            let factors = self.factors.get_row(indexes[position] as usize)[0];
+            distances[position] = self.convert_dot(dot, query.factors, factors);
+        };
+        dispatch!(
+            InstructionSet::get_active(),
+            compute_int8_dots(&query.lines, rows, emit)
+        );
+    }
+
+    /// Estimates the distances from `query` to the rows `start..start + distances.len()`.
+    pub fn estimate_range(
+        &self,
+        query: &QuantizedQuery,
+        mut start: usize,
+        mut distances: &mut [f32],
+    ) {
+        let line_count = self.codes.get_row_length();
+        while !distances.is_empty() {
+            let factors = self.factors.get_contiguous_rows(start, distances.len());
+            let codes = self.codes.get_contiguous_rows(start, factors.len());
+            let rows = codes.chunks_exact(line_count);
+            let row_count = rows.len();
+            let emit = |position: usize, dot| {
+                distances[position] = self.convert_dot(dot, query.factors, factors[position]);
+            };
+            dispatch!(
+                InstructionSet::get_active(),
+                compute_int8_dots(&query.lines, rows, emit)
+            );
+            start += row_count;
+            distances = &mut distances[row_count..];
+        }
+    }
+
+    /// Returns an upper bound on the error of the estimated distance from `query` to row `index`.
+    #[inline]
+    pub fn get_error_bound(&self, query: &QuantizedQuery, index: usize) -> f32 {
+        let (a, b) = (query.factors, self.factors.get_row(index)[0]);
+        // Rounding moves each value by at most half a step; Cauchy-Schwarz bounds the products.
+        let half_diagonal = 0.5 * (self.dimension as f32).sqrt();
+        let (a_error, b_error) = (a.scale * half_diagonal, b.scale * half_diagonal);
+        let (a_norm, b_norm) = (a.squared_norm.sqrt(), b.squared_norm.sqrt());
+        match self.metric {
+            Metric::L2 => (a_error + b_error) * (2.0 * (a_norm + b_norm) + a_error + b_error),
+            Metric::Cosine | Metric::Dot => a_error * b_norm + b_error * a_norm + a_error * b_error,
+        }
+    }
+
+    #[inline(always)]
+    fn convert_dot(&self, code_dot: i32, a: Factors, b: Factors) -> f32 {
+        let dot = code_dot as f32 * a.scale * b.scale;
+        match self.metric {
+            Metric::L2 => a.squared_norm + b.squared_norm - 2.0 * dot,
+            Metric::Cosine | Metric::Dot => -dot,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::ExactQuery;
+    use crate::float::tests::generate_vector_pair;
+
+    proptest! {
+        #[test]
+        fn every_instruction_set_matches_scalar(
+            pairs in prop::collection::vec((-127i8..=127, -127i8..=127), 192),
+        ) {
+            let mut lines = [CodeLine::zeroed(); 6];
+            let (a, b): (Vec<i8>, Vec<i8>) = pairs.iter().copied().unzip();
+            bytemuck::cast_slice_mut(&mut lines).copy_from_slice(&[a, b].concat());
+            let expected: i32 = pairs.iter().map(|&(a, b)| i32::from(a) * i32::from(b)).sum();
+            for set in InstructionSet::list_supported() {
+                let mut dots = Vec::new();
+                let rows = lines[3..].chunks(3);
+                dispatch!(set, compute_int8_dots(&lines[..3], rows, |_, dot| dots.push(dot)));
+                prop_assert_eq!(dots, [expected], "{:?}", set);
+            }
+        }
+
+        #[test]
+        fn estimates_lie_within_the_error_bound((a, b) in generate_vector_pair(), index in 0usize..200) {
+            for metric in [Metric::Cosine, Metric::Dot, Metric::L2] {
+                let rows = QuantizedRows::new(metric, a.len());
+                rows.reserve_rows(202);
+                rows.set_row(index, &b);
+                rows.set_row(201, &a);
+                let mut exported = Vec::new();
+                rows.export_row(201, &mut exported).unwrap();
+                rows.import_row(200, &mut exported.as_slice()).unwrap();
+                let mut query = QuantizedQuery::default();
+                rows.load_query(200, &mut query);
+                let estimate = rows.estimate_distance(&query, index);
+                let exact = ExactQuery::new(metric, &a).compute_distance(&b);
+                prop_assert!((estimate - exact).abs() <= rows.get_error_bound(&query, index));
+                let mut range = [0.0; 200];
+                rows.estimate_range(&query, 0, &mut range);
+                prop_assert_eq!(range[index], estimate);
+            }
+        }
+    }
+}

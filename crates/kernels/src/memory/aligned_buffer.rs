@@ -1,0 +1,113 @@
+//! A zero-initialized array that is aligned to cache lines and, when large, to huge pages.
+
+use std::alloc::{self, Layout};
+use std::ops::{Deref, DerefMut};
+use std::ptr::NonNull;
+
+use bytemuck::Zeroable;
+use memmap2::MmapMut;
+
+use super::CACHE_LINE_BYTES;
+
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+
+/// Buffers of at least this size are mapped, so that untouched pages cost nothing.
+const MIN_MAPPED_BYTES: usize = 256 << 10;
+
+/// A fixed-length array of zeroed elements. Destructors of the elements never run.
+pub struct AlignedBuffer<T> {
+    pointer: NonNull<T>,
+    length: usize,
+    /// Owns the memory if it is mapped; otherwise the global allocator does.
+    mapping: Option<MmapMut>,
+}
+
+// SAFETY: the buffer owns its elements, like a `Box<[T]>`.
+unsafe impl<T: Send> Send for AlignedBuffer<T> {}
+// SAFETY: as above.
+unsafe impl<T: Sync> Sync for AlignedBuffer<T> {}
+
+impl<T: Zeroable> AlignedBuffer<T> {
+    /// Allocates `length` zeroed elements. Aborts the process if memory is exhausted.
+    pub fn new(length: usize) -> Self {
+        const { assert!(align_of::<T>() <= CACHE_LINE_BYTES) };
+        let layout = Self::get_layout(length);
+        let (pointer, mapping) = if layout.size() < MIN_MAPPED_BYTES {
+            // SAFETY: `get_layout` never returns a zero size.
+            (unsafe { alloc::alloc_zeroed(layout) }, None)
+        } else {
+            let mut mapping = MmapMut::map_anon(layout.size() + HUGE_PAGE_BYTES)
+                .unwrap_or_else(|_| alloc::handle_alloc_error(layout));
+            let offset = mapping.as_ptr().align_offset(HUGE_PAGE_BYTES);
+            // Huge pages only save TLB misses, so a refusal is ignored.
+            #[cfg(target_os = "linux")]
+            let _ = mapping.advise_range(memmap2::Advice::HugePage, offset, layout.size());
+            (mapping[offset..].as_mut_ptr(), Some(mapping))
+        };
+        let pointer =
+            NonNull::new(pointer.cast()).unwrap_or_else(|| alloc::handle_alloc_error(layout));
+        Self {
+            pointer,
+            length,
+            mapping,
+        }
+    }
+}
+
+impl<T> AlignedBuffer<T> {
+    fn get_layout(length: usize) -> Layout {
+        Layout::from_size_align(
+            size_of::<T>().saturating_mul(length).max(1),
+            CACHE_LINE_BYTES,
+        )
+        .unwrap_or_else(|_| panic!("buffer length {length} overflows the address space"))
+    }
+
+    /// Returns the address of the first element without borrowing any element.
+    pub(super) fn get_pointer(&self) -> *mut T {
+        self.pointer.as_ptr()
+    }
+}
+
+impl<T> Deref for AlignedBuffer<T> {
+    type Target = [T];
+
+    #[inline]
+    fn deref(&self) -> &[T] {
+        // SAFETY: the buffer owns `length` elements, and zero is a valid value of each.
+        unsafe { std::slice::from_raw_parts(self.pointer.as_ptr(), self.length) }
+    }
+}
+
+impl<T> DerefMut for AlignedBuffer<T> {
+    #[inline]
+    fn deref_mut(&mut self) -> &mut [T] {
+        // SAFETY: as in `deref`, and `&mut self` is exclusive.
+        unsafe { std::slice::from_raw_parts_mut(self.pointer.as_ptr(), self.length) }
+    }
+}
+
+impl<T> Drop for AlignedBuffer<T> {
+    fn drop(&mut self) {
+        if self.mapping.is_none() {
+            // SAFETY: `new` allocated the pointer with this layout.
+            unsafe { alloc::dealloc(self.pointer.as_ptr().cast(), Self::get_layout(self.length)) }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn buffers_are_aligned_zeroed_and_writable() {
+        for length in [0, 1, 1000, 100_000, 1_000_001] {
+            let mut buffer = AlignedBuffer::<u32>::new(length);
+            assert_eq!(buffer.as_ptr().addr() % CACHE_LINE_BYTES, 0);
+            assert!(buffer.iter().all(|&value| value == 0));
+            buffer.fill(1);
+            assert_eq!(buffer.iter().sum::<u32>() as usize, length);
+        }
+    }
+}

@@ -1,0 +1,40 @@
+//! Aligned memory and prefetching.
+
+mod aligned_buffer;
+mod segmented_array;
+
+pub use aligned_buffer::AlignedBuffer;
+pub use segmented_array::SegmentedArray;
+
+/// The size of a cache line, and the minimum alignment of an [`AlignedBuffer`].
+pub const CACHE_LINE_BYTES: usize = 64;
+
+/// Starts loading every cache line of `values`, without waiting for them.
+#[inline(always)]
+pub fn prefetch<T>(values: &[T]) {
+    let range = values.as_ptr_range();
+    let mut line = range
+        .start
+        .cast::<u8>()
+        .map_addr(|address| address & !(CACHE_LINE_BYTES - 1));
+    while line < range.end.cast() {
+        prefetch_line(line);
+        line = line.wrapping_add(CACHE_LINE_BYTES);
+    }
+}
+
+#[inline(always)]
+fn prefetch_line(address: *const u8) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: a prefetch never faults, and SSE is part of x86-64.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(address.cast());
+    }
+    #[cfg(target_arch = "aarch64")]
+    // SAFETY: a prefetch never faults and changes no register or memory.
+    unsafe {
+        std::arch::asm!("prfm pldl1keep, [{}]", in(reg) address, options(nostack, readonly, preserves_flags));
+    }
+    #[cfg(not(any(target_arch = "x86_64", target_arch = "aarch64")))]
+    let _ = address;
+}

@@ -1,0 +1,163 @@
+//! An array of fixed-length rows that grows without moving them.
+
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use bytemuck::Zeroable;
+
+use super::{AlignedBuffer, prefetch};
+
+/// The first segment has 2^4 rows, and each later one twice as many as the one before.
+const FIRST_SEGMENT_SHIFT: u32 = 4;
+
+/// Enough segments for every `u32` row index.
+const SEGMENT_COUNT: usize = (u32::BITS - FIRST_SEGMENT_SHIFT + 1) as usize;
+
+/// Rows of `row_length` zeroed elements at stable addresses.
+///
+/// It grows through a shared reference while other threads read. With atomic elements, all access is
+/// safe. Large segments use huge pages, and their memory is committed when first touched.
+/// Methods panic on a row index whose segment was not reserved.
+pub struct SegmentedArray<T> {
+    row_length: usize,
+    reserved_row_count: AtomicUsize,
+    segments: Box<[OnceLock<AlignedBuffer<T>>; SEGMENT_COUNT]>,
+}
+
+/// Returns the segment of row `index` and the row's offset in it.
+#[inline(always)]
+fn locate_row(index: usize) -> (usize, usize) {
+    let position = index.saturating_add(1 << FIRST_SEGMENT_SHIFT);
+    let shift = position.ilog2();
+    (
+        (shift - FIRST_SEGMENT_SHIFT) as usize,
+        position - (1 << shift),
+    )
+}
+
+#[inline(always)]
+fn get_segment_row_count(segment: usize) -> usize {
+    1 << (segment + FIRST_SEGMENT_SHIFT as usize)
+}
+
+impl<T: Zeroable> SegmentedArray<T> {
+    /// Creates an array with no rows.
+    pub fn new(row_length: usize) -> Self {
+        Self {
+            row_length,
+            reserved_row_count: AtomicUsize::new(0),
+            segments: Box::new([const { OnceLock::new() }; SEGMENT_COUNT]),
+        }
+    }
+
+    /// Makes the rows `0..row_count` usable.
+    pub fn reserve_rows(&self, row_count: usize) {
+        if row_count <= self.get_row_count() {
+            return;
+        }
+        for segment in 0..=locate_row(row_count - 1).0 {
+            let length = get_segment_row_count(segment).saturating_mul(self.row_length);
+            self.segments[segment].get_or_init(|| AlignedBuffer::new(length));
+        }
+        self.reserved_row_count
+            .fetch_max(row_count, Ordering::Release);
+    }
+
+    /// Returns the largest `row_count` that was reserved.
+    #[inline]
+    pub fn get_row_count(&self) -> usize {
+        self.reserved_row_count.load(Ordering::Acquire)
+    }
+
+    /// Returns the number of elements in a row.
+    #[inline]
+    pub fn get_row_length(&self) -> usize {
+        self.row_length
+    }
+
+    /// Returns the bytes that the reserved rows occupy.
+    pub fn get_memory_bytes(&self) -> usize {
+        self.get_row_count() * self.row_length * size_of::<T>()
+    }
+
+    /// Returns row `index`.
+    #[inline]
+    pub fn get_row(&self, index: usize) -> &[T] {
+        // SAFETY: the pointer starts a row of initialized elements that lives as long as `self`.
+        unsafe { std::slice::from_raw_parts(self.get_row_pointer(index), self.row_length) }
+    }
+
+    /// Returns as many of the rows `start..start + max_row_count` as are adjacent in memory.
+    #[inline]
+    pub fn get_contiguous_rows(&self, start: usize, max_row_count: usize) -> &[T] {
+        let (segment, offset) = locate_row(start);
+        let pointer = self.get_row_pointer(start);
+        let row_count = max_row_count.min(get_segment_row_count(segment) - offset);
+        // SAFETY: as in `get_row`, and `row_count` stops at the end of the segment.
+        unsafe { std::slice::from_raw_parts(pointer, row_count * self.row_length) }
+    }
+
+    /// Starts loading row `index` into the cache.
+    #[inline]
+    pub fn prefetch_row(&self, index: usize) {
+        prefetch(self.get_row(index));
+    }
+
+    /// Copies `values` into row `index`. Panics if their number differs from the row length.
+    ///
+    /// # Safety
+    ///
+    /// No other thread may access the row during the call, and no earlier reference to it may be
+    /// used afterwards.
+    #[inline]
+    pub unsafe fn write_row(&self, index: usize, values: &[T])
+    where
+        T: Copy,
+    {
+        assert_eq!(values.len(), self.row_length, "values must fill one row");
+        // SAFETY: the row has `row_length` elements, and the caller guarantees exclusive access.
+        unsafe { std::ptr::copy(values.as_ptr(), self.get_row_pointer(index), values.len()) }
+    }
+
+    #[inline(always)]
+    fn get_row_pointer(&self, index: usize) -> *mut T {
+        let (segment, offset) = locate_row(index);
+        let Some(buffer) = self.segments.get(segment).and_then(OnceLock::get) else {
+            panic_on_unreserved_row(index)
+        };
+        buffer.get_pointer().wrapping_add(offset * self.row_length)
+    }
+}
+
+#[cold]
+fn panic_on_unreserved_row(index: usize) -> ! {
+    panic!("row {index} was not reserved")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rows_keep_their_values_while_the_array_grows() {
+        let array = SegmentedArray::<AtomicUsize>::new(3);
+        for index in 0..50_000 {
+            array.reserve_rows(index + 1);
+            array.get_row(index)[2].store(index, Ordering::Relaxed);
+        }
+        let mut index = 0;
+        while index < 50_000 {
+            for row in array.get_contiguous_rows(index, 50_000 - index).chunks(3) {
+                assert_eq!(row[0].load(Ordering::Relaxed), 0);
+                assert_eq!(row[2].load(Ordering::Relaxed), index);
+                index += 1;
+            }
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "row 100 was not reserved")]
+    fn unreserved_row_panics() {
+        SegmentedArray::<u8>::new(1).get_row(100);
+    }
+}
