@@ -1,0 +1,60 @@
+//! The filter language: MongoDB-style conditions on the top-level attributes of a row.
+//!
+//! ```
+//! let filter = tidegate_filter::Filter::parse(r#"{"team": "billing", "created": {"$gte": 17}}"#)?;
+//! assert!(filter.matches(r#"{"created":20,"team":["billing","sales"]}"#));
+//! assert!(!filter.matches(r#"{"team":"billing"}"#));
+//! # Ok::<(), tidegate_core::Error>(())
+//! ```
+//!
+//! - A condition holds for an array if it holds for any element. `$eq` with an array operand
+//!   compares the whole array.
+//! - `$ne`, `$nin` and `$not` are exact negations, so they match rows that lack the attribute.
+//! - `null` equals `null` and a missing attribute.
+//! - Comparisons match only values of the operand's type. Numbers compare exactly, 64-bit integers
+//!   included; strings compare by code point.
+//!
+//! Evaluation reads the attribute text in place and is deterministic, so a filter can be part of a
+//! log entry.
+
+mod expression;
+pub mod json;
+mod parser;
+mod scalar;
+
+pub use expression::{Comparison, Condition, Expression};
+pub use parser::{MAX_FILTER_BYTES, MAX_FILTER_CONDITIONS};
+pub use scalar::{Number, Scalar};
+use tidegate_core::Result;
+
+/// A parsed filter. Filters that differ only in whitespace are equal.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Filter {
+    expression: Expression,
+}
+
+impl Filter {
+    /// Parses the JSON text of a filter.
+    ///
+    /// # Errors
+    ///
+    /// `INVALID_ARGUMENT`, naming the path and the value, if `json` is malformed or exceeds a limit.
+    pub fn parse(json: &str) -> Result<Self> {
+        parser::parse_filter(json).map(|expression| Self { expression })
+    }
+
+    /// Returns whether a row passes. `attributes` is a JSON object without duplicate names.
+    pub fn matches(&self, attributes: &str) -> bool {
+        self.expression.matches(attributes)
+    }
+
+    /// Returns whether the filter has no condition, as `{}` has, and so passes every row.
+    pub fn is_empty(&self) -> bool {
+        matches!(&self.expression, Expression::And(operands) if operands.is_empty())
+    }
+
+    /// Returns the syntax tree.
+    pub fn get_expression(&self) -> &Expression {
+        &self.expression
+    }
+}
