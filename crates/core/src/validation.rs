@@ -4,15 +4,16 @@
 
 use std::borrow::Cow;
 use std::fmt::Display;
+use std::time::Duration;
 
 use serde_json::{Map, Value};
 use uuid::Uuid;
 
 use crate::limits::{
     MAX_ATTRIBUTES_BYTES, MAX_COLLECTION_NAME_BYTES, MAX_COMPONENT_MAGNITUDE, MAX_DIMENSION,
-    MAX_ID_BYTES, MIN_COSINE_COMPONENT,
+    MAX_ID_BYTES, MAX_TIMEOUT_MS, MIN_COSINE_COMPONENT,
 };
-use crate::{CollectionSettings, Error, Metric, Result};
+use crate::{CollectionSettings, Error, Metric, Result, SessionToken};
 
 /// Most characters of a user's text that an error message repeats.
 const MAX_QUOTED_CHARACTERS: usize = 80;
@@ -164,6 +165,22 @@ pub fn parse_request_id(text: &str) -> Result<Uuid> {
         .ok_or_else(|| {
             Error::invalid_argument(format!("request_id must be a UUIDv7, got {}", quote(text)))
         })
+}
+
+/// Parses a `token`. Empty text stands for no token.
+pub fn parse_token(text: &str) -> Result<Option<SessionToken>> {
+    (!text.is_empty()).then(|| text.parse()).transpose()
+}
+
+/// Checks a `timeout_ms` against its limit.
+pub fn parse_timeout(timeout_ms: u32) -> Result<Duration> {
+    validate_range(
+        "timeout_ms",
+        timeout_ms as usize,
+        0,
+        MAX_TIMEOUT_MS as usize,
+    )?;
+    Ok(Duration::from_millis(timeout_ms.into()))
 }
 
 #[cfg(test)]
