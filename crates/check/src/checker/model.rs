@@ -1,0 +1,217 @@
+//! The state of each collection at every timestamp, replayed from the committed writes.
+
+use std::collections::{BTreeMap, HashMap};
+
+use super::report::{Promise, Report};
+use super::writes::{Outcome, Write};
+use crate::history::{Mutation, RowChanges, Timestamp};
+use crate::rows::{Key, Metric, Version};
+
+/// A half-open interval of timestamps.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Lifetime {
+    pub commit: Timestamp,
+    /// `Timestamp::MAX` if nothing ended it.
+    pub expiry: Timestamp,
+}
+
+impl Lifetime {
+    fn starting_at(commit: Timestamp) -> Self {
+        Self {
+            commit,
+            expiry: Timestamp::MAX,
+        }
+    }
+
+    pub(super) fn contains(self, timestamp: Timestamp) -> bool {
+        self.overlaps(timestamp, timestamp)
+    }
+
+    /// Returns whether any timestamp in `first..=last` is inside.
+    pub(super) fn overlaps(self, first: Timestamp, last: Timestamp) -> bool {
+        self.commit <= last && first < self.expiry
+    }
+}
+
+/// One version of one row.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct RowVersion {
+    pub key: Key,
+    pub vector: Version,
+    pub attributes: Version,
+    pub lifetime: Lifetime,
+}
+
+/// The history of one collection name, through drops and re-creations.
+#[derive(Default)]
+pub(super) struct CollectionModel {
+    /// The periods in which the collection existed, in order.
+    incarnations: Vec<(Lifetime, Metric)>,
+    /// The versions of each row, in order.
+    versions: HashMap<Key, Vec<RowVersion>>,
+    /// Above this timestamp, an unresolved write may have changed the row.
+    row_certain_through: HashMap<Key, Timestamp>,
+    /// Above this timestamp, an unresolved write may have created or dropped the collection.
+    certain_through: Option<Timestamp>,
+}
+
+/// Replays `writes` in timestamp order. The result is keyed by collection number.
+pub(super) fn build_models(
+    writes: &[Write<'_>],
+    report: &mut Report,
+) -> BTreeMap<u8, CollectionModel> {
+    let mut models = BTreeMap::<u8, CollectionModel>::new();
+    let mut committed = Vec::new();
+    for write in writes {
+        let model = models.entry(write.first_copy.collection).or_default();
+        match write.outcome {
+            Outcome::Committed(timestamp) => committed.push((timestamp, write)),
+            Outcome::Unresolved { lower_bound } => {
+                model.add_uncertainty(write.mutation, lower_bound)
+            }
+            Outcome::Refused => {}
+        }
+    }
+    committed.sort_unstable_by_key(|&(timestamp, _)| timestamp);
+    for (timestamp, write) in committed {
+        let model = models.entry(write.first_copy.collection).or_default();
+        if model.is_certain(timestamp)
+            && let Err(reason) = model.apply_mutation(write.mutation, timestamp)
+        {
+            let reason = format!("the write committed at {timestamp}, but {reason}");
+            report.reject(Promise::Snapshot, write.first_copy, reason);
+        }
+    }
+    models
+}
+
+impl CollectionModel {
+    fn add_uncertainty(&mut self, mutation: &Mutation, lower_bound: Timestamp) {
+        let Mutation::Rows(changes) = mutation else {
+            self.certain_through = Some(lower_bound.min(self.certain_through.unwrap_or(u64::MAX)));
+            return;
+        };
+        for key in changes
+            .upserts
+            .iter()
+            .map(|(key, _)| key)
+            .chain(&changes.deletes)
+        {
+            let bound = self.row_certain_through.entry(*key).or_insert(lower_bound);
+            *bound = lower_bound.min(*bound);
+        }
+    }
+
+    /// Applies a committed write, or returns why it cannot have succeeded.
+    fn apply_mutation(&mut self, mutation: &Mutation, timestamp: Timestamp) -> Result<(), String> {
+        match (mutation, self.get_metric(timestamp)) {
+            (&Mutation::Create(metric), None) => {
+                self.incarnations
+                    .push((Lifetime::starting_at(timestamp), metric));
+            }
+            (&Mutation::Create(metric), Some(existing)) if metric == existing => {}
+            (Mutation::Create(_), Some(existing)) => {
+                return Err(format!("the collection existed with metric {existing:?}"));
+            }
+            (_, None) => return Err("the collection did not exist".into()),
+            (Mutation::Drop, Some(_)) => {
+                let incarnation = self.incarnations.last_mut().map(|(lifetime, _)| lifetime);
+                let newest_versions = self.versions.values_mut().filter_map(|row| row.last_mut());
+                for lifetime in newest_versions
+                    .map(|row| &mut row.lifetime)
+                    .chain(incarnation)
+                {
+                    lifetime.expiry = lifetime.expiry.min(timestamp);
+                }
+            }
+            (Mutation::Rows(changes), Some(_)) => self.apply_row_changes(changes, timestamp),
+        }
+        Ok(())
+    }
+
+    fn apply_row_changes(&mut self, changes: &RowChanges, timestamp: Timestamp) {
+        for &key in &changes.deletes {
+            self.expire_row(key, timestamp);
+        }
+        for &(key, version) in &changes.upserts {
+            self.replace_row(key, version, version, timestamp);
+        }
+    }
+
+    fn expire_row(&mut self, key: Key, timestamp: Timestamp) {
+        if let Some(newest) = self.versions.get_mut(&key).and_then(|row| row.last_mut()) {
+            newest.lifetime.expiry = newest.lifetime.expiry.min(timestamp);
+        }
+    }
+
+    fn replace_row(&mut self, key: Key, vector: Version, attributes: Version, commit: Timestamp) {
+        self.expire_row(key, commit);
+        let lifetime = Lifetime::starting_at(commit);
+        self.versions.entry(key).or_default().push(RowVersion {
+            key,
+            vector,
+            attributes,
+            lifetime,
+        });
+    }
+
+    /// Returns whether the existence of the collection at `timestamp` is known.
+    pub(super) fn is_certain(&self, timestamp: Timestamp) -> bool {
+        self.certain_through.is_none_or(|bound| timestamp <= bound)
+    }
+
+    /// Returns whether the state of the row at `timestamp` is known.
+    pub(super) fn is_row_certain(&self, key: Key, timestamp: Timestamp) -> bool {
+        self.get_row_certainty_bound(key) >= timestamp
+    }
+
+    /// Returns the last timestamp at which the state of the row is known.
+    pub(super) fn get_row_certainty_bound(&self, key: Key) -> Timestamp {
+        self.row_certain_through
+            .get(&key)
+            .copied()
+            .unwrap_or(Timestamp::MAX)
+    }
+
+    /// Returns the metric at `timestamp`, or `None` if the collection did not exist.
+    pub(super) fn get_metric(&self, timestamp: Timestamp) -> Option<Metric> {
+        self.get_incarnation(timestamp).map(|(_, metric)| metric)
+    }
+
+    /// Returns the period of existence that contains `timestamp`.
+    pub(super) fn get_incarnation(&self, timestamp: Timestamp) -> Option<(Lifetime, Metric)> {
+        let count = self
+            .incarnations
+            .partition_point(|(lifetime, _)| lifetime.commit <= timestamp);
+        self.incarnations[..count]
+            .last()
+            .copied()
+            .filter(|(lifetime, _)| lifetime.contains(timestamp))
+    }
+
+    /// Returns the newest version of the row committed at or before `timestamp`, live or not.
+    pub(super) fn get_newest_version(&self, key: Key, timestamp: Timestamp) -> Option<&RowVersion> {
+        let versions = self.versions.get(&key)?;
+        versions[..versions.partition_point(|row| row.lifetime.commit <= timestamp)].last()
+    }
+
+    /// Returns the version of the row that is live at `timestamp`.
+    pub(super) fn get_live_version(&self, key: Key, timestamp: Timestamp) -> Option<&RowVersion> {
+        self.get_newest_version(key, timestamp)
+            .filter(|row| row.lifetime.contains(timestamp))
+    }
+
+    /// Returns the versions that are live at some timestamp in `first..=last`.
+    pub(super) fn iterate_versions(
+        &self,
+        first: Timestamp,
+        last: Timestamp,
+    ) -> impl Iterator<Item = &RowVersion> {
+        self.versions.values().flat_map(move |versions| {
+            let start = versions.partition_point(|row| row.lifetime.expiry <= first);
+            versions[start..]
+                .iter()
+                .take_while(move |row| row.lifetime.overlaps(first, last))
+        })
+    }
+}

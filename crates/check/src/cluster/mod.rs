@@ -1,0 +1,277 @@
+//! A cluster of real server processes on this machine, started with `tidegate cluster up`.
+
+mod node;
+
+use std::fs::{self, File};
+use std::net::{Ipv4Addr, TcpListener};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::{join_all, try_join_all};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+pub use node::{Node, NodeDescription};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use crate::transport::Endpoint;
+use crate::wait::wait_until;
+
+/// Ports are taken from below the ephemeral range, so no outgoing connection takes a stopped node's.
+const PORT_RANGE: std::ops::Range<u16> = 20_000..32_000;
+const PORTS_PER_CLUSTER: u16 = 100;
+
+/// How to start a [`LocalCluster`].
+#[derive(Clone, Debug)]
+pub struct ClusterOptions {
+    /// The `tidegate` binary.
+    pub binary: PathBuf,
+    /// The number of replicas.
+    pub replica_count: usize,
+    /// Further arguments of `cluster up`, which passes those it does not know to every node.
+    pub arguments: Vec<String>,
+    /// Environment variables of every node.
+    pub environment: Vec<(String, PathBuf)>,
+}
+
+impl ClusterOptions {
+    /// Returns the options of a cluster with default settings that accepts injected faults.
+    pub fn new(binary: impl Into<PathBuf>, replica_count: usize) -> Self {
+        let arguments = vec!["--enable-fault-injection".to_owned()];
+        Self {
+            binary: binary.into(),
+            replica_count,
+            arguments,
+            environment: Vec::new(),
+        }
+    }
+
+    /// Keeps so little log that a node which is down for seconds needs a state transfer, and
+    /// checkpoints so often that crashes interrupt checkpoints.
+    pub fn with_small_log(mut self) -> Self {
+        self.arguments
+            .extend(["--log-retention-mib", "1"].map(str::to_owned));
+        self
+    }
+}
+
+/// A running cluster. Dropping it kills its processes and leaves its directory.
+pub struct LocalCluster {
+    /// The nodes, in the order of `cluster.json`.
+    pub nodes: Vec<Node>,
+    launcher: Child,
+    /// Holding the last port of the block keeps other clusters out of it while nodes are stopped.
+    _port_reservation: TcpListener,
+}
+
+#[derive(Deserialize)]
+struct ClusterFile {
+    nodes: Vec<NodeDescription>,
+}
+
+/// Returns the first port of a free block, and a listener that reserves the block.
+fn reserve_ports() -> Result<(u16, TcpListener)> {
+    let bind_port = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port));
+    PORT_RANGE
+        .step_by(PORTS_PER_CLUSTER.into())
+        .find_map(|base_port| {
+            let last_port = base_port + PORTS_PER_CLUSTER - 1;
+            let reservation = bind_port(last_port).ok()?;
+            (base_port..last_port)
+                .all(|port| bind_port(port).is_ok())
+                .then_some((base_port, reservation))
+        })
+        .with_context(|| {
+            format!("no {PORTS_PER_CLUSTER} consecutive ports in {PORT_RANGE:?} are free")
+        })
+}
+
+impl LocalCluster {
+    /// Starts a cluster in `directory` and waits until every node is ready.
+    pub async fn start(options: &ClusterOptions, directory: &Path) -> Result<Self> {
+        let (base_port, port_reservation) = reserve_ports()?;
+        let log_path = directory.join("launcher.log");
+        let log = File::create(&log_path).with_context(|| format!("cannot create {log_path:?}"))?;
+        let launcher = Command::new(&options.binary)
+            .args([
+                "cluster",
+                "up",
+                "--replicas",
+                &options.replica_count.to_string(),
+            ])
+            .args(["--base-port", &base_port.to_string(), "--data-dir"])
+            .arg(directory)
+            .args(&options.arguments)
+            .envs(options.environment.iter().cloned())
+            .stdin(Stdio::null())
+            .stdout(log.try_clone()?)
+            .stderr(log)
+            .spawn()
+            .with_context(|| format!("cannot run {:?}", options.binary))?;
+        let mut cluster = Self {
+            nodes: Vec::new(),
+            launcher,
+            _port_reservation: port_reservation,
+        };
+
+        let text = wait_until("cluster.json", async || {
+            match cluster.launcher.try_wait()? {
+                Some(_) => Ok(None),
+                None => Ok(Some(fs::read(directory.join("cluster.json"))?)),
+            }
+        });
+        let Some(text) = text.await? else {
+            bail!("`cluster up` exited:\n{}", fs::read_to_string(log_path)?);
+        };
+        for description in serde_json::from_slice::<ClusterFile>(&text)?.nodes {
+            cluster.nodes.push(Node::adopt(
+                description,
+                directory,
+                options.environment.clone(),
+            )?);
+        }
+        cluster.wait_until_healthy().await?;
+        Ok(cluster)
+    }
+
+    /// Returns the connections to every node.
+    pub fn list_endpoints(&self) -> Vec<Arc<Endpoint>> {
+        self.nodes
+            .iter()
+            .map(|node| node.endpoint.clone())
+            .collect()
+    }
+
+    /// Fails if a node has exited without being stopped.
+    pub fn check_processes(&mut self) -> Result<()> {
+        self.nodes.iter_mut().try_for_each(Node::check_process)
+    }
+
+    /// Fails if a node has ever logged a panic.
+    pub fn check_logs(&self) -> Result<()> {
+        for node in &self.nodes {
+            let log = node.read_log();
+            let lines = log.lines().skip_while(|line| !line.contains("panicked at"));
+            let message = Vec::from_iter(lines.take(2)).join("\n");
+            ensure!(
+                message.is_empty(),
+                "node {} panicked:\n{message}",
+                node.description.id
+            );
+        }
+        Ok(())
+    }
+
+    /// Returns the index of a running node that reports itself as the leader, if there is one.
+    pub async fn find_leader(&self) -> Option<usize> {
+        let claims = self.nodes.iter().map(async |node| {
+            node.is_running()
+                && node
+                    .endpoint
+                    .get_status()
+                    .await
+                    .is_ok_and(|status| status["leader_id"] == node.description.id)
+        });
+        join_all(claims)
+            .await
+            .into_iter()
+            .position(|is_leader| is_leader)
+    }
+
+    /// Waits for a leader and returns its index.
+    pub async fn wait_for_leader(&self) -> Result<usize> {
+        wait_until("a leader", async || {
+            self.find_leader().await.context("no node leads")
+        })
+        .await
+    }
+
+    /// Waits until every running node votes, is ready, and has answered a strong read itself.
+    pub async fn wait_until_healthy(&mut self) -> Result<()> {
+        wait_until("every node to be a ready voter", async || {
+            if let Err(crash) = self.check_processes() {
+                return Ok(Err(crash));
+            }
+            let running = self.nodes.iter().filter(|node| node.is_running());
+            try_join_all(running.map(|node| check_health(&node.endpoint))).await?;
+            Ok(Ok(()))
+        })
+        .await?
+    }
+
+    /// Kills the nodes at `indexes` at the same moment.
+    pub async fn kill_nodes(&mut self, indexes: &[usize]) -> Result<()> {
+        self.check_processes()?;
+        indexes
+            .iter()
+            .for_each(|&index| self.nodes[index].send_signal(Signal::SIGKILL));
+        for &index in indexes {
+            self.nodes[index].wait_for_exit().await?;
+        }
+        Ok(())
+    }
+
+    /// Blocks peer traffic from node `source` to node `destination` wherever `is_blocked` says so.
+    pub async fn block_links(&mut self, is_blocked: impl Fn(usize, usize) -> bool) -> Result<()> {
+        let ids = Vec::from_iter(self.nodes.iter().map(|node| node.description.id.clone()));
+        let select_ids = |is_selected: &dyn Fn(usize) -> bool| -> Value {
+            (0..ids.len())
+                .filter(|&peer| is_selected(peer))
+                .map(|peer| ids[peer].as_str())
+                .collect()
+        };
+        // Both ends block the link, so it stays blocked when one of them restarts.
+        let updates = self.nodes.iter_mut().enumerate().map(|(index, node)| {
+            node.inject_faults(json!({
+                "blocked_outbound": select_ids(&|peer| peer != index && is_blocked(index, peer)),
+                "blocked_inbound": select_ids(&|peer| peer != index && is_blocked(peer, index)),
+            }))
+        });
+        try_join_all(updates).await.map(drop)
+    }
+
+    /// Cuts the nodes at `indexes` off from the others. Clients still reach them.
+    pub async fn isolate_nodes(&mut self, indexes: &[usize]) -> Result<()> {
+        self.block_links(|source, destination| {
+            indexes.contains(&source) != indexes.contains(&destination)
+        })
+        .await
+    }
+
+    /// Resumes and restarts every node and ends every injected fault. It does not wait for recovery.
+    pub async fn heal(&mut self) -> Result<()> {
+        self.check_processes()?;
+        for node in &mut self.nodes {
+            node.resume();
+            node.restart()?;
+        }
+        try_join_all(self.nodes.iter_mut().map(Node::clear_faults))
+            .await
+            .map(drop)
+    }
+}
+
+async fn check_health(endpoint: &Endpoint) -> Result<()> {
+    let status = endpoint.get_status().await?;
+    ensure!(
+        status["is_voter"] == true && status["is_ready"] == true,
+        "the status is {status}"
+    );
+    let options = json!({"consistency": "strong", "on_lag": "wait"});
+    endpoint
+        .send_control(crate::transport::Method::GET, "/v1/collections", options)
+        .await
+        .map(drop)
+}
+
+impl Drop for LocalCluster {
+    fn drop(&mut self) {
+        self.nodes.clear();
+        if let Ok(None) = self.launcher.try_wait() {
+            let _ = kill(Pid::from_raw(self.launcher.id() as i32), Signal::SIGTERM);
+            let _ = self.launcher.wait();
+        }
+    }
+}

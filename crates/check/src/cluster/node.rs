@@ -1,0 +1,240 @@
+//! One server process of a local cluster.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use serde::Deserialize;
+use serde_json::{Map, Value};
+
+use crate::transport::{Credentials, Endpoint, Method};
+use crate::wait::wait_until;
+
+const LOG_TAIL_LINES: usize = 15;
+
+/// An entry of `cluster.json`.
+#[derive(Clone, Debug, Deserialize)]
+pub struct NodeDescription {
+    /// The node id.
+    pub id: String,
+    /// The replica that the node belongs to.
+    pub replica: u32,
+    /// The zone.
+    pub zone: String,
+    /// The base URL.
+    pub url: String,
+    /// The process that `cluster up` started.
+    pub pid: i32,
+    /// The data directory.
+    pub data_dir: PathBuf,
+    /// The command line that restarts the node.
+    pub command: Vec<String>,
+}
+
+enum Process {
+    /// A child of `cluster up`.
+    Original(Pid),
+    Restarted(Child),
+    Stopped,
+}
+
+/// A node that can be killed, paused, restarted and given faults.
+pub struct Node {
+    /// How the node was started.
+    pub description: NodeDescription,
+    /// The connections to it.
+    pub endpoint: Arc<Endpoint>,
+    process: Process,
+    is_paused: bool,
+    injected_faults: Map<String, Value>,
+    log_path: PathBuf,
+    environment: Vec<(String, PathBuf)>,
+}
+
+impl Node {
+    pub(super) fn adopt(
+        description: NodeDescription,
+        directory: &Path,
+        environment: Vec<(String, PathBuf)>,
+    ) -> Result<Self> {
+        Ok(Self {
+            endpoint: Arc::new(Endpoint::new(&description.url, &Credentials::default())?),
+            process: Process::Original(Pid::from_raw(description.pid)),
+            is_paused: false,
+            injected_faults: Map::new(),
+            log_path: directory.join(format!("{}.log", description.id)),
+            description,
+            environment,
+        })
+    }
+
+    /// Returns the id of the process, or `None` if it has exited.
+    fn get_live_pid(&mut self) -> Option<Pid> {
+        match &mut self.process {
+            Process::Original(pid) => kill(*pid, None).is_ok().then_some(*pid),
+            Process::Restarted(child) => {
+                matches!(child.try_wait(), Ok(None)).then(|| Pid::from_raw(child.id() as i32))
+            }
+            Process::Stopped => None,
+        }
+    }
+
+    /// Returns whether the node has been neither stopped nor paused.
+    pub fn is_running(&self) -> bool {
+        !self.is_paused && !self.is_stopped()
+    }
+
+    /// Returns whether the node has been stopped and not restarted.
+    pub fn is_stopped(&self) -> bool {
+        matches!(self.process, Process::Stopped)
+    }
+
+    /// Fails if the process has exited without being stopped.
+    pub fn check_process(&mut self) -> Result<()> {
+        if !self.is_stopped() && self.get_live_pid().is_none() {
+            self.process = Process::Stopped;
+            bail!(
+                "node {} exited by itself:\n{}",
+                self.description.id,
+                self.read_log_tail()
+            );
+        }
+        Ok(())
+    }
+
+    /// Returns everything that the node has logged, across restarts.
+    pub fn read_log(&self) -> String {
+        String::from_utf8_lossy(&fs::read(&self.log_path).unwrap_or_default()).into_owned()
+    }
+
+    fn read_log_tail(&self) -> String {
+        let log = self.read_log();
+        let lines = Vec::from_iter(log.lines());
+        lines[lines.len().saturating_sub(LOG_TAIL_LINES)..].join("\n")
+    }
+
+    pub(super) fn send_signal(&mut self, signal: Signal) {
+        if let Some(pid) = self.get_live_pid() {
+            // The process may exit between the two calls, which `check_process` reports.
+            let _ = kill(pid, signal);
+        }
+    }
+
+    pub(super) async fn wait_for_exit(&mut self) -> Result<()> {
+        wait_until(
+            &format!("node {} to exit", self.description.id),
+            async || {
+                ensure!(self.get_live_pid().is_none(), "it is still running");
+                Ok(())
+            },
+        )
+        .await?;
+        (self.process, self.is_paused) = (Process::Stopped, false);
+        self.injected_faults.clear();
+        Ok(())
+    }
+
+    /// Sends SIGKILL and waits for the process to exit.
+    pub async fn kill(&mut self) -> Result<()> {
+        self.check_process()?;
+        self.send_signal(Signal::SIGKILL);
+        self.wait_for_exit().await
+    }
+
+    /// Sends SIGTERM and waits for the process to exit.
+    pub async fn terminate(&mut self) -> Result<()> {
+        self.check_process()?;
+        self.resume();
+        self.send_signal(Signal::SIGTERM);
+        self.wait_for_exit().await
+    }
+
+    /// Sends SIGSTOP.
+    pub fn pause(&mut self) {
+        self.send_signal(Signal::SIGSTOP);
+        self.is_paused = !self.is_stopped();
+    }
+
+    /// Sends SIGCONT.
+    pub fn resume(&mut self) {
+        self.send_signal(Signal::SIGCONT);
+        self.is_paused = false;
+    }
+
+    /// Runs the node's command if the node is stopped. It does not wait for the node to listen.
+    pub fn restart(&mut self) -> Result<()> {
+        if !self.is_stopped() {
+            return Ok(());
+        }
+        let (program, arguments) = self
+            .description
+            .command
+            .split_first()
+            .context("the node's command is empty")?;
+        let log = File::options()
+            .create(true)
+            .append(true)
+            .open(&self.log_path)?;
+        let child = Command::new(program)
+            .args(arguments)
+            .envs(self.environment.iter().cloned())
+            .stdin(Stdio::null())
+            .stdout(log.try_clone()?)
+            .stderr(log)
+            .spawn()
+            .with_context(|| format!("cannot run {program}"))?;
+        self.process = Process::Restarted(child);
+        Ok(())
+    }
+
+    /// Adds the fields of `faults` to the node's injected faults. A stopped or paused node is skipped.
+    pub async fn inject_faults(&mut self, faults: Value) -> Result<()> {
+        let Value::Object(faults) = faults else {
+            bail!("faults {faults} is not an object")
+        };
+        if !self.is_running() {
+            return Ok(());
+        }
+        self.injected_faults.extend(faults);
+        self.upload_faults().await
+    }
+
+    /// Ends every injected fault of a running node.
+    pub async fn clear_faults(&mut self) -> Result<()> {
+        if self.injected_faults.is_empty() {
+            return Ok(());
+        }
+        self.injected_faults.clear();
+        self.upload_faults().await
+    }
+
+    async fn upload_faults(&mut self) -> Result<()> {
+        wait_until(
+            &format!("node {} to accept faults", self.description.id),
+            async || {
+                if self.get_live_pid().is_some() {
+                    let faults = Value::Object(self.injected_faults.clone());
+                    self.endpoint
+                        .send_control(Method::PUT, "/v1/faults", faults)
+                        .await?;
+                }
+                Ok(())
+            },
+        )
+        .await?;
+        self.check_process()
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        self.send_signal(Signal::SIGKILL);
+        if let Process::Restarted(child) = &mut self.process {
+            let _ = child.wait();
+        }
+    }
+}

@@ -1,0 +1,188 @@
+//! The `tidegate check` command.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clap::{Args, Subcommand, ValueEnum, value_parser};
+
+use crate::cluster::ClusterOptions;
+use crate::faults::{Fault, Schedule, run_faults};
+use crate::history::History;
+use crate::outcome::Outcome;
+use crate::transport::{Credentials, Endpoint};
+use crate::workload::{Workload, WorkloadOptions};
+
+/// Record what clients observe under faults, and check it against the promises
+#[derive(Args)]
+pub struct CheckArgs {
+    #[command(subcommand)]
+    mode: Mode,
+    /// Print the result as one JSON object
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+#[derive(Subcommand)]
+enum Mode {
+    /// Start a temporary cluster, inject random faults under load, and check the history
+    Faults(FaultsArgs),
+    /// Load a running cluster while faults come from elsewhere, read every row back, and check
+    Record(RecordArgs),
+    /// Merge saved histories and check them
+    Verify(VerifyArgs),
+}
+
+#[derive(Args)]
+struct FaultsArgs {
+    /// Number of replicas
+    #[arg(long, default_value_t = 5, value_parser = value_parser!(u8).range(3..=24))]
+    replicas: u8,
+    /// Minimum seconds of faults; every selected fault is injected at least once
+    #[arg(long, default_value_t = 60)]
+    duration: u64,
+    /// Faults to inject, separated by commas [default: all]
+    #[arg(long, value_delimiter = ',')]
+    faults: Vec<Fault>,
+    /// Keep the default log retention, so that nodes catch up by replay, not by state transfer
+    #[arg(long)]
+    default_log_retention: bool,
+    #[command(flatten)]
+    workload: WorkloadOptions,
+    /// Further arguments of `cluster up`
+    #[arg(last = true)]
+    cluster_arguments: Vec<String>,
+}
+
+#[derive(Args)]
+struct RecordArgs {
+    /// URLs of the nodes, separated by commas; each must answer the final read-back itself
+    #[arg(long, required = true, value_delimiter = ',')]
+    url: Vec<String>,
+    /// Seconds of load; the faults must end within 90 s after that
+    #[arg(long, default_value_t = 60)]
+    duration: u64,
+    /// File to save the history in
+    #[arg(long)]
+    history: Option<PathBuf>,
+    /// Only save the history, because other recorders write the same collections
+    #[arg(long, requires = "history")]
+    no_verify: bool,
+    #[command(flatten)]
+    credentials: Credentials,
+    #[command(flatten)]
+    workload: WorkloadOptions,
+}
+
+#[derive(Args)]
+struct VerifyArgs {
+    /// History files, one from each recorder of the run
+    #[arg(required = true)]
+    histories: Vec<PathBuf>,
+    /// Largest difference between the wall clocks of the recorders, in milliseconds
+    #[arg(long, default_value_t = 100)]
+    clock_error_ms: u64,
+}
+
+/// Runs the command. The exit code is a failure if a promise was broken or the cluster failed.
+pub fn run(args: CheckArgs) -> Result<ExitCode> {
+    let outcome = tokio::runtime::Runtime::new()?.block_on(async {
+        let run = async {
+            match args.mode {
+                Mode::Faults(args) => run_local_faults(args).await.map(Some),
+                Mode::Record(args) => record_history(args).await,
+                Mode::Verify(args) => verify_histories(&args).map(Some),
+            }
+        };
+        let mut termination =
+            tokio::signal::unix::signal(tokio::signal::unix::SignalKind::terminate())?;
+        // Dropping the run stops the processes that it started, also the paused ones.
+        tokio::select! {
+            outcome = run => outcome,
+            _ = tokio::signal::ctrl_c() => anyhow::bail!("interrupted"),
+            _ = termination.recv() => anyhow::bail!("terminated"),
+        }
+    })?;
+    let Some(outcome) = outcome else {
+        return Ok(ExitCode::SUCCESS);
+    };
+    match args.json {
+        true => println!("{}", serde_json::to_string(&outcome)?),
+        false => println!("{outcome}"),
+    }
+    Ok(if outcome.has_passed() {
+        ExitCode::SUCCESS
+    } else {
+        ExitCode::FAILURE
+    })
+}
+
+async fn run_local_faults(mut args: FaultsArgs) -> Result<Outcome> {
+    if args.faults.is_empty() {
+        args.faults = Fault::value_variants().to_vec();
+        args.faults
+            .retain(|&fault| fault != Fault::PowerLoss || cfg!(target_os = "linux"));
+    }
+    let mut cluster = ClusterOptions::new(std::env::current_exe()?, args.replicas.into());
+    if !args.default_log_retention {
+        cluster = cluster.with_small_log();
+    }
+    cluster.arguments.extend(args.cluster_arguments);
+    let minimum_duration = Duration::from_secs(args.duration);
+    let schedule = Schedule {
+        faults: args.faults,
+        minimum_duration,
+        is_verbose: true,
+    };
+    let directory = tempfile::Builder::new()
+        .prefix("tidegate-check-")
+        .tempdir()?;
+    eprintln!("the cluster is in {}", directory.path().display());
+    let outcome = run_faults(cluster, args.workload, schedule, directory.path()).await?;
+    if !outcome.has_passed() {
+        let directory = directory.keep();
+        outcome.history.save(&directory.join("history"))?;
+        eprintln!(
+            "the history, logs and data are kept in {}",
+            directory.display()
+        );
+    }
+    Ok(outcome)
+}
+
+async fn record_history(args: RecordArgs) -> Result<Option<Outcome>> {
+    let endpoints = args
+        .url
+        .iter()
+        .map(|url| Endpoint::new(url, &args.credentials).map(Arc::new));
+    let workload = Workload::start(args.workload, endpoints.collect::<Result<_>>()?).await?;
+    eprintln!("recording started");
+    tokio::time::sleep(Duration::from_secs(args.duration)).await;
+    eprintln!("recording finished; reading every row back");
+    let (history, result) = workload.finish().await;
+    if let Some(path) = &args.history {
+        history.save(path)?;
+    }
+    match args.no_verify {
+        true => result.map(|()| None),
+        false => Ok(Some(Outcome::check(history, result, Duration::ZERO))),
+    }
+}
+
+fn verify_histories(args: &VerifyArgs) -> Result<Outcome> {
+    let (first, others) = args
+        .histories
+        .split_first()
+        .context("no history was given")?;
+    let mut history = History::load(first)?;
+    for path in others {
+        history.merge(History::load(path)?)?;
+    }
+    Ok(Outcome::check(
+        history,
+        Ok(()),
+        Duration::from_millis(args.clock_error_ms),
+    ))
+}

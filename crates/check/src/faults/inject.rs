@@ -1,0 +1,287 @@
+//! The kinds of fault, and how each is injected into a local cluster.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use rand::Rng;
+use rand::seq::SliceRandom;
+use serde::Serialize;
+use serde_json::{Value, json};
+use tokio::time::sleep;
+
+use super::disk::{self, FileDamage};
+use super::runner::Runner;
+
+/// A kind of fault. Each lasts until the runner heals the cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Fault {
+    /// SIGKILL
+    Kill,
+    /// SIGTERM
+    Terminate,
+    /// SIGSTOP
+    Pause,
+    /// The victims and the other nodes cannot reach each other
+    Partition,
+    /// The victims cannot send to the other nodes, or cannot hear them
+    OneWayPartition,
+    /// A random third of the directed links is blocked
+    RandomPartition,
+    /// Peer messages reach the victims late
+    PeerDelay,
+    /// Log entries reach the victims late
+    LogDelay,
+    /// The victims index slowly
+    SlowIndexing,
+    /// The victims' wall clocks jump by up to a minute
+    ClockJump,
+    /// The victims cannot write to their disks
+    DiskFull,
+    /// SIGKILL, and the data directory is emptied
+    EmptyDirectory,
+    /// SIGKILL, and the data directory is replaced by an older copy
+    RollBackDirectory,
+    /// SIGKILL, and a file loses its end
+    TornFile,
+    /// SIGKILL, and a bit of a file is inverted
+    BitFlip,
+    /// SIGKILL, and a file is removed
+    MissingFile,
+    /// SIGKILL for every node
+    FullRestart,
+    /// SIGKILL for the victims or for every node, and unsynced writes are lost (Linux only)
+    PowerLoss,
+    /// Voters lose acknowledged writes and then meet only nodes that never had them
+    StaleQuorum,
+}
+
+impl Fault {
+    /// Returns whether the fault destroys synced data, which is allowed only on a minority.
+    pub(super) fn damages_disks(self) -> bool {
+        use Fault::*;
+        matches!(
+            self,
+            EmptyDirectory | RollBackDirectory | TornFile | BitFlip | MissingFile | StaleQuorum
+        )
+    }
+
+    /// Returns whether the cluster must keep working if the only victims are a minority.
+    pub(super) fn spares_majority(self) -> bool {
+        use Fault::*;
+        !matches!(
+            self,
+            RandomPartition | FullRestart | PowerLoss | StaleQuorum
+        )
+    }
+}
+
+impl Runner {
+    /// Injects `fault` into the nodes at `victims`.
+    pub(super) async fn inject_fault(&mut self, fault: Fault, victims: &[usize]) -> Result<()> {
+        let node_count = self.cluster.nodes.len();
+        let all_nodes = Vec::from_iter(0..node_count);
+        let delay_ms = 1u32 << self.rng.random_range(3..12);
+        match fault {
+            Fault::Kill => self.cluster.kill_nodes(victims).await,
+            Fault::FullRestart => self.cluster.kill_nodes(&all_nodes).await,
+            Fault::Terminate => {
+                for &index in victims {
+                    self.cluster.nodes[index].terminate().await?;
+                }
+                Ok(())
+            }
+            Fault::Pause => {
+                victims
+                    .iter()
+                    .for_each(|&index| self.cluster.nodes[index].pause());
+                Ok(())
+            }
+            Fault::Partition => self.cluster.isolate_nodes(victims).await,
+            Fault::OneWayPartition => {
+                let is_outbound: bool = self.rng.random();
+                self.note_event(format!("outbound: {is_outbound}"));
+                let is_blocked = |source, destination| {
+                    victims.contains(&source) == is_outbound
+                        && victims.contains(&destination) != is_outbound
+                };
+                self.cluster.block_links(is_blocked).await
+            }
+            Fault::RandomPartition => {
+                let links =
+                    Vec::from_iter((0..node_count.pow(2)).map(|_| self.rng.random_ratio(1, 3)));
+                self.cluster
+                    .block_links(|source, destination| links[source * node_count + destination])
+                    .await
+            }
+            Fault::PeerDelay => {
+                self.set_faults(victims, json!({"peer_delay_ms": delay_ms}))
+                    .await
+            }
+            Fault::LogDelay => {
+                self.set_faults(victims, json!({"log_delay_ms": delay_ms}))
+                    .await
+            }
+            Fault::SlowIndexing => {
+                self.set_faults(victims, json!({"index_delay_ms": delay_ms}))
+                    .await
+            }
+            Fault::ClockJump => {
+                let offset_ms = self.rng.random_range(-60_000..=60_000);
+                self.set_faults(victims, json!({"clock_offset_ms": offset_ms}))
+                    .await
+            }
+            Fault::DiskFull => {
+                self.set_faults(victims, json!({"is_disk_full": true}))
+                    .await
+            }
+            Fault::EmptyDirectory | Fault::RollBackDirectory => {
+                self.replace_directories(victims, fault == Fault::RollBackDirectory)
+                    .await
+            }
+            Fault::TornFile => self.damage_files(victims, FileDamage::Truncate).await,
+            Fault::BitFlip => self.damage_files(victims, FileDamage::FlipBit).await,
+            Fault::MissingFile => self.damage_files(victims, FileDamage::Remove).await,
+            Fault::PowerLoss => {
+                let is_total = self.rng.random_bool(0.7);
+                self.cut_power(if is_total { &all_nodes } else { victims })
+                    .await
+            }
+            Fault::StaleQuorum => self.form_stale_quorum().await,
+        }
+    }
+
+    async fn set_faults(&mut self, victims: &[usize], faults: Value) -> Result<()> {
+        self.note_event(faults.to_string());
+        for &index in victims {
+            self.cluster.nodes[index]
+                .inject_faults(faults.clone())
+                .await?;
+        }
+        Ok(())
+    }
+
+    fn get_data_directory(&self, index: usize) -> PathBuf {
+        self.cluster.nodes[index].description.data_dir.clone()
+    }
+
+    fn get_copy_directory(&self, index: usize) -> PathBuf {
+        self.get_data_directory(index).with_extension("older")
+    }
+
+    /// Copies the directories of `victims` while they are paused, for a later rollback.
+    async fn save_copies(&mut self, victims: &[usize]) -> Result<()> {
+        for &index in victims {
+            self.cluster.nodes[index].pause();
+            // SIGSTOP takes effect after each thread's current system call, so a file may still vanish.
+            let (source, destination) = (
+                self.get_data_directory(index),
+                self.get_copy_directory(index),
+            );
+            let copy = async || disk::copy_directory(&source, &destination);
+            crate::wait::wait_until("a copy of the directory", copy).await?;
+            self.cluster.nodes[index].resume();
+        }
+        Ok(())
+    }
+
+    /// Kills `victims` and empties their directories, or restores copies taken earlier in the run.
+    async fn replace_directories(&mut self, victims: &[usize], is_rollback: bool) -> Result<()> {
+        let lacks_copy = victims
+            .iter()
+            .any(|&index| !self.get_copy_directory(index).exists());
+        if is_rollback && (lacks_copy || self.rng.random()) {
+            self.save_copies(victims).await?;
+            self.workload.wait_for_progress(20).await?;
+        }
+        self.restore_directories(victims, is_rollback).await
+    }
+
+    async fn restore_directories(&mut self, victims: &[usize], is_rollback: bool) -> Result<()> {
+        self.cluster.kill_nodes(victims).await?;
+        for &index in victims {
+            let directory = self.get_data_directory(index);
+            match is_rollback {
+                true => disk::copy_directory(&self.get_copy_directory(index), &directory)?,
+                false => disk::empty_directory(&directory)?,
+            }
+            self.mark_durable(index)?;
+        }
+        Ok(())
+    }
+
+    async fn damage_files(&mut self, victims: &[usize], damage: FileDamage) -> Result<()> {
+        self.cluster.kill_nodes(victims).await?;
+        for &index in victims {
+            let description =
+                disk::damage_file(&self.get_data_directory(index), damage, &mut self.rng)?;
+            self.note_event(description);
+            self.mark_durable(index)?;
+        }
+        Ok(())
+    }
+
+    fn mark_durable(&self, index: usize) -> Result<()> {
+        match &self.power_loss {
+            Some(simulator) => simulator.mark_durable(&self.get_data_directory(index)),
+            None => Ok(()),
+        }
+    }
+
+    async fn cut_power(&mut self, victims: &[usize]) -> Result<()> {
+        self.cluster.kill_nodes(victims).await?;
+        let simulator = self
+            .power_loss
+            .as_ref()
+            .context("the power-loss library is not loaded")?;
+        let mut undone_count = 0;
+        for &index in victims {
+            let directory = self.get_data_directory(index);
+            undone_count += simulator.drop_unsynced_writes(&directory, &mut self.rng)?;
+        }
+        self.note_event(format!(
+            "nodes {victims:?} lost {undone_count} unsynced writes"
+        ));
+        Ok(())
+    }
+
+    /// Builds the case that the rejoin rule exists for.
+    ///
+    /// A bare quorum commits writes while the other nodes are cut off. Then a minority of that
+    /// quorum loses those writes from its disks, the rest of it is cut off, and the nodes without
+    /// the writes can reach each other. They are a quorum by count, and must not elect a leader.
+    async fn form_stale_quorum(&mut self) -> Result<()> {
+        let leader = self.cluster.wait_for_leader().await?;
+        let node_count = self.cluster.nodes.len();
+        let minority_size = (node_count - 1) / 2;
+        let mut followers = Vec::from_iter((0..node_count).filter(|&index| index != leader));
+        followers.shuffle(&mut self.rng);
+        let (lagging, others) = followers.split_at(minority_size);
+        let damaged = &others[..minority_size];
+        let is_rollback = self.rng.random();
+        self.note_event(format!(
+            "lagging {lagging:?}, damaged {damaged:?}, rollback: {is_rollback}"
+        ));
+
+        // Killing the lagging nodes would make them recovering voters, which hides a missing rule.
+        self.cluster.isolate_nodes(lagging).await?;
+        if is_rollback {
+            self.save_copies(damaged).await?;
+        }
+        self.workload.wait_for_progress(50).await?;
+        let intact = Vec::from_iter(
+            (0..node_count).filter(|index| !lagging.contains(index) && !damaged.contains(index)),
+        );
+        // SIGKILL also discards the entries that these nodes have queued for the lagging ones.
+        self.cluster.kill_nodes(&intact).await?;
+        self.restore_directories(damaged, is_rollback).await?;
+        self.cluster.isolate_nodes(&[]).await?;
+        damaged
+            .iter()
+            .try_for_each(|&index| self.cluster.nodes[index].restart())?;
+        // Several election timeouts. A correct cluster does nothing in this time.
+        sleep(Duration::from_secs(4)).await;
+        Ok(())
+    }
+}

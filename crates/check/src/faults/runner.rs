@@ -1,0 +1,190 @@
+//! Runs the workload against a local cluster while injecting a seeded schedule of faults.
+//!
+//! A round injects one fault, and sometimes more on top of it, holds them, and heals the cluster.
+//! The next round may start while nodes are still recovering. Besides the history, the runner
+//! checks liveness: a healthy majority must keep serving, and a healed cluster must recover unaided.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+use tokio::time::sleep;
+
+use super::inject::Fault;
+use super::power_loss::PowerLossSimulator;
+use crate::cluster::{ClusterOptions, LocalCluster};
+use crate::outcome::Outcome;
+use crate::workload::{Workload, WorkloadOptions};
+
+/// Longer than the default staleness bound, so that a cut-off node must stop answering.
+const LONG_HOLD: Duration = Duration::from_secs(7);
+
+/// Which faults a run injects, and for how long.
+#[derive(Clone, Debug)]
+pub struct Schedule {
+    /// Each of these starts one round, in random order, before any is repeated.
+    pub faults: Vec<Fault>,
+    /// The run continues past one round for each fault until this much time has passed.
+    pub minimum_duration: Duration,
+    /// Whether to print each event on standard error as it happens.
+    pub is_verbose: bool,
+}
+
+pub(super) struct Runner {
+    pub cluster: LocalCluster,
+    pub workload: Workload,
+    pub power_loss: Option<PowerLossSimulator>,
+    pub rng: StdRng,
+    schedule: Schedule,
+    start: Instant,
+    events: Vec<String>,
+    fault_counts: BTreeMap<Fault, u64>,
+}
+
+/// Starts a cluster in `directory`, runs the schedule under load, and checks the history.
+///
+/// An error means that the run could not start. Whatever goes wrong later is in the outcome.
+pub async fn run_faults(
+    mut cluster_options: ClusterOptions,
+    workload_options: WorkloadOptions,
+    schedule: Schedule,
+    directory: &Path,
+) -> Result<Outcome> {
+    let needs_library = schedule.faults.contains(&Fault::PowerLoss);
+    let power_loss = needs_library
+        .then(|| PowerLossSimulator::build(directory))
+        .transpose()?;
+    cluster_options.environment.extend(
+        power_loss
+            .iter()
+            .flat_map(PowerLossSimulator::list_environment),
+    );
+    let cluster = LocalCluster::start(&cluster_options, directory).await?;
+    let mut runner = Runner {
+        rng: StdRng::seed_from_u64(workload_options.seed),
+        workload: Workload::start(workload_options, cluster.list_endpoints()).await?,
+        cluster,
+        power_loss,
+        schedule,
+        start: Instant::now(),
+        events: Vec::new(),
+        fault_counts: BTreeMap::new(),
+    };
+
+    let result = runner.run_rounds().await;
+    let Runner {
+        mut cluster,
+        workload,
+        events,
+        fault_counts,
+        ..
+    } = runner;
+    let (history, result) = match result {
+        Ok(()) => workload.finish().await,
+        Err(error) => (workload.abort(), Err(error)),
+    };
+    let result = cluster
+        .check_processes()
+        .and(cluster.check_logs())
+        .and(result);
+    drop(cluster);
+    Ok(Outcome {
+        events,
+        fault_counts,
+        ..Outcome::check(history, result, Duration::ZERO)
+    })
+}
+
+impl Runner {
+    pub(super) fn note_event(&mut self, description: String) {
+        let event = format!("{:8.2}s {description}", self.start.elapsed().as_secs_f64());
+        if self.schedule.is_verbose {
+            eprintln!("{event}");
+        }
+        self.events.push(event);
+    }
+
+    async fn run_rounds(&mut self) -> Result<()> {
+        let mut round_count = 0;
+        let mut faults = self.schedule.faults.clone();
+        while round_count < faults.len() || self.start.elapsed() < self.schedule.minimum_duration {
+            let position = round_count % faults.len();
+            if position == 0 {
+                faults.shuffle(&mut self.rng);
+            }
+            self.run_round(faults[position]).await?;
+            round_count += 1;
+        }
+        self.wait_for_recovery().await
+    }
+
+    async fn wait_for_recovery(&mut self) -> Result<()> {
+        self.cluster.wait_until_healthy().await?;
+        self.note_event("healthy".into());
+        self.workload.wait_for_progress(20).await
+    }
+
+    async fn run_round(&mut self, fault: Fault) -> Result<()> {
+        // A disk that was damaged counts toward the minority until its node has recovered.
+        let starts_healthy = fault.damages_disks() || self.rng.random_bool(0.7);
+        if starts_healthy {
+            self.wait_for_recovery().await?;
+        }
+        let minority_size = (self.cluster.nodes.len() - 1) / 2;
+        let victims = self.start_fault(fault).await?;
+        if starts_healthy && fault.spares_majority() && victims.len() <= minority_size {
+            let progress = self.workload.wait_for_progress(30).await;
+            progress.with_context(|| {
+                format!("{fault:?} on the minority {victims:?} stopped the cluster")
+            })?;
+            self.note_event("the majority serves".into());
+        }
+        self.hold_faults().await;
+
+        let mut additions = self.schedule.faults.clone();
+        additions.retain(|fault| !fault.damages_disks());
+        while self.rng.random_bool(0.3)
+            && let Some(&addition) = additions.choose(&mut self.rng)
+        {
+            self.start_fault(addition).await?;
+            self.hold_faults().await;
+        }
+        self.note_event("heal".into());
+        self.cluster.heal().await?;
+        // Without this pause the next fault could never meet a node that is part-way through start-up.
+        sleep(Duration::from_millis(self.rng.random_range(0..500))).await;
+        Ok(())
+    }
+
+    async fn hold_faults(&mut self) {
+        let is_long = self.rng.random_bool(0.1);
+        let short_hold = Duration::from_millis(self.rng.random_range(0..1500));
+        sleep(if is_long { LONG_HOLD } else { short_hold }).await;
+    }
+
+    /// Injects `fault` into random nodes, among them the leader half of the time, and returns them.
+    async fn start_fault(&mut self, fault: Fault) -> Result<Vec<usize>> {
+        let node_count = self.cluster.nodes.len();
+        let may_hit_majority = !fault.damages_disks() && self.rng.random_bool(0.15);
+        let maximum = if may_hit_majority {
+            node_count
+        } else {
+            (node_count - 1) / 2
+        };
+        let mut victims = Vec::from_iter(0..node_count);
+        victims.shuffle(&mut self.rng);
+        let leader = self.cluster.find_leader().await;
+        if self.rng.random() {
+            victims.sort_by_key(|&index| Some(index) != leader);
+        }
+        victims.truncate(self.rng.random_range(1..=maximum));
+        self.note_event(format!("{fault:?} on {victims:?}, leader {leader:?}"));
+        *self.fault_counts.entry(fault).or_default() += 1;
+        self.inject_fault(fault, &victims).await?;
+        Ok(victims)
+    }
+}

@@ -1,0 +1,272 @@
+//! The record of what clients sent and received.
+//!
+//! One [`Operation`] is one request on the wire, so a retried write appears once for each copy.
+//! Histories from several processes can be merged. Times from one recorder compare exactly; times
+//! from different recorders compare within the clock error given to the checker.
+
+mod file;
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+
+use crate::rows::{Filter, Key, Metric, QueryVector, Version};
+
+/// A commit timestamp or watermark.
+pub type Timestamp = u64;
+
+/// Everything that one or more recorders observed.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct History {
+    /// Collection `n` is named `<collection_prefix>-<n>`.
+    pub collection_prefix: String,
+    /// The dimension of every collection.
+    pub dimension: usize,
+    /// The requests, in any order.
+    pub operations: Vec<Operation>,
+}
+
+impl History {
+    /// Adds the operations of `other`, which must come from other recorders of the same run.
+    pub fn merge(&mut self, other: Self) -> Result<()> {
+        ensure!(
+            (&self.collection_prefix, self.dimension)
+                == (&other.collection_prefix, other.dimension),
+            "cannot merge collection_prefix {:?} and dimension {} with {:?} and {}",
+            self.collection_prefix,
+            self.dimension,
+            other.collection_prefix,
+            other.dimension
+        );
+        if let Some(first) = other.operations.first() {
+            ensure!(
+                self.operations
+                    .iter()
+                    .all(|operation| operation.recorder != first.recorder),
+                "two histories have recorder {}",
+                first.recorder
+            );
+        }
+        self.operations.extend(other.operations);
+        Ok(())
+    }
+}
+
+/// One request and its response.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Operation {
+    /// The process that sent the request.
+    pub recorder: u8,
+    /// The session, unique within the recorder.
+    pub session: u32,
+    /// The id of the node that received the request, if the recorder knows it.
+    pub node_id: Option<String>,
+    /// Unix time just before the request was sent.
+    pub start_us: u64,
+    /// Unix time just after the response arrived or the client timed out.
+    pub end_us: u64,
+    /// The number of the collection.
+    pub collection: u8,
+    /// The timestamp in the token that was sent: T.
+    pub sent_token: Option<Timestamp>,
+    /// The timestamp in the token that was returned.
+    pub returned_token: Option<Timestamp>,
+    /// The request and the response.
+    pub exchange: Exchange,
+}
+
+/// The two kinds of request.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Exchange {
+    /// One copy of a write.
+    Write {
+        /// Shared by all copies of the write.
+        request_id: u128,
+        /// The change requested.
+        mutation: Mutation,
+        /// The commit timestamp.
+        result: Result<Timestamp, Failure>,
+    },
+    /// A read.
+    Read {
+        /// The read options.
+        options: ReadOptions,
+        /// What was asked.
+        query: Query,
+        /// What was answered. `NOT_FOUND` is an answer, because it is served at a watermark.
+        result: Result<Answer, Failure>,
+    },
+}
+
+/// A change to a collection.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Mutation {
+    /// Creates the collection.
+    Create(Metric),
+    /// Drops the collection.
+    Drop,
+    /// Changes rows atomically.
+    Rows(RowChanges),
+}
+
+/// The body of a row write.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RowChanges {
+    /// The rows to insert or replace.
+    pub upserts: Vec<(Key, Version)>,
+    /// The rows to delete.
+    pub deletes: Vec<Key>,
+    /// Gives the last upsert a wrong dimension, so that the server must refuse the whole write.
+    pub is_invalid: bool,
+}
+
+/// What a node may do when it is behind the token.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum OnLag {
+    /// Wait or forward.
+    #[default]
+    Auto,
+    /// Never forward.
+    Wait,
+    /// Never wait or forward.
+    Fail,
+}
+
+/// The read options other than the token.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ReadOptions {
+    /// `on_lag`.
+    pub on_lag: OnLag,
+    /// Whether `consistency` is `strong`.
+    pub is_strong: bool,
+    /// `max_staleness_ms`, if sent.
+    pub max_staleness_ms: Option<u32>,
+    /// `timeout_ms`, if sent.
+    pub timeout_ms: Option<u32>,
+    /// Marks the reads that verify durability after all faults have ended.
+    pub is_read_back: bool,
+}
+
+/// The question in a read.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Query {
+    /// Gets the settings of the collection.
+    Describe,
+    /// Gets rows by id.
+    Get(Vec<Key>),
+    /// Searches by vector.
+    Search(Search),
+}
+
+/// The parameters of a search.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Search {
+    /// The query vector.
+    pub vector: QueryVector,
+    /// The number of hits requested.
+    pub k: u32,
+    /// The filter.
+    pub filter: Option<Filter>,
+    /// Whether `exact` is set.
+    pub is_exact: bool,
+    /// Whether `include_attributes` is set.
+    pub includes_attributes: bool,
+    /// The rows that the token must name under P8, derived from the session's acknowledged writes.
+    pub own_keys: Vec<Key>,
+}
+
+/// A response that was served at a watermark.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Answer {
+    /// W, or `None` if the response lacked it.
+    pub watermark: Option<Timestamp>,
+    /// The node whose gate admitted the read, if reported.
+    pub served_by: Option<String>,
+    /// The data.
+    pub body: AnswerBody,
+}
+
+/// The data in an [`Answer`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum AnswerBody {
+    /// The collection does not exist.
+    NotFound,
+    /// The metric of the collection.
+    Settings(Metric),
+    /// The rows of a get.
+    Rows(Vec<Row>),
+    /// The hits of a search, in response order.
+    Hits(Vec<Hit>),
+}
+
+/// A row in a response.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Row {
+    /// The key in its id.
+    pub key: Key,
+    /// Its commit timestamp.
+    pub commit_timestamp: Timestamp,
+    /// The version that its attributes belong to.
+    pub attributes: Version,
+    /// The checksum of its vector.
+    pub vector_checksum: u32,
+}
+
+/// A hit in a response.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Hit {
+    /// The key in its id.
+    pub key: Key,
+    /// Its commit timestamp.
+    pub commit_timestamp: Timestamp,
+    /// The version that its attributes belong to, if they were requested.
+    pub attributes: Option<Version>,
+    /// Its score.
+    pub score: f32,
+}
+
+/// Why a request has no result.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Failure {
+    /// No connection could be opened, so no node saw the request.
+    NotSent,
+    /// The connection broke or the client timed out.
+    NoResponse,
+    /// `OUTCOME_UNKNOWN`.
+    OutcomeUnknown,
+    /// `UNAVAILABLE`.
+    Unavailable,
+    /// `OVERLOADED`.
+    Overloaded,
+    /// `NOT_READY`.
+    NotReady,
+    /// `REQUEST_EXPIRED`.
+    RequestExpired,
+    /// `NOT_FOUND` for a write.
+    NotFound,
+    /// `ALREADY_EXISTS`.
+    AlreadyExists,
+    /// `INVALID_ARGUMENT`, with its message.
+    InvalidArgument(String),
+    /// A response that the API does not allow for any request of the workload.
+    Malformed(String),
+}
+
+impl Failure {
+    /// Returns whether the copy of a write that got this failure may have been applied.
+    pub fn is_indefinite(&self) -> bool {
+        matches!(
+            self,
+            Self::NoResponse | Self::OutcomeUnknown | Self::Malformed(_)
+        )
+    }
+
+    /// Returns whether another attempt could get a different result without any other write.
+    pub fn is_transient(&self) -> bool {
+        self.is_indefinite()
+            || matches!(
+                self,
+                Self::NotSent | Self::Unavailable | Self::Overloaded | Self::NotReady
+            )
+    }
+}

@@ -1,0 +1,176 @@
+//! The HTTP interface, written from the API reference.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use reqwest::{Certificate, Client, Method, header};
+use serde_json::{Value, json};
+
+use super::{Reply, Request, RequestBody};
+use crate::history::{Failure, Mutation, Query, ReadOptions};
+use crate::rows::{Filter, Key, format_id, generate_attributes};
+
+pub(super) struct HttpTransport {
+    url: String,
+    client: Client,
+}
+
+impl HttpTransport {
+    pub(super) fn new(url: &str, api_key: Option<&str>, authority: Option<&[u8]>) -> Result<Self> {
+        let mut builder = Client::builder().no_proxy().http1_only();
+        if let Some(api_key) = api_key {
+            let value = format!("Bearer {api_key}").parse()?;
+            builder =
+                builder.default_headers([(header::AUTHORIZATION, value)].into_iter().collect());
+        }
+        if let Some(authority) = authority {
+            builder = builder.add_root_certificate(Certificate::from_pem(authority)?);
+        }
+        Ok(Self {
+            url: url.to_owned(),
+            client: builder.build()?,
+        })
+    }
+
+    pub(super) async fn send_json(
+        &self,
+        method: Method,
+        path: &str,
+        mut body: Value,
+        timeout: Duration,
+    ) -> Result<Reply, Failure> {
+        if let Some(fields) = body.as_object_mut() {
+            fields.retain(|_, value| !value.is_null());
+        }
+        let has_query = matches!(method, Method::GET | Method::DELETE);
+        let request = self
+            .client
+            .request(method, format!("{}{path}", self.url))
+            .timeout(timeout);
+        let request = match body {
+            Value::Null => request,
+            _ if has_query => request.query(&body),
+            _ => request.json(&body),
+        };
+        let response = request.send().await.map_err(|error| {
+            if error.is_connect() {
+                Failure::NotSent
+            } else {
+                Failure::NoResponse
+            }
+        })?;
+        let status = response.status().as_u16();
+        let bytes = response.bytes().await.map_err(|_| Failure::NoResponse)?;
+        let describe =
+            || Failure::Malformed(format!("{status} {}", String::from_utf8_lossy(&bytes)));
+        match (status, serde_json::from_slice::<Value>(&bytes)) {
+            (200..300, body) => Ok(Reply::Success(body.unwrap_or_default())),
+            (_, Ok(mut body)) if is_documented_status(status, &body["error"]["code"]) => {
+                Ok(Reply::Error(body["error"].take()))
+            }
+            _ => Err(describe()),
+        }
+    }
+}
+
+fn is_documented_status(status: u16, code: &Value) -> bool {
+    matches!(
+        (status, code.as_str().unwrap_or_default()),
+        (
+            400,
+            "INVALID_ARGUMENT" | "INVALID_TOKEN" | "REQUEST_EXPIRED"
+        ) | (401, "UNAUTHENTICATED")
+            | (403, "PERMISSION_DENIED")
+            | (404, "NOT_FOUND")
+            | (409, "ALREADY_EXISTS")
+            | (409 | 412, "FAILED_PRECONDITION")
+            | (413, "INVALID_ARGUMENT")
+            | (429, "OVERLOADED")
+            | (503, "NOT_READY" | "UNAVAILABLE")
+            | (504, "OUTCOME_UNKNOWN")
+    )
+}
+
+/// Returns the method, path and body of `request`. Null fields stand for absent ones.
+pub(super) fn encode_request(request: &Request<'_>) -> (Method, String, Value) {
+    let (method, suffix, mut body) = match request.body {
+        RequestBody::Write {
+            request_id,
+            mutation,
+            timeout_ms,
+        } => {
+            let (method, suffix, mut body) = encode_mutation(request, mutation, timeout_ms);
+            body["request_id"] = request_id.to_string().into();
+            (method, suffix, body)
+        }
+        RequestBody::Read(options, query) => {
+            let (method, suffix, mut body) = encode_query(request, query);
+            add_read_options(&mut body, options);
+            (method, suffix, body)
+        }
+    };
+    body["token"] = request.token.into();
+    (
+        method,
+        format!("/v1/collections/{}{suffix}", request.collection),
+        body,
+    )
+}
+
+fn format_ids(keys: &[Key]) -> Value {
+    keys.iter().copied().map(format_id).collect()
+}
+
+fn encode_mutation(
+    request: &Request<'_>,
+    mutation: &Mutation,
+    timeout_ms: u32,
+) -> (Method, &'static str, Value) {
+    match mutation {
+        Mutation::Create(metric) => (
+            Method::PUT,
+            "",
+            json!({"dimension": request.dimension, "metric": metric}),
+        ),
+        Mutation::Drop => (Method::DELETE, "", json!({})),
+        Mutation::Rows(changes) => {
+            let upserts = changes.upserts.iter().map(|&(key, version)| {
+                json!({
+                    "id": format_id(key),
+                    "vector": request.build_vector(changes, version),
+                    "attributes": generate_attributes(version),
+                })
+            });
+            let body = json!({
+                "upserts": upserts.collect::<Value>(),
+                "deletes": format_ids(&changes.deletes),
+                "timeout_ms": timeout_ms,
+            });
+            (Method::POST, "/write", body)
+        }
+    }
+}
+
+fn encode_query(request: &Request<'_>, query: &Query) -> (Method, &'static str, Value) {
+    match query {
+        Query::Describe => (Method::GET, "", json!({})),
+        Query::Get(keys) => (Method::POST, "/get", json!({"ids": format_ids(keys)})),
+        Query::Search(search) => {
+            let body = json!({
+                "vector": search.vector.generate(request.dimension),
+                "k": search.k,
+                "filter": search.filter.map(Filter::to_json),
+                "exact": search.is_exact.then_some(true),
+                "include_attributes": (!search.includes_attributes).then_some(false),
+            });
+            (Method::POST, "/search", body)
+        }
+    }
+}
+
+fn add_read_options(body: &mut Value, options: &ReadOptions) {
+    body["on_lag"] = json!(options.on_lag);
+    body["consistency"] = options.is_strong.then_some("strong").into();
+    body["max_staleness_ms"] = options.max_staleness_ms.into();
+    body["timeout_ms"] = options.timeout_ms.into();
+}

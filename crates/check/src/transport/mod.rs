@@ -1,0 +1,158 @@
+//! Sends single requests to one node, over HTTP or a multiplexed gRPC stream.
+//!
+//! Nothing here retries, routes or follows a token, so every request on the wire is one operation
+//! in the history, and a fault in the client library cannot hide a fault in the server.
+
+mod grpc;
+mod http;
+mod response;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+pub use reqwest::Method;
+pub use response::{Reply, decode_answer, decode_commit, parse_timestamp};
+use serde_json::Value;
+
+use crate::history::{Failure, Mutation, Query, ReadOptions, RowChanges};
+use crate::rows::{Version, generate_vector};
+
+/// The timeout of requests that only observe or configure a node.
+const CONTROL_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Credentials for a secured cluster.
+#[derive(Clone, Default, clap::Args)]
+pub struct Credentials {
+    /// API key that may create and drop collections
+    #[arg(long, env = "TIDEGATE_API_KEY", hide_env_values = true)]
+    pub api_key: Option<String>,
+    /// PEM file with the certificate authority of https URLs
+    #[arg(long)]
+    pub tls_ca: Option<PathBuf>,
+}
+
+/// The protocol of one request.
+#[derive(Clone, Copy, Debug)]
+pub enum Protocol {
+    /// HTTP/1.1 with JSON.
+    Http,
+    /// The `Multiplex` gRPC stream.
+    Grpc,
+}
+
+/// One request of the workload.
+pub struct Request<'request> {
+    /// The name of the collection.
+    pub collection: &'request str,
+    /// The dimension of the collection.
+    pub dimension: usize,
+    /// The session token.
+    pub token: Option<&'request str>,
+    /// The operation.
+    pub body: RequestBody<'request>,
+}
+
+/// The operation in a [`Request`].
+#[derive(Clone, Copy)]
+pub enum RequestBody<'request> {
+    /// A write.
+    Write {
+        /// Its `request_id`.
+        request_id: uuid::Uuid,
+        /// The change.
+        mutation: &'request Mutation,
+        /// Its `timeout_ms`.
+        timeout_ms: u32,
+    },
+    /// A read.
+    Read(&'request ReadOptions, &'request Query),
+}
+
+impl Request<'_> {
+    /// Returns the vector to send for `version`, which is too long in the last row of an invalid write.
+    fn build_vector(&self, changes: &RowChanges, version: Version) -> Vec<f32> {
+        let is_last = changes
+            .upserts
+            .last()
+            .is_some_and(|&(_, last)| last == version);
+        generate_vector(
+            version,
+            self.dimension + usize::from(changes.is_invalid && is_last),
+        )
+    }
+}
+
+/// The connections to one node.
+pub struct Endpoint {
+    url: String,
+    http: http::HttpTransport,
+    grpc: grpc::GrpcTransport,
+}
+
+impl Endpoint {
+    /// Prepares connections to `url`. They are opened on first use, and again after they break.
+    pub fn new(url: &str, credentials: &Credentials) -> Result<Self> {
+        let url = url.trim_end_matches('/').to_owned();
+        let authority = match &credentials.tls_ca {
+            Some(path) => {
+                Some(std::fs::read(path).with_context(|| format!("cannot read tls_ca {path:?}"))?)
+            }
+            None => None,
+        };
+        let api_key = credentials.api_key.as_deref();
+        Ok(Self {
+            http: http::HttpTransport::new(&url, api_key, authority.as_deref())?,
+            grpc: grpc::GrpcTransport::new(&url, api_key, authority.as_deref())?,
+            url,
+        })
+    }
+
+    /// Returns the base URL.
+    pub fn get_url(&self) -> &str {
+        &self.url
+    }
+
+    /// Sends one request and waits at most `timeout` for its response.
+    pub async fn send_request(
+        &self,
+        request: &Request<'_>,
+        protocol: Protocol,
+        timeout: Duration,
+    ) -> Result<Reply, Failure> {
+        match protocol {
+            Protocol::Http => {
+                let (method, path, body) = http::encode_request(request);
+                self.send_json(method, &path, body, timeout).await
+            }
+            Protocol::Grpc => tokio::time::timeout(timeout, self.grpc.send_request(request))
+                .await
+                .unwrap_or(Err(Failure::NoResponse)),
+        }
+    }
+
+    /// Sends `body` to `path`. For `GET` and `DELETE`, its fields become query parameters.
+    pub async fn send_json(
+        &self,
+        method: Method,
+        path: &str,
+        body: Value,
+        timeout: Duration,
+    ) -> Result<Reply, Failure> {
+        self.http.send_json(method, path, body, timeout).await
+    }
+
+    /// Sends a request that observes or configures the node, and requires it to succeed.
+    pub async fn send_control(&self, method: Method, path: &str, body: Value) -> Result<Value> {
+        match self.send_json(method, path, body, CONTROL_TIMEOUT).await {
+            Ok(Reply::Success(body)) => Ok(body),
+            other => bail!("{}{path} failed: {other:?}", self.url),
+        }
+    }
+
+    /// Returns the body of `GET /v1/status`.
+    pub async fn get_status(&self) -> Result<Value> {
+        self.send_control(Method::GET, "/v1/status", Value::Null)
+            .await
+    }
+}

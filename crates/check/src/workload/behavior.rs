@@ -1,0 +1,251 @@
+//! What a session does in one step: a read, a write with its retries and copies, or a drop.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use tokio::sync::Semaphore;
+use tokio::time::sleep;
+use uuid::Uuid;
+
+use super::WorkloadOptions;
+use super::generator::{Generator, VOLATILE_COLLECTION};
+use super::recorder::{Caller, Recorder};
+use crate::history::{Failure, Mutation, Query, Timestamp};
+use crate::rows::{Key, Metric, Version};
+
+/// Bounds the writes that are being retried during an outage, so that reads continue.
+const MAX_PENDING_WRITES: usize = 40;
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// The mean number of steps per second that drop and re-create the volatile collection.
+const DROPS_PER_SECOND: f64 = 0.7;
+
+/// The state that all steps share.
+pub(super) struct Context {
+    pub options: WorkloadOptions,
+    pub recorder: Recorder,
+    pub generator: Generator,
+    write_permits: Semaphore,
+    drop_permit: Semaphore,
+    /// Closed when the workload stops, which sends the remaining late copies at once.
+    pub stop_signal: Semaphore,
+}
+
+impl Context {
+    pub(super) fn new(options: WorkloadOptions) -> anyhow::Result<Self> {
+        Ok(Self {
+            recorder: Recorder::new(options.clone())?,
+            generator: Generator::new(&options),
+            options,
+            write_permits: Semaphore::new(MAX_PENDING_WRITES),
+            drop_permit: Semaphore::new(1),
+            stop_signal: Semaphore::new(0),
+        })
+    }
+}
+
+/// One step of one session. Steps of a session overlap freely.
+pub(super) struct Step {
+    context: Arc<Context>,
+    rng: StdRng,
+    caller: Caller,
+}
+
+impl Step {
+    pub(super) fn new(context: Arc<Context>, seed: u64) -> Self {
+        let mut rng = StdRng::seed_from_u64(seed);
+        // The minimum of two draws makes low-numbered sessions busy enough to overlap themselves.
+        let sessions = 0..context.options.sessions;
+        let caller = Caller {
+            session: rng
+                .random_range(sessions.clone())
+                .min(rng.random_range(sessions)),
+            collection: Generator::draw_collection(&mut rng),
+            sends_token: rng.random_bool(0.85),
+        };
+        Self {
+            context,
+            rng,
+            caller,
+        }
+    }
+
+    /// Directs the step at `collection`, with the session's token.
+    pub(super) fn with_collection(mut self, collection: u8) -> Self {
+        (self.caller.collection, self.caller.sends_token) = (collection, true);
+        self
+    }
+
+    pub(super) async fn run(mut self) {
+        let drop_probability = DROPS_PER_SECOND / f64::from(self.context.options.rate);
+        if self.rng.random_bool(drop_probability.min(0.05)) {
+            self.with_collection(VOLATILE_COLLECTION)
+                .recreate_collection()
+                .await;
+        } else if self.rng.random_bool(0.35) {
+            self.write_rows().await;
+        } else {
+            let query = self
+                .context
+                .generator
+                .draw_query(self.caller.collection, &mut self.rng);
+            self.read(query).await;
+        }
+    }
+
+    async fn read(&mut self, query: Query) {
+        let route = self.context.recorder.choose_route(&mut self.rng);
+        let options = Generator::draw_read_options(&mut self.rng);
+        // The outcome is in the history.
+        let _ = self
+            .context
+            .recorder
+            .send_read(self.caller, &route, options, query)
+            .await;
+    }
+
+    async fn write_rows(&mut self) {
+        let context = self.context.clone();
+        let Ok(permit) = context.write_permits.try_acquire() else {
+            return;
+        };
+        let (generator, collection) = (&context.generator, self.caller.collection);
+        let keys = generator.draw_keys(collection, &mut self.rng);
+        let previous_version = generator.get_latest_version(collection, keys[0]);
+        let mut changes = generator.draw_changes(collection, &keys, &mut self.rng);
+        let new_version = changes
+            .upserts
+            .choose(&mut self.rng)
+            .map(|&(_, version)| version);
+        let has_receipt = collection != VOLATILE_COLLECTION && self.rng.random_bool(0.08);
+        if has_receipt {
+            changes.upserts.push(generator.create_receipt(collection));
+        }
+        let (request_id, mutation) = (Uuid::now_v7(), Mutation::Rows(changes));
+
+        let mut result = self.send_first_copies(request_id, &mutation).await;
+        let must_retry = match &result {
+            Err(failure) if failure.is_indefinite() => !has_receipt,
+            Err(failure) => failure.is_transient() && self.rng.random(),
+            Ok(_) => false,
+        };
+        if must_retry {
+            result = self.retry_write(request_id, &mutation).await;
+        }
+        drop(permit);
+        if result.is_ok() {
+            self.read_after_write(keys, new_version, previous_version)
+                .await;
+            if self.rng.random_bool(0.05) {
+                self.send_late_copy(request_id, &mutation).await;
+            }
+        }
+    }
+
+    /// Sends a write once, or to two nodes at once. Returns the result that says most about it.
+    async fn send_first_copies(
+        &mut self,
+        request_id: Uuid,
+        mutation: &Mutation,
+    ) -> Result<Timestamp, Failure> {
+        let recorder = &self.context.recorder;
+        let copy_count = if self.rng.random_bool(0.06) { 2 } else { 1 };
+        let mut routes =
+            Vec::from_iter((0..copy_count).map(|_| recorder.choose_route(&mut self.rng)));
+        if self.rng.random_bool(0.08) {
+            routes[0].cancel_after = Some(Duration::from_micros(self.rng.random_range(0..3000)));
+        }
+        let copies = routes
+            .iter()
+            .map(|route| recorder.send_write(self.caller, route, request_id, mutation));
+        let results = futures::future::join_all(copies).await.into_iter();
+        let result = results.max_by_key(|result| match result {
+            Ok(_) => 2,
+            Err(failure) => u8::from(failure.is_indefinite()),
+        });
+        result.expect("at least one copy was sent")
+    }
+
+    /// Sends copies of a write to random nodes until one gets a final result.
+    pub(super) async fn retry_write(
+        &mut self,
+        request_id: Uuid,
+        mutation: &Mutation,
+    ) -> Result<Timestamp, Failure> {
+        let recorder = &self.context.recorder;
+        loop {
+            let route = recorder.choose_route(&mut self.rng);
+            match recorder
+                .send_write(self.caller, &route, request_id, mutation)
+                .await
+            {
+                Err(failure)
+                    if failure.is_transient() && !matches!(failure, Failure::Malformed(_)) =>
+                {
+                    sleep(RETRY_INTERVAL.mul_f64(self.rng.random_range(0.2..2.0))).await;
+                }
+                result => return result,
+            }
+        }
+    }
+
+    /// Looks for what the write added and removed, on any node and sometimes in another session.
+    async fn read_after_write(&mut self, keys: Vec<Key>, new: Option<Version>, previous: Version) {
+        if self.rng.random_bool(0.15) {
+            let session = self.rng.random_range(0..self.context.options.sessions);
+            self.context
+                .recorder
+                .hand_over_token(self.caller.session, session);
+            self.caller.session = session;
+        }
+        let query = match (self.rng.random_range(0..4), new) {
+            (0, _) => Query::Get(keys),
+            (1 | 2, Some(new)) => Query::Search(Generator::draw_search(new, &mut self.rng)),
+            _ => Query::Search(Generator::draw_search(previous, &mut self.rng)),
+        };
+        self.read(query).await;
+    }
+
+    /// Repeats an acknowledged write after 10 ms to 5 minutes, inside or beyond the deduplication window.
+    async fn send_late_copy(&mut self, request_id: Uuid, mutation: &Mutation) {
+        let delay = Duration::from_millis(10 << self.rng.random_range(0..16));
+        let _ = tokio::time::timeout(delay, self.context.stop_signal.acquire()).await;
+        let route = self.context.recorder.choose_route(&mut self.rng);
+        let _ = self
+            .context
+            .recorder
+            .send_write(self.caller, &route, request_id, mutation)
+            .await;
+    }
+
+    async fn recreate_collection(&mut self) {
+        let context = self.context.clone();
+        let Ok(permit) = context.drop_permit.try_acquire() else {
+            return;
+        };
+        let drop_id = Uuid::now_v7();
+        let drop_result = self.retry_write(drop_id, &Mutation::Drop).await;
+        context
+            .generator
+            .volatile_generation
+            .fetch_add(1, Ordering::Relaxed);
+        self.read(Query::Describe).await;
+        sleep(Duration::from_millis(self.rng.random_range(0..150))).await;
+        // The second request either repeats the settings or gets ALREADY_EXISTS.
+        for _ in 0..2 {
+            let metric = Metric::ALL[self.rng.random_range(0..Metric::ALL.len())];
+            let _ = self
+                .retry_write(Uuid::now_v7(), &Mutation::Create(metric))
+                .await;
+            let search = Generator::draw_search(0, &mut self.rng);
+            self.read(Query::Search(search)).await;
+        }
+        drop(permit);
+        if drop_result.is_ok() {
+            self.send_late_copy(drop_id, &Mutation::Drop).await;
+        }
+    }
+}

@@ -1,0 +1,188 @@
+//! A random workload that records a history.
+//!
+//! Steps start at a fixed rate whether or not earlier ones have finished, so requests overlap within
+//! a session and a stalled node does not stall the load. Three collections, one for each metric,
+//! hold contended and uncontended rows; a fourth is dropped and re-created continually.
+//!
+//! A write with an unknown outcome is either retried until it has a result, or carries a receipt
+//! row that the final read-back looks for. So nearly every write ends up with a known outcome, and
+//! the checker can compare nearly every row.
+
+mod behavior;
+mod generator;
+mod read_back;
+mod recorder;
+mod session;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context as _, Result, anyhow, ensure};
+use clap::value_parser;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tokio::task::{JoinHandle, JoinSet};
+use tokio::time::{MissedTickBehavior, timeout};
+use uuid::Uuid;
+
+use crate::history::{History, Mutation, RowChanges};
+use crate::rows::Metric;
+use crate::transport::Endpoint;
+use crate::wait::{PROGRESS_TIMEOUT, wait_until};
+use behavior::{Context, Step};
+use generator::STABLE_COLLECTION_COUNT;
+
+/// Above this many unfinished steps, new ones are skipped. Steps that wait to send a late copy count.
+const MAX_PENDING_STEPS: usize = 5000;
+const ROWS_PER_LOAD_WRITE: usize = 500;
+const TICK_INTERVAL: Duration = Duration::from_millis(2);
+
+/// The shape of the workload.
+#[derive(Clone, Debug, clap::Args)]
+pub struct WorkloadOptions {
+    /// Seed of the workload and of the fault schedule
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// Steps per second; a step is a read, or a write and the reads that follow it
+    #[arg(long, default_value_t = 1000, value_parser = value_parser!(u32).range(1..))]
+    pub rate: u32,
+    /// Number of sessions
+    #[arg(long, default_value_t = 100, value_parser = value_parser!(u32).range(1..))]
+    pub sessions: u32,
+    /// Ids in each of the three long-lived collections
+    #[arg(long, default_value_t = 20_000, value_parser = value_parser!(u64).range(1..))]
+    pub rows: u64,
+    /// Dimension of the vectors
+    #[arg(long, default_value_t = 16)]
+    pub dimension: usize,
+    /// Prefix of the collection names; the collections must not hold rows from another run
+    #[arg(long, default_value = "check")]
+    pub collection_prefix: String,
+    /// Distinguishes processes that record one run together
+    #[arg(long, default_value_t = 0)]
+    pub recorder: u8,
+}
+
+/// A running workload. Dropping it stops the load and discards the history.
+pub struct Workload {
+    context: Arc<Context>,
+    driver: JoinHandle<()>,
+}
+
+impl Workload {
+    /// Creates and fills the collections through `endpoints`, then starts the load.
+    pub async fn start(options: WorkloadOptions, endpoints: Vec<Arc<Endpoint>>) -> Result<Self> {
+        ensure!(!endpoints.is_empty(), "the workload needs at least one URL");
+        let context = Arc::new(Context::new(options)?);
+        context.recorder.set_endpoints(endpoints).await;
+        for collection in 0..STABLE_COLLECTION_COUNT {
+            load_collection(&context, collection).await?;
+        }
+        Ok(Self {
+            driver: tokio::spawn(drive_steps(context.clone())),
+            context,
+        })
+    }
+
+    /// Replaces the nodes that receive requests, after a membership change.
+    pub async fn set_endpoints(&self, endpoints: Vec<Arc<Endpoint>>) {
+        self.context.recorder.set_endpoints(endpoints).await;
+    }
+
+    /// Waits until `count` more writes have been acknowledged and `count` more reads answered.
+    pub async fn wait_for_progress(&self, count: u64) -> Result<()> {
+        let recorder = &self.context.recorder;
+        let wait_for_counter = async |counter: &AtomicU64, description: &str| {
+            let expected = counter.load(Ordering::Relaxed) + count;
+            wait_until(&format!("{count} more {description}"), async || {
+                ensure!(counter.load(Ordering::Relaxed) >= expected, "too few");
+                Ok(())
+            })
+            .await
+        };
+        tokio::try_join!(
+            wait_for_counter(&recorder.acknowledged_write_count, "acknowledged writes"),
+            wait_for_counter(&recorder.answered_read_count, "answered reads"),
+        )?;
+        Ok(())
+    }
+
+    /// Stops the load, lets retries finish, and reads every row back from every node.
+    ///
+    /// The cluster must be healthy. If it does not respond, the error is returned beside the
+    /// history, which is still worth checking.
+    pub async fn finish(mut self) -> (History, Result<()>) {
+        self.context.stop_signal.close();
+        let result = async {
+            timeout(PROGRESS_TIMEOUT, &mut self.driver)
+                .await
+                .context("writes are still failing")??;
+            let read_back = read_back::read_back_rows(&self.context);
+            timeout(PROGRESS_TIMEOUT, read_back)
+                .await
+                .context("a node did not answer the read-back")
+        };
+        let result = result.await;
+        (self.abort(), result)
+    }
+
+    /// Stops the load at once. Requests in flight are recorded as having got no response.
+    pub fn abort(self) -> History {
+        self.driver.abort();
+        self.context.recorder.take_history()
+    }
+}
+
+impl Drop for Workload {
+    fn drop(&mut self) {
+        self.driver.abort();
+    }
+}
+
+async fn load_collection(context: &Arc<Context>, collection: u8) -> Result<()> {
+    let mut step = Step::new(context.clone(), collection.into()).with_collection(collection);
+    let keys = context.generator.list_keys(collection);
+    let row_writes = keys.chunks(ROWS_PER_LOAD_WRITE).map(|keys| {
+        let upserts = keys
+            .iter()
+            .map(|&key| context.generator.create_upsert(collection, key));
+        Mutation::Rows(RowChanges {
+            upserts: upserts.collect(),
+            ..RowChanges::default()
+        })
+    });
+    let mut mutations = vec![Mutation::Create(Metric::ALL[usize::from(collection)])];
+    mutations.extend(row_writes);
+    for mutation in mutations {
+        timeout(
+            PROGRESS_TIMEOUT,
+            step.retry_write(Uuid::now_v7(), &mutation),
+        )
+        .await
+        .context("the cluster accepts no writes")?
+        .map_err(|failure| anyhow!("cannot load collection {collection}: {failure:?}"))?;
+    }
+    Ok(())
+}
+
+async fn drive_steps(context: Arc<Context>) {
+    let options = &context.options;
+    let mut rng = StdRng::seed_from_u64(options.seed ^ u64::from(options.recorder) << 56);
+    let mut ticks = tokio::time::interval(TICK_INTERVAL);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    let mut steps = JoinSet::new();
+    let mut due_step_count = 0.0;
+    while !context.stop_signal.is_closed() {
+        ticks.tick().await;
+        while steps.try_join_next().is_some() {}
+        due_step_count += f64::from(options.rate) * TICK_INTERVAL.as_secs_f64();
+        while due_step_count >= 1.0 {
+            due_step_count -= 1.0;
+            if steps.len() < MAX_PENDING_STEPS && context.recorder.has_capacity() {
+                steps.spawn(Step::new(context.clone(), rng.random()).run());
+            }
+        }
+    }
+    steps.join_all().await;
+}

@@ -1,0 +1,71 @@
+//! After the faults have ended, reads every row from every node, for P1 and for replica divergence.
+
+use std::time::Duration;
+
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+use super::behavior::Context;
+use super::generator::{Generator, VOLATILE_COLLECTION};
+use super::recorder::{Caller, Route};
+use crate::history::{OnLag, Query, ReadOptions, Search};
+use crate::transport::Protocol;
+
+const KEYS_PER_GET: usize = 1000;
+const SEARCHES_PER_COLLECTION: u64 = 10;
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Returns once every node has itself answered a strong get of every key and a few searches.
+pub(super) async fn read_back_rows(context: &Context) {
+    let readers = context
+        .recorder
+        .list_targets()
+        .into_iter()
+        .map(async |target| {
+            let route = Route {
+                target,
+                protocol: Protocol::Grpc,
+                cancel_after: None,
+            };
+            for collection in 0..=VOLATILE_COLLECTION {
+                read_back_collection(context, &route, collection).await;
+            }
+        });
+    futures::future::join_all(readers).await;
+}
+
+async fn read_back_collection(context: &Context, route: &Route, collection: u8) {
+    let caller = Caller {
+        session: 0,
+        collection,
+        sends_token: true,
+    };
+    let options = ReadOptions {
+        on_lag: OnLag::Wait,
+        is_strong: true,
+        max_staleness_ms: None,
+        timeout_ms: Some(5000),
+        is_read_back: true,
+    };
+    let mut rng = StdRng::seed_from_u64(collection.into());
+    let keys = context.generator.list_keys(collection);
+    let gets = keys
+        .chunks(KEYS_PER_GET)
+        .map(|keys| Query::Get(keys.to_vec()));
+    let searches = (0..SEARCHES_PER_COLLECTION).map(|version| {
+        Query::Search(Search {
+            k: 1000,
+            ..Generator::draw_search(version, &mut rng)
+        })
+    });
+    for query in Vec::from_iter(gets.chain(searches)) {
+        while context
+            .recorder
+            .send_read(caller, route, options, query.clone())
+            .await
+            .is_err()
+        {
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        }
+    }
+}

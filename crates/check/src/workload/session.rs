@@ -1,0 +1,118 @@
+//! A session's token, and an independent record of the rows that P8 requires it to name.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use tidegate_core::SessionToken;
+
+use crate::history::Timestamp;
+use crate::rows::Key;
+
+const MAX_OWN_ROWS: usize = 16;
+/// Just inside the promised 2 s, so that rounding at the boundary is not judged.
+const OWN_ROW_WINDOW: Duration = Duration::from_millis(1998);
+
+/// What a session knows. Cloning it hands the token to another session or request.
+#[derive(Clone, Default)]
+pub(super) struct SessionState {
+    pub token: Option<SessionToken>,
+    /// The upserting writes that may still be named, newest first.
+    upserts: Vec<OwnUpsert>,
+}
+
+#[derive(Clone)]
+struct OwnUpsert {
+    commit: Timestamp,
+    collection: u8,
+    keys: Vec<Key>,
+}
+
+impl SessionState {
+    /// Replaces the token with one that a response returned for it.
+    pub(super) fn with_token(&self, token: SessionToken) -> Self {
+        Self {
+            token: Some(token),
+            upserts: self.upserts.clone(),
+        }
+    }
+
+    /// Notes an acknowledged write that upserted `keys`.
+    pub(super) fn record_upsert(&mut self, commit: Timestamp, collection: u8, keys: Vec<Key>) {
+        if !keys.is_empty() {
+            self.upserts.push(OwnUpsert {
+                commit,
+                collection,
+                keys,
+            });
+            self.trim_upserts();
+        }
+    }
+
+    /// Makes this state cover `other`, as a client does for overlapping requests.
+    pub(super) fn merge(&mut self, other: &Self) -> tidegate_core::Result<()> {
+        match (&mut self.token, &other.token) {
+            (Some(token), Some(other)) => token.merge(other)?,
+            (None, other) => self.token.clone_from(other),
+            (Some(_), None) => {}
+        }
+        self.upserts.extend_from_slice(&other.upserts);
+        self.trim_upserts();
+        Ok(())
+    }
+
+    /// Keeps the writes inside the window, through the first that does not fit in the token.
+    fn trim_upserts(&mut self) {
+        self.upserts
+            .sort_unstable_by_key(|upsert| Reverse(upsert.commit));
+        self.upserts.dedup_by_key(|upsert| upsert.commit);
+        let Some(newest) = self.upserts.first().map(|upsert| upsert.commit) else {
+            return;
+        };
+        let mut newer_row_count = 0;
+        self.upserts.retain(|upsert| {
+            let age = tidegate_core::Timestamp(newest)
+                .saturating_duration_since(tidegate_core::Timestamp(upsert.commit));
+            let has_room = newer_row_count <= MAX_OWN_ROWS;
+            newer_row_count += upsert.keys.len();
+            has_room && age <= OWN_ROW_WINDOW
+        });
+    }
+
+    /// Returns the keys in `collection` that the token must name.
+    ///
+    /// P8 does not say which rows of a write are named if only some fit, so none of them is required.
+    pub(super) fn list_own_keys(&self, collection: u8) -> Vec<Key> {
+        let mut row_count = 0;
+        self.upserts
+            .iter()
+            .take_while(|upsert| {
+                row_count += upsert.keys.len();
+                row_count <= MAX_OWN_ROWS
+            })
+            .filter(|upsert| upsert.collection == collection)
+            .flat_map(|upsert| upsert.keys.iter().copied())
+            .collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at_millis(unix_millis: u64) -> Timestamp {
+        tidegate_core::Timestamp::from_unix_millis(unix_millis).0
+    }
+
+    #[test]
+    fn requires_only_whole_recent_writes_that_fit() {
+        let mut state = SessionState::default();
+        state.record_upsert(at_millis(1000), 0, vec![1]);
+        state.record_upsert(at_millis(2500), 0, vec![2]);
+        state.record_upsert(at_millis(2600), 1, vec![3]);
+        assert_eq!(state.list_own_keys(0), [2, 1]);
+        state.record_upsert(at_millis(3500), 0, vec![4]);
+        assert_eq!(state.list_own_keys(0), [4, 2]);
+        state.record_upsert(at_millis(3000), 0, (10..30).collect());
+        assert_eq!(state.list_own_keys(0), [4]);
+    }
+}
