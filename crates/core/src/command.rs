@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize, Serializer};
 use smallvec::SmallVec;
 
-use crate::{CollectionSettings, Error, Result};
+use crate::{CollectionSettings, Error, IndexKind, Result, Timestamp};
 
 /// One atomic change.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -30,6 +30,46 @@ pub enum Operation<'a> {
     /// Changes rows.
     #[serde(borrow)]
     Write(Write<'a>),
+    /// Selects the structure of the vector index. `None` selects the default.
+    SetIndexKind(Option<IndexKind>),
+    /// Changes rows depending on their current state.
+    #[serde(borrow)]
+    ConditionalWrite(ConditionalWrite<'a>),
+}
+
+/// A [`Write`] with attribute updates, conditions and a filter. All of it applies, or none.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ConditionalWrite<'a> {
+    /// Upserts and deletes.
+    #[serde(borrow)]
+    pub write: Write<'a>,
+    /// Changes to existing rows that `write` does not name.
+    #[serde(borrow)]
+    pub updates: Vec<AttributeUpdate<'a>>,
+    /// Tested before any change. They may name any row.
+    #[serde(borrow)]
+    pub conditions: Vec<Condition<'a>>,
+    /// A filter as JSON text. The rows that match it before this command are deleted, and then the
+    /// other changes apply, so a row that is also upserted or updated exists afterwards.
+    pub delete_filter: Option<&'a str>,
+}
+
+/// Changes attributes of an existing row and keeps its vector.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AttributeUpdate<'a> {
+    /// The row id.
+    pub id: &'a str,
+    /// A compact JSON object. Each key replaces the row's key of that name; `null` removes it.
+    pub attributes: &'a str,
+}
+
+/// Requires a row to be at a known version.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Condition<'a> {
+    /// The row id.
+    pub id: &'a str,
+    /// The expected commit timestamp of the row. [`Timestamp::ZERO`] requires the row to be absent.
+    pub commit_timestamp: Timestamp,
 }
 
 /// Changes to rows with distinct ids.

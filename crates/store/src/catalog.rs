@@ -1,0 +1,61 @@
+//! The set of collections at one timestamp.
+
+use std::sync::Arc;
+
+use rpds::RedBlackTreeMapSync;
+use serde::{Deserialize, Serialize};
+use tidegate_core::{CollectionId, CollectionSettings, IndexKind};
+
+use crate::table::Table;
+
+/// The definition of a collection. Its encoding is part of the stored format.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Collection {
+    /// The creation timestamp.
+    pub id: CollectionId,
+    /// Unique among the collections that exist at one timestamp.
+    pub name: String,
+    /// Fixed at creation.
+    pub settings: CollectionSettings,
+    /// The structure of the vector index, or `None` for the default.
+    pub index_kind: Option<IndexKind>,
+}
+
+#[derive(Clone)]
+pub(crate) struct CatalogEntry {
+    pub collection: Arc<Collection>,
+    pub table: Arc<Table>,
+}
+
+/// A persistent map: a clone shares its nodes, so each version costs O(log n) memory.
+#[derive(Clone, Default)]
+pub(crate) struct Catalog {
+    by_name: RedBlackTreeMapSync<String, CatalogEntry>,
+    by_id: RedBlackTreeMapSync<CollectionId, CatalogEntry>,
+}
+
+impl Catalog {
+    pub fn insert(&mut self, entry: CatalogEntry) {
+        self.by_name
+            .insert_mut(entry.collection.name.clone(), entry.clone());
+        self.by_id.insert_mut(entry.collection.id, entry);
+    }
+
+    pub fn remove(&mut self, collection: &Collection) {
+        self.by_name.remove_mut(&collection.name);
+        self.by_id.remove_mut(&collection.id);
+    }
+
+    pub fn find_by_name(&self, name: &str) -> Option<&CatalogEntry> {
+        self.by_name.get(name)
+    }
+
+    pub fn find_by_id(&self, id: CollectionId) -> Option<&CatalogEntry> {
+        self.by_id.get(&id)
+    }
+
+    /// Returns the entries in name order.
+    pub fn iter(&self) -> impl Iterator<Item = &CatalogEntry> {
+        self.by_name.values()
+    }
+}

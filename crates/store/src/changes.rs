@@ -1,0 +1,88 @@
+//! The change stream, from which indexes are derived.
+
+use std::sync::Arc;
+
+use tidegate_core::{CollectionId, Timestamp};
+
+use crate::pins::{PinId, PinRegistry};
+use crate::{Collection, Snapshot};
+
+/// The effect of one applied batch. A collection that it both creates and drops is left out.
+#[derive(Clone, Debug, Default)]
+pub struct ChangeBatch {
+    /// The applied timestamp after the batch.
+    pub timestamp: Timestamp,
+    /// New collections.
+    pub created: Vec<Arc<Collection>>,
+    /// Older collections whose index kind changed.
+    pub updated: Vec<Arc<Collection>>,
+    /// Collections that no longer exist. They are not in `tables`.
+    pub dropped: Vec<CollectionId>,
+    /// One entry for each collection whose rows changed.
+    pub tables: Vec<TableChanges>,
+}
+
+/// The changes to one collection, in timestamp order. A slot can be in both lists.
+#[derive(Clone, Debug)]
+pub struct TableChanges {
+    /// The collection.
+    pub collection: CollectionId,
+    /// Slots of new versions.
+    pub inserted: Vec<u32>,
+    /// Slots of versions that were overwritten or deleted.
+    pub expired: Vec<u32>,
+}
+
+/// Receives the change stream on the thread that applies the log, so it must return quickly.
+///
+/// The store holds no lock during a call. One call can still arrive after the [`Subscription`] was
+/// dropped, so each subscription needs its own listener.
+pub trait ChangeListener: Send + Sync {
+    /// Reports a batch, possibly without changes, after its timestamp became available to pins.
+    fn on_changes(&self, batch: &ChangeBatch);
+
+    /// Reports that a checkpoint replaced all tables. The subscription has ended.
+    fn on_reset(&self);
+}
+
+/// Retains expired versions until the subscriber releases them, and pins past timestamps.
+///
+/// Dropping it ends the stream and releases everything that no snapshot holds.
+pub struct Subscription {
+    pub(crate) registry: Arc<PinRegistry>,
+    pub(crate) id: PinId,
+}
+
+impl Subscription {
+    /// Returns a snapshot at `timestamp`, without allocating.
+    ///
+    /// Returns `None` if `timestamp` is below the floor or not applied yet, or after a reset.
+    pub fn pin(&self, timestamp: Timestamp) -> Option<Snapshot> {
+        self.registry.pin_at(self.id, timestamp).map(Snapshot)
+    }
+
+    /// Returns a snapshot at the applied timestamp through which every unreleased version is
+    /// readable too, or `None` after a reset. [`raise_floor`](Self::raise_floor) does not count it.
+    pub fn pin_retained(&self) -> Option<Snapshot> {
+        self.registry.pin_retained(self.id).map(Snapshot)
+    }
+
+    /// Makes [`pin`](Self::pin) refuse timestamps below `floor`.
+    ///
+    /// Returns the minimum of `floor`, the applied timestamp and the timestamps of the existing
+    /// snapshots from `pin`. No such snapshot sees a version that expired at or before it.
+    pub fn raise_floor(&self, floor: Timestamp) -> Timestamp {
+        self.registry.raise_floor(self.id, floor)
+    }
+
+    /// Allows the reuse of slots that expired at or before `timestamp`, and raises the floor to it.
+    pub fn release_through(&self, timestamp: Timestamp) {
+        self.registry.release_through(self.id, timestamp);
+    }
+}
+
+impl Drop for Subscription {
+    fn drop(&mut self) {
+        drop(self.registry.unsubscribe(self.id));
+    }
+}

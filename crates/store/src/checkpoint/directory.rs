@@ -1,0 +1,178 @@
+//! The store's directory: which checkpoint is current, and which files are obsolete.
+
+use std::collections::HashSet;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
+use std::{fs, io};
+
+use arc_swap::ArcSwapOption;
+
+use super::manifest::{FileId, FileKind, Manifest};
+use super::{Checkpoint, CheckpointFile};
+use crate::file::{
+    FileFormat, TEMPORARY_SUFFIX, add_path, create_corruption_error, create_directory, read_file,
+    sync_directory, write_file,
+};
+
+/// Holds the name of the current manifest, or nothing before the first checkpoint.
+const CURRENT_FILE_NAME: &str = "current";
+const CURRENT_FORMAT: FileFormat = FileFormat {
+    magic: *b"TGCURRNT",
+    version: 1,
+};
+
+fn list_file_names(directory: &Path) -> io::Result<Vec<String>> {
+    let read_names = || -> io::Result<_> {
+        fs::read_dir(directory)?
+            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+            .collect()
+    };
+    read_names().map_err(add_path(directory))
+}
+
+/// Returns the id of the only manifest in `directory`.
+pub(super) fn find_manifest(directory: &Path) -> io::Result<FileId> {
+    let names = list_file_names(directory)?;
+    let files = names.iter().filter_map(|name| FileKind::parse_name(name));
+    match files
+        .filter(|&(kind, _)| kind == FileKind::Manifest)
+        .collect::<Vec<_>>()[..]
+    {
+        [(_, id)] => Ok(id),
+        ref files => {
+            let cause = format!("it must hold 1 manifest, but holds {}", files.len());
+            Err(create_corruption_error(directory, cause))
+        }
+    }
+}
+
+pub(super) struct CheckpointDirectory {
+    pub path: PathBuf,
+    current: Arc<ArcSwapOption<Checkpoint>>,
+    /// Checkpoints that a transfer may still read.
+    published: Vec<Weak<Checkpoint>>,
+    /// Checkpoints whose commit failed. After a crash, any of them can be the current one.
+    uncertain: Vec<Arc<Checkpoint>>,
+}
+
+impl CheckpointDirectory {
+    /// Returns the directory and the id of its current manifest.
+    pub fn open(
+        path: &Path,
+        current: Arc<ArcSwapOption<Checkpoint>>,
+    ) -> io::Result<(Self, Option<FileId>)> {
+        create_directory(path)?;
+        let current_path = path.join(CURRENT_FILE_NAME);
+        let is_store_file =
+            |name: &String| name == CURRENT_FILE_NAME || FileKind::parse_name(name).is_some();
+        if !list_file_names(path)?.iter().any(is_store_file) {
+            write_file(&current_path, CURRENT_FORMAT, &[])?;
+        }
+        let name = read_file(&current_path, CURRENT_FORMAT)?;
+        let manifest_id = match FileKind::parse_name(&String::from_utf8_lossy(&name)) {
+            Some((FileKind::Manifest, id)) => Some(id),
+            None if name.is_empty() => None,
+            _ => {
+                return Err(create_corruption_error(
+                    &current_path,
+                    "it names no manifest",
+                ));
+            }
+        };
+        // A killed process can have renamed the file without making the rename durable.
+        sync_directory(path)?;
+        let directory = Self {
+            path: path.to_owned(),
+            current,
+            published: Vec::new(),
+            uncertain: Vec::new(),
+        };
+        Ok((directory, manifest_id))
+    }
+
+    /// Describes the checkpoint of `manifest`, whose file is in this directory.
+    pub fn describe(&self, id: FileId, manifest: Manifest) -> io::Result<Arc<Checkpoint>> {
+        let manifest_path = id.get_path(FileKind::Manifest, &self.path);
+        let manifest_bytes = fs::metadata(&manifest_path)
+            .map_err(add_path(&manifest_path))?
+            .len();
+        let files = manifest
+            .list_files()
+            .map(|(kind, file)| (file.id.get_name(kind), file.summary.size_bytes));
+        let files = files
+            .chain([(id.get_name(FileKind::Manifest), manifest_bytes)])
+            .map(|(name, size)| CheckpointFile {
+                path: self.path.join(&name),
+                name,
+                size,
+            })
+            .collect();
+        Ok(Arc::new(Checkpoint {
+            timestamp: manifest.timestamp,
+            log_state: manifest.log_state,
+            files,
+        }))
+    }
+
+    /// Makes the checkpoint of `manifest`, all of whose files are durable, the current one.
+    pub fn commit(&mut self, id: FileId, manifest: Manifest) -> io::Result<Arc<Checkpoint>> {
+        let checkpoint = self.describe(id, manifest)?;
+        let name = id.get_name(FileKind::Manifest);
+        let path = self.path.join(CURRENT_FILE_NAME);
+        if let Err(error) = write_file(&path, CURRENT_FORMAT, name.as_bytes()) {
+            // A failure before the rename, such as a full disk, leaves nothing to keep.
+            if read_file(&path, CURRENT_FORMAT).map_or(true, |content| content == name.as_bytes()) {
+                self.uncertain.push(checkpoint);
+            }
+            return Err(error);
+        }
+        self.uncertain.clear();
+        self.publish(&checkpoint);
+        Ok(checkpoint)
+    }
+
+    pub fn publish(&mut self, checkpoint: &Arc<Checkpoint>) {
+        self.published.push(Arc::downgrade(checkpoint));
+        self.current.store(Some(Arc::clone(checkpoint)));
+    }
+
+    /// Moves the files of `manifest` from `source` into this directory, durably.
+    pub fn move_files(&self, source: &Path, id: FileId, manifest: &Manifest) -> io::Result<()> {
+        let names = manifest
+            .list_files()
+            .map(|(kind, file)| file.id.get_name(kind));
+        for name in names.chain([id.get_name(FileKind::Manifest)]) {
+            let path = source.join(&name);
+            fs::File::open(&path)
+                .and_then(|file| file.sync_all())
+                .and_then(|()| fs::rename(&path, self.path.join(&name)))
+                .map_err(add_path(&path))?;
+        }
+        sync_directory(&self.path)
+    }
+
+    /// Removes the store's files that belong to no checkpoint in use. A failure only wastes space
+    /// until the next call.
+    pub fn remove_obsolete_files(&mut self) {
+        self.published
+            .retain(|checkpoint| checkpoint.strong_count() > 0);
+        let published = self.published.iter().filter_map(Weak::upgrade);
+        let checkpoints: Vec<_> = published.chain(self.uncertain.iter().cloned()).collect();
+        let files = checkpoints.iter().flat_map(|checkpoint| &checkpoint.files);
+        let used_names: HashSet<&str> = files.map(|file| file.name.as_str()).collect();
+        let is_obsolete = |name: &&String| {
+            let committed_name = name.strip_suffix(TEMPORARY_SUFFIX).unwrap_or(name);
+            FileKind::parse_name(committed_name).is_some() && !used_names.contains(name.as_str())
+        };
+        let result = list_file_names(&self.path).and_then(|names| {
+            let mut paths = names
+                .iter()
+                .filter(is_obsolete)
+                .map(|name| self.path.join(name));
+            paths.try_for_each(|path| fs::remove_file(&path).map_err(add_path(&path)))
+        });
+        if let Err(error) = result {
+            tracing::warn!(%error, "cannot remove obsolete checkpoint files");
+        }
+    }
+}

@@ -1,0 +1,282 @@
+//! Incremental checkpoints.
+//!
+//! A checkpoint is a manifest and the immutable files that it lists. Each checkpoint writes the rows
+//! and deduplication entries since the previous one, rewrites the live rows of the emptiest
+//! segments, and shares all other files with its predecessor. The manifest has one bit for each
+//! stored row, so deletions need no tombstones and segments have no order.
+//!
+//! A crash at any point leaves a complete checkpoint: the file `current` is replaced only after all
+//! new files are durable, and old files are removed only after that.
+
+mod directory;
+mod load;
+mod manifest;
+mod pacing;
+mod save;
+mod segment;
+
+use std::collections::VecDeque;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak, mpsc};
+use std::thread::{self, JoinHandle};
+use std::time::Instant;
+
+use arc_swap::ArcSwapOption;
+use directory::{CheckpointDirectory, find_manifest};
+use load::load_checkpoint;
+use manifest::{FileKind, Manifest};
+use pacing::{JobControl, Pacer};
+use parking_lot::Mutex;
+use save::SavedState;
+pub(crate) use segment::VectorMoves;
+use tidegate_core::Timestamp;
+
+use crate::deduplication::RequestRecord;
+use crate::state::State;
+use crate::{Snapshot, StoreError, StoreOptions};
+
+/// A checkpoint examines every slot, so at least this many bytes a slot are written between two.
+const MIN_INTERVAL_BYTES_PER_SLOT: u64 = 32;
+
+/// A background checkpoint writes this many times faster than the log grew before it.
+const PACING_FACTOR: f64 = 5.0;
+
+/// The durable state at one timestamp.
+#[derive(Debug)]
+pub struct Checkpoint {
+    /// The applied timestamp.
+    pub timestamp: Timestamp,
+    /// The bytes that the log passed when it started the checkpoint.
+    pub log_state: Vec<u8>,
+    /// Everything that [`install_checkpoint`](crate::StoreWriter::install_checkpoint) needs.
+    pub files: Vec<CheckpointFile>,
+}
+
+/// An immutable file of a checkpoint.
+#[derive(Clone, Debug)]
+pub struct CheckpointFile {
+    /// The file name. Files with equal names have equal content, on every replica.
+    pub name: String,
+    /// The location on this replica.
+    pub path: PathBuf,
+    /// The size in bytes.
+    pub size: u64,
+}
+
+pub(crate) struct CheckpointJob {
+    pub snapshot: Snapshot,
+    pub log_state: Vec<u8>,
+    /// The deduplication entries since the previous job.
+    pub requests: Vec<RequestRecord>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Pacing {
+    Background,
+    FullSpeed,
+}
+
+pub(crate) type Completion = Box<dyn FnOnce(Result<Arc<Checkpoint>, StoreError>) + Send>;
+
+type Task = Box<dyn FnOnce() + Send>;
+
+struct Storage {
+    directory: CheckpointDirectory,
+    saved_state: SavedState,
+}
+
+/// The state that the writer shares with the checkpoint thread.
+struct Shared {
+    storage: Mutex<Storage>,
+    /// Only changed by the checkpoint thread while it holds `storage`.
+    vector_moves: Mutex<VecDeque<VectorMoves>>,
+}
+
+impl Shared {
+    fn run_job(&self, job: CheckpointJob, mut pacer: Pacer) -> Result<Arc<Checkpoint>, StoreError> {
+        let Storage {
+            directory,
+            saved_state,
+        } = &mut *self.storage.lock();
+        let result =
+            saved_state
+                .save(job, directory, &mut pacer)
+                .map(|(checkpoint, vector_moves)| {
+                    self.vector_moves.lock().extend(vector_moves);
+                    checkpoint
+                });
+        directory.remove_obsolete_files();
+        result
+    }
+}
+
+/// Schedules checkpoints and owns the thread that writes them.
+pub(crate) struct Checkpointer {
+    options: StoreOptions,
+    shared: Arc<Shared>,
+    worker: Option<(mpsc::Sender<Task>, JoinHandle<()>)>,
+    /// The checkpoint thread drops a job's control when the job ends.
+    jobs: Vec<Weak<JobControl>>,
+    interval_start: Instant,
+    interval_bytes: u64,
+    written_bytes: u64,
+}
+
+impl Checkpointer {
+    pub fn open(
+        path: &Path,
+        options: StoreOptions,
+        current: Arc<ArcSwapOption<Checkpoint>>,
+    ) -> Result<(Self, State), StoreError> {
+        let (mut directory, manifest_id) = CheckpointDirectory::open(path, current)?;
+        let (mut state, mut saved_state) = (State::default(), SavedState::default());
+        if let Some(id) = manifest_id {
+            let manifest = Manifest::read(&id.get_path(FileKind::Manifest, path))?;
+            (state, saved_state) = load_checkpoint(path, &manifest)?;
+            directory.publish(&directory.describe(id, manifest)?);
+        }
+        directory.remove_obsolete_files();
+        state.requests.enable_checkpoints();
+        let (sender, receiver) = mpsc::channel::<Task>();
+        let run_jobs = move || receiver.into_iter().for_each(|run_job| run_job());
+        let thread = thread::Builder::new()
+            .name("checkpoint".into())
+            .spawn(run_jobs)?;
+        let mut checkpointer = Self {
+            options,
+            shared: Arc::new(Shared {
+                storage: Mutex::new(Storage {
+                    directory,
+                    saved_state,
+                }),
+                vector_moves: Mutex::default(),
+            }),
+            worker: Some((sender, thread)),
+            jobs: Vec::new(),
+            interval_start: Instant::now(),
+            interval_bytes: 0,
+            written_bytes: 0,
+        };
+        checkpointer.start_interval(state.count_slots());
+        Ok((checkpointer, state))
+    }
+
+    /// The length is random, so that replicas that share a disk do not write at the same time.
+    fn start_interval(&mut self, slot_count: u64) {
+        let mean_bytes = self
+            .options
+            .checkpoint_interval_bytes
+            .max(slot_count * MIN_INTERVAL_BYTES_PER_SLOT);
+        self.interval_bytes = (mean_bytes as f64 * rand::random_range(0.75..1.25)) as u64;
+        self.interval_start = Instant::now();
+        self.written_bytes = 0;
+    }
+
+    fn iter_running_jobs(&self) -> impl Iterator<Item = Arc<JobControl>> {
+        self.jobs.iter().filter_map(Weak::upgrade)
+    }
+
+    fn expedite_jobs(&self) {
+        self.iter_running_jobs()
+            .for_each(|job| job.is_urgent.store(true, Ordering::Relaxed));
+    }
+
+    fn cancel_jobs(&self) {
+        self.iter_running_jobs()
+            .for_each(|job| job.is_cancelled.store(true, Ordering::Relaxed));
+    }
+
+    pub fn record_write(&mut self, size_bytes: u64) {
+        self.written_bytes += size_bytes;
+        if self.written_bytes >= self.interval_bytes {
+            self.expedite_jobs();
+        }
+    }
+
+    pub fn is_due(&self) -> bool {
+        self.written_bytes >= self.interval_bytes && self.iter_running_jobs().next().is_none()
+    }
+
+    pub fn submit(
+        &mut self,
+        job: CheckpointJob,
+        pacing: Pacing,
+        slot_count: u64,
+        on_done: Completion,
+    ) {
+        self.expedite_jobs();
+        self.jobs.retain(|job| job.strong_count() > 0);
+        let control = Arc::new(JobControl {
+            is_urgent: (pacing == Pacing::FullSpeed).into(),
+            ..JobControl::default()
+        });
+        self.jobs.push(Arc::downgrade(&control));
+        let bytes_per_second =
+            PACING_FACTOR * self.written_bytes as f64 / self.interval_start.elapsed().as_secs_f64();
+        self.start_interval(slot_count);
+        let shared = Arc::clone(&self.shared);
+        let run_job = move || on_done(shared.run_job(job, Pacer::new(control, bytes_per_second)));
+        if let Some((sender, _)) = &self.worker {
+            sender
+                .send(Box::new(run_job))
+                .expect("the checkpoint thread runs until the writer is dropped");
+        }
+    }
+
+    /// Returns the next blocks whose vectors can be served from files, about `max_row_count` rows.
+    pub fn take_vector_moves(&self, max_row_count: usize) -> Vec<VectorMoves> {
+        let mut queue = self.shared.vector_moves.lock();
+        let mut row_count = 0;
+        let mut blocks = Vec::new();
+        while row_count < max_row_count
+            && let Some(moves) = queue.pop_front()
+        {
+            row_count += moves.slots.len();
+            blocks.push(moves);
+        }
+        blocks
+    }
+
+    pub fn install(&mut self, source: &Path) -> Result<(Arc<Checkpoint>, State), StoreError> {
+        let id = find_manifest(source)?;
+        let manifest = Manifest::read(&id.get_path(FileKind::Manifest, source))?;
+        let (mut state, saved_state) = load_checkpoint(source, &manifest)?;
+        state.requests.enable_checkpoints();
+
+        self.cancel_jobs();
+        self.wait_for_jobs();
+        let mut storage = self.shared.storage.lock();
+        let directory = &mut storage.directory;
+        let result = directory
+            .move_files(source, id, &manifest)
+            .and_then(|()| directory.commit(id, manifest));
+        directory.remove_obsolete_files();
+        let checkpoint = result?;
+        storage.saved_state = saved_state;
+        self.shared.vector_moves.lock().clear();
+        drop(storage);
+        self.start_interval(state.count_slots());
+        Ok((checkpoint, state))
+    }
+
+    fn wait_for_jobs(&self) {
+        let (done_sender, done_receiver) = mpsc::channel::<()>();
+        if let Some((sender, _)) = &self.worker {
+            // The queue is ordered, and dropping `done_sender` ends the wait.
+            let _ = sender.send(Box::new(move || drop(done_sender)));
+            let _ = done_receiver.recv();
+        }
+    }
+}
+
+impl Drop for Checkpointer {
+    fn drop(&mut self) {
+        self.cancel_jobs();
+        if let Some((sender, thread)) = self.worker.take() {
+            drop(sender);
+            // A panic of the thread has already been reported.
+            let _ = thread.join();
+        }
+    }
+}

@@ -1,0 +1,354 @@
+//! Remembers the first result of each `request_id`, for at-most-once writes.
+//!
+//! A UUIDv7 starts with its creation time, and an id outside the window is refused. So ids are
+//! grouped into buckets by that time: only the newest buckets are written, which keeps them in the
+//! cache, and a whole bucket expires at once. A bucket's index implies the high time bits, so the
+//! rest of the id and the result fit into 16 bytes without loss. Older buckets are sorted arrays.
+//!
+//! Every decision depends only on commit timestamps, so it is the same on all replicas.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hashbrown::HashTable;
+use tidegate_core::{Error, ErrorCode, Result, Timestamp};
+use uuid::Uuid;
+
+/// The largest accepted distance between the time in a `request_id` and the commit timestamp.
+pub const DEDUPLICATION_WINDOW: Duration = Duration::from_secs(125);
+
+const WINDOW_MS: u64 = DEDUPLICATION_WINDOW.as_millis() as u64;
+
+/// An id that is refused for being up to this far ahead is remembered, so that a delayed copy does
+/// not apply once the window has reached it.
+const MAX_REMEMBERED_LEAD_MS: u64 = 30 * 60 * 1000;
+
+/// A bucket spans 2^6 ms.
+const BUCKET_SHIFT: u32 = 6;
+
+/// A bucket of this age receives few new ids and is sorted.
+const SORTING_AGE_MS: u64 = 1000;
+
+/// An entry is the id (82 bits), the error code (4) and the commit timestamp's offset (42).
+const OFFSET_BITS: u32 = 42;
+const OUTCOME_BITS: u32 = OFFSET_BITS + 4;
+
+const _: () = assert!(
+    Timestamp::from_unix_millis(MAX_REMEMBERED_LEAD_MS + WINDOW_MS + (2 << BUCKET_SHIFT)).0
+        < 1 << OFFSET_BITS
+        && ErrorCode::ALL.len() < 1 << (OUTCOME_BITS - OFFSET_BITS)
+);
+
+/// The first result of a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Outcome {
+    pub timestamp: Timestamp,
+    pub error_code: Option<ErrorCode>,
+}
+
+/// A parsed `request_id`.
+#[derive(Clone, Copy)]
+pub(crate) struct RequestId {
+    pub uuid: Uuid,
+    unix_millis: u64,
+}
+
+impl RequestId {
+    #[inline]
+    pub fn parse(bytes: [u8; 16]) -> Result<Self> {
+        let uuid = Uuid::from_bytes(bytes);
+        if uuid.get_version_num() != 7 {
+            return Err(Error::invalid_argument(format!(
+                "request_id must be a UUIDv7, got {uuid}"
+            )));
+        }
+        Ok(Self {
+            uuid,
+            unix_millis: (uuid.as_u128() >> 80) as u64,
+        })
+    }
+
+    /// Refuses an id that is outside the window around `timestamp`.
+    #[inline]
+    pub fn check_window(self, timestamp: Timestamp) -> Result<()> {
+        let now_ms = timestamp.to_unix_millis();
+        if self.unix_millis.abs_diff(now_ms) <= WINDOW_MS {
+            return Ok(());
+        }
+        let message = format!(
+            "request_id {} has a time {} ms {} the cluster's clock, beyond the limit of {WINDOW_MS} ms",
+            self.uuid,
+            self.unix_millis.abs_diff(now_ms),
+            if self.unix_millis < now_ms {
+                "behind"
+            } else {
+                "ahead of"
+            },
+        );
+        Err(Error::new(ErrorCode::RequestExpired, message))
+    }
+
+    /// Returns whether results for this id are stored and looked up at `timestamp`.
+    #[inline]
+    pub fn is_remembered(self, timestamp: Timestamp) -> bool {
+        let now_ms = timestamp.to_unix_millis();
+        (now_ms.saturating_sub(WINDOW_MS)..=now_ms + MAX_REMEMBERED_LEAD_MS)
+            .contains(&self.unix_millis)
+    }
+
+    fn get_bucket_index(self) -> u64 {
+        self.unix_millis >> BUCKET_SHIFT
+    }
+
+    /// Returns all bits except the version and those that the bucket index implies.
+    fn get_key(self) -> u128 {
+        let low_time_bits = u128::from(self.unix_millis % (1 << BUCKET_SHIFT));
+        low_time_bits << 76 | self.uuid.as_u128() & ((1 << 76) - 1)
+    }
+
+    /// Returns a lower bound of the commit timestamps in the id's bucket.
+    fn get_base_timestamp(self) -> u64 {
+        let start_ms = self.get_bucket_index() << BUCKET_SHIFT;
+        Timestamp::from_unix_millis(start_ms.saturating_sub(MAX_REMEMBERED_LEAD_MS)).0
+    }
+}
+
+fn get_entry_key(entry: u128) -> u128 {
+    entry >> OUTCOME_BITS
+}
+
+fn hash_key(key: u128) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(&key.to_le_bytes())
+}
+
+/// Returns the index of the oldest bucket that is still needed at `timestamp`.
+pub(crate) fn get_first_bucket_index(timestamp: Timestamp) -> u64 {
+    timestamp.to_unix_millis().saturating_sub(WINDOW_MS) >> BUCKET_SHIFT
+}
+
+/// An entry as a checkpoint stores it.
+#[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
+#[repr(C)]
+pub(crate) struct RequestRecord {
+    pub bucket_index: u64,
+    entry: [u8; 16],
+}
+
+#[derive(Default)]
+struct Bucket {
+    sorted: Vec<u128>,
+    unsorted: HashTable<u128>,
+}
+
+impl Bucket {
+    fn sort(&mut self) {
+        self.sorted.reserve_exact(self.unsorted.len());
+        self.sorted.extend(std::mem::take(&mut self.unsorted));
+        self.sorted.sort_unstable();
+        self.sorted.shrink_to_fit();
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct DeduplicationWindow {
+    buckets: BTreeMap<u64, Bucket>,
+    /// The buckets below this index have been sorted.
+    first_unsorted_index: u64,
+    /// The entries since the last checkpoint, if the store writes checkpoints.
+    unsaved_records: Option<Vec<RequestRecord>>,
+}
+
+impl DeduplicationWindow {
+    pub fn enable_checkpoints(&mut self) {
+        self.unsaved_records.get_or_insert_default();
+    }
+
+    /// Adds saved entries. [`advance`](Self::advance) must not have been called yet.
+    pub fn load(&mut self, records: &[RequestRecord]) {
+        for group in records.chunk_by(|first, second| first.bucket_index == second.bucket_index) {
+            let entries = group.iter().map(|record| u128::from_le_bytes(record.entry));
+            self.buckets
+                .entry(group[0].bucket_index)
+                .or_default()
+                .sorted
+                .extend(entries);
+        }
+    }
+
+    /// Makes the loaded entries searchable.
+    pub fn finish_loading(&mut self, timestamp: Timestamp) {
+        self.buckets = self.buckets.split_off(&get_first_bucket_index(timestamp));
+        self.buckets.values_mut().for_each(Bucket::sort);
+        self.first_unsorted_index =
+            timestamp.to_unix_millis().saturating_sub(SORTING_AGE_MS) >> BUCKET_SHIFT;
+    }
+
+    #[inline]
+    pub fn find(&self, id: RequestId) -> Option<Outcome> {
+        let (bucket, key) = (self.buckets.get(&id.get_bucket_index())?, id.get_key());
+        let entry = *bucket
+            .unsorted
+            .find(hash_key(key), |&entry| get_entry_key(entry) == key)
+            .or_else(|| {
+                let index = bucket
+                    .sorted
+                    .binary_search_by_key(&key, |&entry| get_entry_key(entry));
+                bucket.sorted.get(index.ok()?)
+            })? as u64;
+        let code_number = (entry % (1 << OUTCOME_BITS)) >> OFFSET_BITS;
+        Some(Outcome {
+            timestamp: Timestamp(
+                id.get_base_timestamp()
+                    .wrapping_add(entry % (1 << OFFSET_BITS)),
+            ),
+            error_code: ErrorCode::ALL
+                .into_iter()
+                .find(|&code| code as u64 + 1 == code_number),
+        })
+    }
+
+    /// Stores the outcome of a new `id`, which must be remembered at the outcome's timestamp.
+    #[inline]
+    pub fn insert(&mut self, id: RequestId, outcome: Outcome) {
+        let code_number = outcome.error_code.map_or(0, |code| code as u64 + 1);
+        let offset = outcome.timestamp.0 - id.get_base_timestamp();
+        let entry = id.get_key() << OUTCOME_BITS | u128::from(code_number << OFFSET_BITS | offset);
+        let bucket_index = id.get_bucket_index();
+        let bucket = self.buckets.entry(bucket_index).or_default();
+        let hash_entry = |entry: &u128| hash_key(get_entry_key(*entry));
+        bucket
+            .unsorted
+            .insert_unique(hash_entry(&entry), entry, hash_entry);
+        // Clients with slow clocks keep writing to old buckets, which are then sorted again at
+        // geometrically growing sizes.
+        if bucket_index < self.first_unsorted_index
+            && bucket.unsorted.len() > 64 + bucket.sorted.len() / 2
+        {
+            bucket.sort();
+        }
+        if let Some(records) = &mut self.unsaved_records {
+            records.push(RequestRecord {
+                bucket_index,
+                entry: entry.to_le_bytes(),
+            });
+        }
+    }
+
+    /// Drops and compacts buckets. No later command has a timestamp below `timestamp`.
+    pub fn advance(&mut self, timestamp: Timestamp) {
+        let end_index = timestamp.to_unix_millis().saturating_sub(SORTING_AGE_MS) >> BUCKET_SHIFT;
+        if end_index <= self.first_unsorted_index {
+            return;
+        }
+        let first_index = get_first_bucket_index(timestamp);
+        while let Some(bucket) = self
+            .buckets
+            .first_entry()
+            .filter(|bucket| *bucket.key() < first_index)
+        {
+            bucket.remove();
+        }
+        self.buckets
+            .range_mut(self.first_unsorted_index..end_index)
+            .for_each(|(_, bucket)| bucket.sort());
+        self.first_unsorted_index = end_index;
+    }
+
+    pub fn take_unsaved_records(&mut self) -> Vec<RequestRecord> {
+        self.unsaved_records
+            .as_mut()
+            .map(std::mem::take)
+            .unwrap_or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+
+    const START_MS: u64 = 1_800_000_000_000;
+
+    fn create_id(unix_millis: u64, random: &mut StdRng) -> RequestId {
+        let uuid =
+            uuid::Builder::from_unix_timestamp_millis(unix_millis, &random.random()).into_uuid();
+        RequestId::parse(uuid.into_bytes()).unwrap()
+    }
+
+    #[test]
+    fn outcomes_round_trip_at_the_extremes_of_the_window() {
+        let mut random = StdRng::seed_from_u64(1);
+        let mut window = DeduplicationWindow::default();
+        for now_ms in START_MS..START_MS + 130 {
+            let timestamp = Timestamp(Timestamp::from_unix_millis(now_ms + 1).0 - 1);
+            for id_ms in [now_ms - WINDOW_MS, now_ms, now_ms + MAX_REMEMBERED_LEAD_MS] {
+                for error_code in ErrorCode::ALL.map(Some).into_iter().chain([None]) {
+                    let (id, outcome) = (
+                        create_id(id_ms, &mut random),
+                        Outcome {
+                            timestamp,
+                            error_code,
+                        },
+                    );
+                    assert!(id.is_remembered(timestamp));
+                    assert_eq!(window.find(id), None);
+                    window.insert(id, outcome);
+                    assert_eq!(window.find(id), Some(outcome));
+                }
+            }
+            window.advance(timestamp);
+        }
+    }
+
+    #[test]
+    fn ids_that_differ_in_one_bit_are_distinct() {
+        let id = create_id(START_MS, &mut StdRng::seed_from_u64(2));
+        let mut window = DeduplicationWindow::default();
+        window.insert(
+            id,
+            Outcome {
+                timestamp: Timestamp::from_unix_millis(START_MS),
+                error_code: None,
+            },
+        );
+        let others = (0..128)
+            .filter_map(|bit| RequestId::parse((id.uuid.as_u128() ^ 1 << bit).to_be_bytes()).ok());
+        assert_eq!(
+            others.filter(|&other| window.find(other).is_none()).count(),
+            124
+        );
+    }
+
+    #[test]
+    fn entries_stay_for_the_whole_window_and_are_then_freed() {
+        let mut random = StdRng::seed_from_u64(3);
+        let mut window = DeduplicationWindow::default();
+        let mut ids = Vec::new();
+        let end_ms = START_MS + 3 * WINDOW_MS;
+        for now_ms in (START_MS..=end_ms).step_by(5) {
+            let timestamp = Timestamp::from_unix_millis(now_ms);
+            let id = create_id(
+                now_ms / 10_000 * 10_000 - random.random_range(0..100),
+                &mut random,
+            );
+            window.insert(
+                id,
+                Outcome {
+                    timestamp,
+                    error_code: None,
+                },
+            );
+            window.advance(timestamp);
+            ids.push((id, timestamp));
+        }
+        for (id, timestamp) in ids {
+            let found = window.find(id).map(|outcome| outcome.timestamp);
+            if id.is_remembered(Timestamp::from_unix_millis(end_ms)) {
+                assert_eq!(found, Some(timestamp));
+            } else if id.unix_millis < end_ms - WINDOW_MS - 1000 {
+                assert_eq!(found, None);
+            }
+        }
+    }
+}

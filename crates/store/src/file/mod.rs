@@ -1,0 +1,207 @@
+//! Versioned, checksummed files that are replaced atomically.
+//!
+//! # Guarantees
+//!
+//! - After a crash, a path holds either its old or its new content.
+//! - [`FileWriter::commit`] returns after the file and its directory entry are durable.
+//! - A reader yields only verified bytes. A flipped bit, a truncation, and a missing or reordered
+//!   frame give an error of kind [`io::ErrorKind::InvalidData`]. Another format version gives
+//!   [`io::ErrorKind::Unsupported`]. Every error names the file.
+//!
+//! # Layout
+//!
+//! | Part | Bytes |
+//! |---|---|
+//! | Header | magic (8), version (4), checksum (4) |
+//! | Each frame | payload length (4), checksum (4), payload, zeros up to a multiple of 8 |
+//! | End | a frame of length 0 |
+//!
+//! Integers are little-endian. Each checksum is a CRC-32 that continues the previous one, so the
+//! last one covers the whole file.
+
+mod fault;
+mod reader;
+mod writer;
+
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::path::Path;
+
+pub use fault::{check_disk_space, simulate_full_disk};
+pub use reader::FileReader;
+pub use writer::{FileSummary, FileWriter};
+
+const HEADER_BYTES: usize = 16;
+const FRAME_HEADER_BYTES: usize = 8;
+const FRAME_ALIGNMENT: usize = 8;
+
+/// The largest frame. It bounds the allocation that a corrupt length can cause.
+const MAX_FRAME_BYTES: usize = 16 << 20;
+
+/// The suffix of a file that is not committed. A crash can leave one behind.
+pub const TEMPORARY_SUFFIX: &str = ".tmp";
+
+/// Identifies the content of a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FileFormat {
+    /// Distinguishes this kind of file from all others.
+    pub magic: [u8; 8],
+    /// Changes whenever the encoding of the content does.
+    pub version: u32,
+}
+
+impl FileFormat {
+    /// Returns the file header and its checksum.
+    fn encode_header(self) -> ([u8; HEADER_BYTES], u32) {
+        let mut header = [0; HEADER_BYTES];
+        header[..8].copy_from_slice(&self.magic);
+        header[8..12].copy_from_slice(&self.version.to_le_bytes());
+        let checksum = crc32fast::hash(&header[..12]);
+        header[12..].copy_from_slice(&checksum.to_le_bytes());
+        (header, checksum)
+    }
+}
+
+fn get_padding_bytes(payload_bytes: usize) -> usize {
+    payload_bytes.next_multiple_of(FRAME_ALIGNMENT) - payload_bytes
+}
+
+fn compute_frame_checksum(previous_checksum: u32, payload: &[u8], padding: &[u8]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new_with_initial(previous_checksum);
+    hasher.update(&(payload.len() as u32).to_le_bytes());
+    hasher.update(payload);
+    hasher.update(padding);
+    hasher.finalize()
+}
+
+/// Returns a function that prefixes an error's message with `path`.
+pub(crate) fn add_path(path: &Path) -> impl FnOnce(io::Error) -> io::Error {
+    move |error| io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}
+
+/// Returns the error for a file at `path` whose content is invalid because of `cause`.
+pub fn create_corruption_error(path: &Path, cause: impl std::fmt::Display) -> io::Error {
+    let message = format!("{} is corrupt: {cause}", path.display());
+    io::Error::new(io::ErrorKind::InvalidData, message)
+}
+
+/// Replaces the file at `path` with `content`, atomically and durably.
+pub fn write_file(path: &Path, format: FileFormat, content: &[u8]) -> io::Result<FileSummary> {
+    let mut writer = FileWriter::create(path, format)?;
+    writer.write_all(content)?;
+    writer.commit()
+}
+
+/// Returns the verified content of the file at `path`.
+pub fn read_file(path: &Path, format: FileFormat) -> io::Result<Vec<u8>> {
+    let mut content = Vec::new();
+    FileReader::open(path, format)?.read_to_end(&mut content)?;
+    Ok(content)
+}
+
+/// Makes the creations, renames and removals in `directory` durable.
+pub fn sync_directory(directory: &Path) -> io::Result<()> {
+    let is_relative_parent = directory.as_os_str().is_empty();
+    let directory = if is_relative_parent {
+        Path::new(".")
+    } else {
+        directory
+    };
+    File::open(directory)
+        .and_then(|file| file.sync_all())
+        .map_err(add_path(directory))
+}
+
+/// Creates `directory` and its missing ancestors durably.
+pub fn create_directory(directory: &Path) -> io::Result<()> {
+    let Some(parent) = directory.parent().filter(|_| !directory.is_dir()) else {
+        return Ok(());
+    };
+    create_directory(parent)?;
+    std::fs::create_dir_all(directory).map_err(add_path(directory))?;
+    sync_directory(parent)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    const FORMAT: FileFormat = FileFormat {
+        magic: *b"TESTFILE",
+        version: 3,
+    };
+
+    #[test]
+    fn content_of_any_length_round_trips() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("file");
+        for length in [0, 1, 8, 1000, 256 << 10, (5 << 20) + 3] {
+            let content: Vec<u8> = (0..length).map(|index| (index % 251) as u8).collect();
+            let summary = write_file(&path, FORMAT, &content).unwrap();
+            assert_eq!(summary.size_bytes, fs::metadata(&path).unwrap().len());
+            assert!(read_file(&path, FORMAT).unwrap() == content);
+        }
+    }
+
+    #[test]
+    fn every_bit_flip_truncation_and_extension_is_detected() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("file");
+        let mut writer = FileWriter::create(&path, FORMAT).unwrap();
+        writer.write_frame(b"first").unwrap();
+        writer.write_frame(b"the second frame").unwrap();
+        writer.commit().unwrap();
+        let original = fs::read(&path).unwrap();
+        let flipped = (0..original.len() * 8).map(|bit| {
+            let mut bytes = original.clone();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            bytes
+        });
+        let truncated = (0..original.len()).map(|length| original[..length].to_vec());
+        let extended = [original.clone(), vec![0]].concat();
+        for bytes in flipped.chain(truncated).chain([extended]) {
+            fs::write(&path, bytes).unwrap();
+            let error = read_file(&path, FORMAT).unwrap_err();
+            assert_eq!(error.kind(), io::ErrorKind::InvalidData, "{error}");
+        }
+    }
+
+    #[test]
+    fn another_version_is_unsupported_and_another_magic_is_corrupt() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("file");
+        write_file(&path, FORMAT, b"content").unwrap();
+        let get_kind = |format| read_file(&path, format).unwrap_err().kind();
+        assert_eq!(
+            get_kind(FileFormat {
+                version: 4,
+                ..FORMAT
+            }),
+            io::ErrorKind::Unsupported
+        );
+        let other = FileFormat {
+            magic: *b"ANOTHER1",
+            ..FORMAT
+        };
+        assert_eq!(get_kind(other), io::ErrorKind::InvalidData);
+    }
+
+    #[test]
+    fn failed_replacement_keeps_the_old_content_and_leaves_no_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("file");
+        write_file(&path, FORMAT, b"old").unwrap();
+        let mut writer = FileWriter::create(&path, FORMAT).unwrap();
+        writer.write_all(b"new").unwrap();
+        simulate_full_disk(directory.path(), true);
+        assert_eq!(
+            writer.commit().unwrap_err().kind(),
+            io::ErrorKind::StorageFull
+        );
+        simulate_full_disk(directory.path(), false);
+        assert_eq!(read_file(&path, FORMAT).unwrap(), b"old");
+        assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 1);
+    }
+}

@@ -1,0 +1,146 @@
+//! Reads a file frame by frame, verifying each frame before yielding it.
+
+use std::fs::File;
+use std::io::{self, BufRead, Read};
+use std::path::{Path, PathBuf};
+
+use super::{
+    FRAME_HEADER_BYTES, FileFormat, FileSummary, HEADER_BYTES, MAX_FRAME_BYTES, add_path,
+    compute_frame_checksum, create_corruption_error, get_padding_bytes,
+};
+
+/// Reads one file, as a byte stream ([`Read`], [`BufRead`]) or as frames.
+///
+/// Only a caller that reads to the end knows that the file is complete. After an error the reader
+/// must be dropped.
+pub struct FileReader {
+    file: File,
+    path: PathBuf,
+    /// Covers the bytes read so far.
+    summary: FileSummary,
+    /// Words keep the payload aligned to 8 bytes.
+    buffer: Vec<u64>,
+    payload_bytes: usize,
+    consumed_bytes: usize,
+    is_at_end: bool,
+}
+
+impl FileReader {
+    /// Opens `path` and checks that it has `format`.
+    pub fn open(path: &Path, format: FileFormat) -> io::Result<Self> {
+        let mut file = File::open(path).map_err(add_path(path))?;
+        let mut header = [0; HEADER_BYTES];
+        read_part(&mut file, path, &mut header)?;
+        let version = u32::from_le_bytes(header.as_chunks().0[2]);
+        let (expected_header, checksum) = FileFormat { version, ..format }.encode_header();
+        if header != expected_header {
+            return Err(create_corruption_error(path, "the header is invalid"));
+        }
+        if version != format.version {
+            let message = format!(
+                "{} has format version {version}, but this program reads version {}",
+                path.display(),
+                format.version
+            );
+            return Err(io::Error::new(io::ErrorKind::Unsupported, message));
+        }
+        Ok(Self {
+            file,
+            path: path.to_owned(),
+            summary: FileSummary {
+                size_bytes: HEADER_BYTES as u64,
+                checksum,
+            },
+            buffer: Vec::new(),
+            payload_bytes: 0,
+            consumed_bytes: 0,
+            is_at_end: false,
+        })
+    }
+
+    /// Returns the file offset and payload of the next frame, or `None` at the end of the file.
+    /// The payload is aligned to 8 bytes.
+    pub fn read_frame(&mut self) -> io::Result<Option<(u64, &[u8])>> {
+        let payload_offset = self.summary.size_bytes + FRAME_HEADER_BYTES as u64;
+        self.load_frame()?;
+        self.consumed_bytes = self.payload_bytes;
+        Ok((!self.is_at_end).then(|| (payload_offset, self.get_payload())))
+    }
+
+    /// Returns the summary of the bytes read so far. At the end it equals that of the writer.
+    pub fn get_summary(&self) -> FileSummary {
+        self.summary
+    }
+
+    fn get_payload(&self) -> &[u8] {
+        &bytemuck::cast_slice(&self.buffer)[..self.payload_bytes]
+    }
+
+    fn load_frame(&mut self) -> io::Result<()> {
+        (self.payload_bytes, self.consumed_bytes) = (0, 0);
+        if self.is_at_end {
+            return Ok(());
+        }
+        let offset = self.summary.size_bytes;
+        let create_error = |cause: &str| {
+            create_corruption_error(
+                &self.path,
+                format_args!("the frame at offset {offset} {cause}"),
+            )
+        };
+        let mut header = [[0; 4]; 2];
+        read_part(&mut self.file, &self.path, header.as_flattened_mut())?;
+        let [length, checksum] = header.map(u32::from_le_bytes);
+        let length = length as usize;
+        if length > MAX_FRAME_BYTES {
+            return Err(create_error("has an invalid length"));
+        }
+        let padded_length = length + get_padding_bytes(length);
+        self.buffer.resize(padded_length / size_of::<u64>(), 0);
+        let bytes = bytemuck::cast_slice_mut(&mut self.buffer);
+        read_part(&mut self.file, &self.path, bytes)?;
+        let (payload, padding) = bytes.split_at(length);
+        if checksum != compute_frame_checksum(self.summary.checksum, payload, padding) {
+            return Err(create_error("has a wrong checksum"));
+        }
+        let size_bytes = offset + (FRAME_HEADER_BYTES + padded_length) as u64;
+        if length == 0 && self.file.metadata().map_err(add_path(&self.path))?.len() != size_bytes {
+            return Err(create_error("ends the file, but more bytes follow"));
+        }
+        self.summary = FileSummary {
+            size_bytes,
+            checksum,
+        };
+        self.payload_bytes = length;
+        self.is_at_end = length == 0;
+        Ok(())
+    }
+}
+
+fn read_part(file: &mut File, path: &Path, bytes: &mut [u8]) -> io::Result<()> {
+    file.read_exact(bytes).map_err(|error| match error.kind() {
+        io::ErrorKind::UnexpectedEof => create_corruption_error(path, "it is truncated"),
+        _ => add_path(path)(error),
+    })
+}
+
+impl BufRead for FileReader {
+    fn fill_buf(&mut self) -> io::Result<&[u8]> {
+        if self.consumed_bytes == self.payload_bytes {
+            self.load_frame()?;
+        }
+        Ok(&self.get_payload()[self.consumed_bytes..])
+    }
+
+    fn consume(&mut self, amount: usize) {
+        self.consumed_bytes += amount;
+    }
+}
+
+impl Read for FileReader {
+    fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
+        let length = self.fill_buf()?.read(bytes)?;
+        self.consume(length);
+        Ok(length)
+    }
+}

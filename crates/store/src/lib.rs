@@ -1,0 +1,41 @@
+//! The row store: a deterministic state machine over the log, with versioned rows and checkpoints.
+//!
+//! # Guarantees
+//!
+//! - Replicas that apply the same batches return the same results and hold the same rows. Slot
+//!   numbers are local: they differ between replicas and change at a restart.
+//! - No command panics, and a refused command changes no row.
+//! - A [`Snapshot`] shows exactly the rows that were live at its timestamp, for as long as it
+//!   exists. Reading through it takes no lock.
+//! - A committed [`Checkpoint`] restores the rows, the catalog and the deduplication window.
+//!
+//! # Structure
+//!
+//! One [`StoreWriter`] applies commands. Each row version occupies a *slot* of its collection's
+//! table, with a commit and an expiry timestamp. An overwrite fills a new slot and sets the old
+//! one's expiry. A slot is reused once no snapshot or [`Subscription`] can read it.
+
+mod catalog;
+mod changes;
+mod checkpoint;
+mod deduplication;
+mod error;
+pub mod file;
+mod parallel;
+mod pins;
+mod snapshot;
+mod state;
+mod store;
+mod table;
+mod write;
+mod writer;
+
+pub use catalog::Collection;
+pub use changes::{ChangeBatch, ChangeListener, Subscription, TableChanges};
+pub use checkpoint::{Checkpoint, CheckpointFile};
+pub use deduplication::DEDUPLICATION_WINDOW;
+pub use error::StoreError;
+pub use snapshot::{Snapshot, TableView};
+pub use store::{Store, StoreOptions};
+pub use table::{Lifetime, Row};
+pub use writer::StoreWriter;

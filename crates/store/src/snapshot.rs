@@ -1,0 +1,212 @@
+//! Lock-free reads at one timestamp.
+
+use std::sync::Arc;
+
+use tidegate_core::{CollectionId, RowKey, Timestamp};
+use xxhash_rust::xxh3::{xxh3_128, xxh3_128_with_seed};
+
+use crate::catalog::CatalogEntry;
+use crate::pins::Pin;
+use crate::table::{Slots, Table};
+use crate::{Collection, Lifetime, Row};
+
+/// The collections and rows that were live at one timestamp.
+///
+/// It keeps only those versions from being reclaimed, so even a long-lived snapshot at most doubles
+/// the memory of the rows. Creating, cloning and dropping one each take a short lock.
+#[derive(Clone)]
+pub struct Snapshot(pub(crate) Pin);
+
+impl Snapshot {
+    /// Returns the timestamp that decides visibility.
+    #[inline]
+    pub fn get_timestamp(&self) -> Timestamp {
+        self.0.get_timestamp()
+    }
+
+    /// Returns the collection that had `name` at this timestamp.
+    pub fn find_table(&self, name: &str) -> Option<TableView<'_>> {
+        self.0
+            .get_catalog()
+            .find_by_name(name)
+            .map(|entry| self.create_view(entry))
+    }
+
+    /// Returns the collection `id` if it existed at this timestamp.
+    pub fn get_table(&self, id: CollectionId) -> Option<TableView<'_>> {
+        self.0
+            .get_catalog()
+            .find_by_id(id)
+            .map(|entry| self.create_view(entry))
+    }
+
+    /// Returns the collections in name order.
+    pub fn list_tables(&self) -> impl Iterator<Item = TableView<'_>> {
+        self.0
+            .get_catalog()
+            .iter()
+            .map(|entry| self.create_view(entry))
+    }
+
+    /// Returns a hash of all collections and rows, which is equal on all replicas at one timestamp.
+    /// It reads every row.
+    pub fn compute_digest(&self) -> u128 {
+        self.list_tables()
+            .map(TableView::compute_digest)
+            .fold(0, u128::wrapping_add)
+    }
+
+    fn create_view<'a>(&'a self, entry: &'a CatalogEntry) -> TableView<'a> {
+        TableView {
+            pin: &self.0,
+            collection: &entry.collection,
+            table: &entry.table,
+            slots: &entry.table.slots,
+        }
+    }
+}
+
+/// One collection in a [`Snapshot`].
+///
+/// A slot is *visible* if its version was live at the snapshot's timestamp. It is *readable* if it is
+/// visible, or if the snapshot comes from [`pin_retained`](crate::Subscription::pin_retained) and
+/// the version was not released. Every method accepts any slot number.
+#[derive(Clone, Copy)]
+pub struct TableView<'a> {
+    pin: &'a Pin,
+    collection: &'a Arc<Collection>,
+    table: &'a Table,
+    slots: &'a Slots,
+}
+
+impl<'a> TableView<'a> {
+    /// Returns the definition of the collection.
+    #[inline]
+    pub fn get_collection(self) -> &'a Arc<Collection> {
+        self.collection
+    }
+
+    /// Returns the timestamp of the snapshot.
+    #[inline]
+    pub fn get_timestamp(self) -> Timestamp {
+        self.pin.get_timestamp()
+    }
+
+    /// Returns a number above every readable slot.
+    #[inline]
+    pub fn get_slot_count(self) -> u32 {
+        self.slots.get_slot_count()
+    }
+
+    /// Returns the number of rows at the store's applied timestamp, which can be after this one.
+    pub fn get_row_count(self) -> usize {
+        self.table.get_row_count()
+    }
+
+    /// Returns whether the version in `slot` was live at the snapshot's timestamp.
+    #[inline]
+    pub fn is_visible(self, slot: u32) -> bool {
+        self.slots.get_lifetime(slot).contains(self.get_timestamp())
+    }
+
+    /// Returns the lifetime of a readable slot. The expiry can be after the snapshot's timestamp.
+    #[inline]
+    pub fn get_lifetime(self, slot: u32) -> Option<Lifetime> {
+        Some(self.slots.get_lifetime(slot)).filter(|&lifetime| self.pin.covers(lifetime))
+    }
+
+    /// Returns the vector of a readable slot, as it was written.
+    #[inline]
+    pub fn get_vector(self, slot: u32) -> Option<&'a [f32]> {
+        self.slots.get_vector(slot, self.pin)
+    }
+
+    /// Returns the row in a readable slot.
+    #[inline]
+    pub fn get_row(self, slot: u32) -> Option<Row<'a>> {
+        self.slots.get_row(slot, self.pin)
+    }
+
+    /// Returns the visible slot of the row `id`.
+    pub fn find_by_id(self, id: &str) -> Option<u32> {
+        self.table
+            .find_visible(RowKey::from_id(id), self.pin, |other| other == id)
+    }
+
+    /// Returns the visible slot of a row whose id has `key`.
+    pub fn find_by_key(self, key: RowKey) -> Option<u32> {
+        self.table
+            .find_visible(key, self.pin, |id| RowKey::from_id(id) == key)
+    }
+
+    /// Returns the visible slots in ascending order.
+    pub fn scan_slots(self) -> impl Iterator<Item = u32> + 'a {
+        (0..self.get_slot_count()).filter(move |&slot| self.is_visible(slot))
+    }
+
+    /// Returns each readable slot of `slots` with its row, prefetching ahead.
+    pub fn read_rows(
+        self,
+        mut slots: impl Iterator<Item = u32> + 'a,
+    ) -> impl Iterator<Item = (u32, Row<'a>)> + 'a {
+        const GROUP_SIZE: usize = 16;
+        let read_group = move || {
+            let group: smallvec::SmallVec<[u32; GROUP_SIZE]> = slots
+                .by_ref()
+                .take(GROUP_SIZE)
+                .inspect(|&slot| self.prefetch_version(slot))
+                .collect();
+            group.iter().for_each(|&slot| self.prefetch_row(slot));
+            (!group.is_empty()).then_some(group)
+        };
+        std::iter::from_fn(read_group)
+            .flatten()
+            .filter_map(move |slot| Some((slot, self.get_row(slot)?)))
+    }
+
+    /// Starts loading the timestamps of `slot`, which every other access reads first.
+    #[inline]
+    pub fn prefetch_version(self, slot: u32) {
+        self.slots.prefetch_version(slot);
+    }
+
+    /// Starts loading the timestamps and the vector of `slot`.
+    #[inline]
+    pub fn prefetch_vector(self, slot: u32) {
+        self.slots.prefetch_version(slot);
+        self.slots.prefetch_vector(slot);
+    }
+
+    /// Starts loading the id and attributes of `slot`. It waits for the slot's timestamps.
+    #[inline]
+    pub fn prefetch_row(self, slot: u32) {
+        self.slots.prefetch_text(slot);
+    }
+
+    /// Starts loading the hash bucket that [`find_by_key`](Self::find_by_key) reads first.
+    pub fn prefetch_key(self, key: RowKey) {
+        self.table.prefetch_key(key);
+    }
+
+    /// A sum of row hashes does not depend on the slot order.
+    fn compute_digest(self) -> u128 {
+        let definition =
+            postcard::to_stdvec(&**self.collection).expect("a collection is serializable");
+        let definition_hash = xxh3_128(&definition);
+        let hash_row = |(_, row): (u32, Row<'_>)| {
+            let seed = definition_hash as u64 ^ row.commit_timestamp.0;
+            [
+                row.id.as_bytes(),
+                row.attributes.as_bytes(),
+                bytemuck::cast_slice(row.vector),
+            ]
+            .into_iter()
+            .fold(u128::from(seed), |hash, field| {
+                xxh3_128_with_seed(field, hash as u64)
+            })
+        };
+        self.read_rows(self.scan_slots())
+            .map(hash_row)
+            .fold(definition_hash, u128::wrapping_add)
+    }
+}

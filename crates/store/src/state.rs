@@ -1,0 +1,363 @@
+//! The replicated state and its transition function. Nothing here reads a clock or performs I/O.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use slab::Slab;
+use tidegate_core::command::Operation;
+use tidegate_core::limits::MAX_DIMENSION;
+use tidegate_core::validation::{quote, validate_collection_name, validate_range};
+use tidegate_core::{
+    CollectionId, CollectionSettings, Command, Error, ErrorCode, IndexKind, Result, Timestamp,
+};
+
+use crate::catalog::{Catalog, CatalogEntry};
+use crate::checkpoint::VectorMoves;
+use crate::deduplication::{DeduplicationWindow, Outcome, RequestId};
+use crate::pins::PinRegistry;
+use crate::table::{PREFETCH_GROUP_SIZE, TableWriter, prefetch_rows};
+use crate::write::{WritePlan, iterate_ids};
+use crate::{ChangeBatch, Collection};
+
+/// [`Timestamp::MAX`] is reserved as the expiry of live versions. This limit leaves room for 2^62
+/// commands after the largest proposal.
+const MAX_PROPOSED_TIMESTAMP: Timestamp = Timestamp(3 << 62);
+
+/// The effect of a command that passed all checks. Tables are named by their key in the slab.
+enum Plan<'a> {
+    NoChange,
+    Create(&'a str, CollectionSettings),
+    Drop(usize),
+    SetIndexKind(usize, Option<IndexKind>),
+    Write(usize, WritePlan<'a>),
+}
+
+/// A set of table keys with constant-time insertion, so that idle tables cost nothing per batch.
+#[derive(Default)]
+struct TableSet {
+    keys: Vec<usize>,
+    is_member: Vec<bool>,
+}
+
+impl TableSet {
+    #[inline]
+    fn insert(&mut self, key: usize) {
+        if self.is_member.len() <= key {
+            self.is_member.resize(key + 1, false);
+        }
+        if !std::mem::replace(&mut self.is_member[key], true) {
+            self.keys.push(key);
+        }
+    }
+
+    fn retain(&mut self, mut is_retained: impl FnMut(usize) -> bool) {
+        self.keys.retain(|&key| {
+            self.is_member[key] = is_retained(key);
+            self.is_member[key]
+        });
+    }
+}
+
+/// What a batch hands to readers.
+#[derive(Default)]
+pub(crate) struct BatchEffects {
+    pub changes: ChangeBatch,
+    /// Each new catalog with the timestamp from which it holds.
+    pub catalogs: Vec<(Timestamp, Arc<Catalog>)>,
+    /// The work beyond that which the commands' size suggests, as a number of bytes.
+    pub derived_bytes: usize,
+}
+
+#[derive(Default)]
+pub(crate) struct State {
+    pub timestamp: Timestamp,
+    pub catalog: Catalog,
+    pub requests: DeduplicationWindow,
+    tables: Slab<TableWriter>,
+    table_keys: BTreeMap<String, usize>,
+    changed_tables: TableSet,
+    tables_with_garbage: TableSet,
+    effects: BatchEffects,
+}
+
+impl State {
+    /// Adds a table without reporting it as a change.
+    pub fn insert_table(&mut self, table: TableWriter) {
+        self.catalog.insert(create_catalog_entry(&table));
+        self.table_keys
+            .insert(table.collection.name.clone(), self.tables.insert(table));
+    }
+
+    pub fn count_slots(&self) -> u64 {
+        self.tables
+            .iter()
+            .map(|(_, table)| u64::from(table.get_shared().slots.get_slot_count()))
+            .sum()
+    }
+
+    pub fn apply_batch(
+        &mut self,
+        proposed: Timestamp,
+        commands: &[impl AsRef<[u8]>],
+    ) -> (Vec<Result<Timestamp>>, BatchEffects) {
+        let proposed = proposed.min(MAX_PROPOSED_TIMESTAMP);
+        let mut results = Vec::with_capacity(commands.len());
+        let mut group = Vec::with_capacity(commands.len().min(PREFETCH_GROUP_SIZE));
+        for encoded_group in commands.chunks(PREFETCH_GROUP_SIZE) {
+            group.clear();
+            group.extend(
+                encoded_group
+                    .iter()
+                    .map(|bytes| Command::decode(bytes.as_ref())),
+            );
+            self.prefetch_single_rows(&group);
+            for command in &group {
+                self.timestamp = proposed.max(self.timestamp.next());
+                results.push(match command {
+                    Ok(command) => self.apply_at_most_once(command),
+                    Err(error) => Err(error.clone()),
+                });
+            }
+        }
+        self.timestamp = proposed.max(self.timestamp);
+        self.requests.advance(self.timestamp);
+        (results, self.take_effects())
+    }
+
+    /// Overlaps the cache misses of different commands. A large write prefetches its own rows.
+    fn prefetch_single_rows(&self, commands: &[Result<Command<'_>>]) {
+        prefetch_rows(commands.iter().flatten().filter_map(|command| {
+            let Operation::Write(write) = &command.operation else {
+                return None;
+            };
+            Some((
+                &self.tables[*self.table_keys.get(command.collection)?],
+                iterate_ids(write).next()?,
+            ))
+        }));
+    }
+
+    #[inline]
+    fn apply_at_most_once(&mut self, command: &Command<'_>) -> Result<Timestamp> {
+        let timestamp = self.timestamp;
+        let Some(id_bytes) = command.request_id else {
+            return self.apply(command);
+        };
+        let id = RequestId::parse(id_bytes)?;
+        let is_remembered = id.is_remembered(timestamp);
+        if is_remembered && let Some(outcome) = self.requests.find(id) {
+            return self.repeat_outcome(command, id, outcome);
+        }
+        let result = id
+            .check_window(timestamp)
+            .and_then(|()| self.apply(command));
+        if is_remembered {
+            let error_code = result.as_ref().err().map(|error| error.code);
+            self.requests.insert(
+                id,
+                Outcome {
+                    timestamp,
+                    error_code,
+                },
+            );
+        }
+        result
+    }
+
+    /// Only the code of a refusal is stored. Its message is derived again if the cause persists.
+    #[cold]
+    fn repeat_outcome(
+        &self,
+        command: &Command<'_>,
+        id: RequestId,
+        outcome: Outcome,
+    ) -> Result<Timestamp> {
+        let Some(code) = outcome.error_code else {
+            return Ok(outcome.timestamp);
+        };
+        let current_error = id
+            .check_window(outcome.timestamp)
+            .and_then(|()| self.plan(command))
+            .err();
+        Err(current_error.filter(|error| error.code == code).unwrap_or_else(|| {
+            let message = format!(
+                "request_id {} was refused at timestamp {}, and a repeat returns the first result",
+                id.uuid, outcome.timestamp
+            );
+            Error::new(code, message)
+        }))
+    }
+
+    #[inline]
+    fn plan<'a>(&self, command: &'a Command<'_>) -> Result<Plan<'a>> {
+        let name = command.collection;
+        let existing_key = self.table_keys.get(name).copied();
+        let get_key = || existing_key.ok_or_else(|| Error::collection_not_found(name));
+        match &command.operation {
+            Operation::Write(write) => {
+                let key = get_key()?;
+                Ok(Plan::Write(
+                    key,
+                    WritePlan::prepare(&self.tables[key], write)?,
+                ))
+            }
+            Operation::ConditionalWrite(write) => {
+                let key = get_key()?;
+                Ok(Plan::Write(
+                    key,
+                    WritePlan::prepare_conditional(&self.tables[key], write)?,
+                ))
+            }
+            Operation::CreateCollection(settings) => plan_creation(
+                name,
+                *settings,
+                existing_key.map(|key| self.tables[key].collection.settings),
+            ),
+            Operation::DropCollection => get_key().map(Plan::Drop),
+            Operation::SetIndexKind(kind) => get_key().map(|key| Plan::SetIndexKind(key, *kind)),
+        }
+    }
+
+    #[inline]
+    fn apply(&mut self, command: &Command<'_>) -> Result<Timestamp> {
+        match self.plan(command)? {
+            Plan::NoChange => {}
+            Plan::Write(key, plan) => {
+                self.effects.derived_bytes += plan.apply(&mut self.tables[key], self.timestamp);
+                self.changed_tables.insert(key);
+            }
+            Plan::Create(name, settings) => self.create_collection(name, settings),
+            Plan::Drop(key) => self.drop_collection(key),
+            Plan::SetIndexKind(key, kind) => self.set_index_kind(key, kind),
+        }
+        Ok(self.timestamp)
+    }
+
+    fn create_collection(&mut self, name: &str, settings: CollectionSettings) {
+        let id = CollectionId(self.timestamp);
+        let table = TableWriter::new(Collection {
+            id,
+            name: name.to_owned(),
+            settings,
+            index_kind: None,
+        });
+        self.effects
+            .changes
+            .created
+            .push(Arc::clone(&table.collection));
+        self.insert_table(table);
+        self.record_catalog();
+    }
+
+    fn drop_collection(&mut self, key: usize) {
+        let collection = self.tables.remove(key).collection;
+        self.table_keys.remove(&collection.name);
+        self.catalog.remove(&collection);
+        self.record_catalog();
+        let changes = &mut self.effects.changes;
+        changes.updated.retain(|other| other.id != collection.id);
+        match changes
+            .created
+            .iter()
+            .position(|other| other.id == collection.id)
+        {
+            Some(index) => drop(changes.created.remove(index)),
+            None => changes.dropped.push(collection.id),
+        }
+    }
+
+    fn set_index_kind(&mut self, key: usize, index_kind: Option<IndexKind>) {
+        let table = &mut self.tables[key];
+        if table.collection.index_kind == index_kind {
+            return;
+        }
+        Arc::make_mut(&mut table.collection).index_kind = index_kind;
+        self.catalog.insert(create_catalog_entry(table));
+        let ChangeBatch {
+            created, updated, ..
+        } = &mut self.effects.changes;
+        let collection = Arc::clone(&table.collection);
+        match created
+            .iter_mut()
+            .chain(updated.iter_mut())
+            .find(|other| other.id == collection.id)
+        {
+            Some(reported) => *reported = collection,
+            None => updated.push(collection),
+        }
+        self.record_catalog();
+    }
+
+    fn record_catalog(&mut self) {
+        self.effects
+            .catalogs
+            .push((self.timestamp, Arc::new(self.catalog.clone())));
+    }
+
+    fn take_effects(&mut self) -> BatchEffects {
+        let mut effects = std::mem::take(&mut self.effects);
+        effects.changes.timestamp = self.timestamp;
+        self.changed_tables.retain(|key| {
+            effects
+                .changes
+                .tables
+                .extend(self.tables.get_mut(key).and_then(TableWriter::take_changes));
+            self.tables_with_garbage.insert(key);
+            false
+        });
+        effects
+    }
+
+    /// Makes up to `budget` expired slots reusable. This changes nothing that a reader can observe.
+    pub fn reclaim(&mut self, registry: &PinRegistry, mut budget: usize) {
+        if self.tables_with_garbage.keys.is_empty() {
+            return;
+        }
+        let protection = registry.get_protection();
+        self.tables_with_garbage.retain(|key| {
+            self.tables
+                .get_mut(key)
+                .is_some_and(|table| table.reclaim(&protection, &mut budget))
+        });
+    }
+
+    /// Serves vectors from a checkpoint file. This changes nothing that a reader can observe.
+    pub fn move_vectors(&mut self, moves: &VectorMoves, registry: &PinRegistry) {
+        if let Some(entry) = self.catalog.find_by_id(moves.collection) {
+            let key = self.table_keys[&entry.collection.name];
+            self.tables[key].move_vectors(moves.iter(), moves.timestamp, registry);
+            self.tables_with_garbage.insert(key);
+        }
+    }
+}
+
+fn create_catalog_entry(table: &TableWriter) -> CatalogEntry {
+    CatalogEntry {
+        collection: Arc::clone(&table.collection),
+        table: Arc::clone(table.get_shared()),
+    }
+}
+
+fn plan_creation(
+    name: &str,
+    settings: CollectionSettings,
+    existing: Option<CollectionSettings>,
+) -> Result<Plan<'_>> {
+    validate_collection_name(name)?;
+    validate_range("dimension", settings.dimension, 1, MAX_DIMENSION)?;
+    match existing {
+        None => Ok(Plan::Create(name, settings)),
+        Some(existing) if existing == settings => Ok(Plan::NoChange),
+        Some(existing) => {
+            let message = format!(
+                "collection {} exists with dimension {} and metric {}, not dimension {} and metric {}",
+                quote(name),
+                existing.dimension,
+                existing.metric,
+                settings.dimension,
+                settings.metric
+            );
+            Err(Error::new(ErrorCode::AlreadyExists, message))
+        }
+    }
+}

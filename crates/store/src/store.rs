@@ -1,0 +1,97 @@
+//! The readers' handle.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use arc_swap::ArcSwapOption;
+use tidegate_core::Timestamp;
+
+use crate::checkpoint::Checkpointer;
+use crate::pins::PinRegistry;
+use crate::state::State;
+use crate::{ChangeListener, Checkpoint, Snapshot, StoreError, StoreWriter, Subscription};
+
+/// Settings that are local to one replica.
+#[derive(Clone, Copy, Debug)]
+pub struct StoreOptions {
+    /// The mean number of command bytes after which a checkpoint is due. It is raised to 32 bytes
+    /// for each slot, which keeps the cost of checkpoints proportional to the write volume.
+    pub checkpoint_interval_bytes: u64,
+}
+
+impl Default for StoreOptions {
+    fn default() -> Self {
+        Self {
+            checkpoint_interval_bytes: 64 << 20,
+        }
+    }
+}
+
+/// Gives any thread access to snapshots, the change stream and the latest checkpoint.
+pub struct Store {
+    pub(crate) registry: Arc<PinRegistry>,
+    pub(crate) checkpoint: Arc<ArcSwapOption<Checkpoint>>,
+}
+
+impl Store {
+    /// Loads the checkpoint in `directory` on all cores, or creates an empty store there.
+    ///
+    /// The store must be the only user of `directory`. A failed call modifies no file.
+    pub fn open(
+        directory: &Path,
+        options: StoreOptions,
+    ) -> Result<(Arc<Self>, StoreWriter), StoreError> {
+        let checkpoint = Arc::default();
+        let (checkpointer, state) =
+            Checkpointer::open(directory, options, Arc::clone(&checkpoint))?;
+        Ok(Self::assemble(state, checkpoint, Some(checkpointer)))
+    }
+
+    /// Creates an empty store that has no files and cannot write or install checkpoints.
+    pub fn open_in_memory() -> (Arc<Self>, StoreWriter) {
+        Self::assemble(State::default(), Arc::default(), None)
+    }
+
+    fn assemble(
+        state: State,
+        checkpoint: Arc<ArcSwapOption<Checkpoint>>,
+        checkpointer: Option<Checkpointer>,
+    ) -> (Arc<Self>, StoreWriter) {
+        let registry = PinRegistry::new(state.timestamp, state.catalog.clone());
+        let store = Arc::new(Self {
+            registry,
+            checkpoint,
+        });
+        (
+            Arc::clone(&store),
+            StoreWriter::new(store, state, checkpointer),
+        )
+    }
+
+    /// Returns the timestamp through which all commands are applied.
+    pub fn get_applied_timestamp(&self) -> Timestamp {
+        self.registry.get_applied_timestamp()
+    }
+
+    /// Returns a snapshot at the applied timestamp.
+    pub fn pin_latest(&self) -> Snapshot {
+        Snapshot(self.registry.pin_latest())
+    }
+
+    /// Returns a snapshot, and reports every batch after it to `listener`.
+    pub fn subscribe(&self, listener: Arc<dyn ChangeListener>) -> (Subscription, Snapshot) {
+        let (id, pin) = self.registry.subscribe(listener);
+        (
+            Subscription {
+                registry: Arc::clone(&self.registry),
+                id,
+            },
+            Snapshot(pin),
+        )
+    }
+
+    /// Returns the newest durable checkpoint. Its files exist for as long as the result does.
+    pub fn get_checkpoint(&self) -> Option<Arc<Checkpoint>> {
+        self.checkpoint.load_full()
+    }
+}

@@ -1,0 +1,111 @@
+//! The row versions of one collection.
+//!
+//! The id index names the newest version of each id, deleted or not. The versions of an id form a
+//! doubly linked list, which a reader follows from the newest one back to its own timestamp.
+
+mod id_index;
+mod slots;
+mod writer;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+
+use id_index::IdIndex;
+pub(crate) use id_index::Tag;
+pub(crate) use slots::{MappedFile, MappedVector, SlotLoader, Slots, has_external_vectors};
+use tidegate_core::{RowKey, Timestamp};
+pub(crate) use writer::{PREFETCH_GROUP_SIZE, TableWriter, prefetch_rows};
+
+use crate::pins::Pin;
+
+/// One version of a row.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Row<'a> {
+    /// The row id.
+    pub id: &'a str,
+    /// The vector as it was written.
+    pub vector: &'a [f32],
+    /// A compact JSON object.
+    pub attributes: &'a str,
+    /// The timestamp of the write that created this version.
+    pub commit_timestamp: Timestamp,
+}
+
+/// The timestamps at which a row version is live.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Lifetime {
+    /// The first timestamp at which the version is live.
+    pub commit_timestamp: Timestamp,
+    /// The timestamp of its overwrite or deletion, or [`Timestamp::MAX`] until then.
+    pub expiry_timestamp: Timestamp,
+}
+
+impl Lifetime {
+    /// Returns whether the version is live at `timestamp`.
+    #[inline]
+    pub fn contains(self, timestamp: Timestamp) -> bool {
+        (self.commit_timestamp <= timestamp) & (timestamp < self.expiry_timestamp)
+    }
+}
+
+/// The readers' side.
+pub(crate) struct Table {
+    pub slots: Arc<Slots>,
+    id_index: Arc<IdIndex>,
+    row_count: AtomicUsize,
+    /// Rises after versions were unlinked and before their slots are reused.
+    reclamation_count: AtomicU64,
+}
+
+impl Table {
+    pub fn get_row_count(&self) -> usize {
+        self.row_count.load(Ordering::Relaxed)
+    }
+
+    pub fn prefetch_key(&self, key: RowKey) {
+        self.id_index.prefetch(self.id_index.compute_tag(key));
+    }
+
+    /// Returns the slot that is visible to `pin` and whose id has `key` and passes `is_match`.
+    pub fn find_visible(
+        &self,
+        key: RowKey,
+        pin: &Pin,
+        is_match: impl Fn(&str) -> bool,
+    ) -> Option<u32> {
+        let tag = self.id_index.compute_tag(key);
+        loop {
+            let reclamation_count = self.reclamation_count.load(Ordering::Acquire);
+            let mut is_stable = true;
+            let result = self.id_index.find_map(tag, |newest_slot| {
+                let slot = self.find_version_at(newest_slot, pin.get_timestamp());
+                is_stable &= self.reclamation_count.load(Ordering::Acquire) == reclamation_count;
+                slot.filter(|&slot| {
+                    self.slots
+                        .get_row(slot, pin)
+                        .is_some_and(|row| is_match(row.id))
+                })
+            });
+            // A version that the pin does not cover can be reused while the list is followed, which
+            // leads into another list. That can hide a row, but never yields a wrong one.
+            if result.is_some() || is_stable {
+                return result;
+            }
+        }
+    }
+
+    fn find_version_at(&self, mut slot: u32, timestamp: Timestamp) -> Option<u32> {
+        let mut newer_commit_timestamp = Timestamp::MAX;
+        loop {
+            let lifetime = self.slots.get_lifetime(slot);
+            if lifetime.commit_timestamp <= timestamp {
+                return lifetime.contains(timestamp).then_some(slot);
+            }
+            if lifetime.commit_timestamp >= newer_commit_timestamp {
+                return None;
+            }
+            newer_commit_timestamp = lifetime.commit_timestamp;
+            slot = self.slots.get_links(slot).older.get()?;
+        }
+    }
+}

@@ -1,0 +1,630 @@
+//! The memory of row versions. This is the only module of the crate with `unsafe` code, which lets
+//! readers borrow a row while the writer reuses other slots.
+//!
+//! # Safety argument
+//!
+//! 1. A slot's data is written before its timestamps, and does not change until the slot is cleared.
+//! 2. A reader touches the data only if its pin covers the slot's lifetime.
+//! 3. [`SlotWriter::clear`] frees only a version that no pin covers, and no later pin can cover it
+//!    (see [`crate::pins`]).
+//! 4. The writer stores the commit timestamp before the expiry, and a reader loads them in the
+//!    opposite order. So a reader that sees a new version's expiry also sees its commit timestamp,
+//!    which is above every existing pin.
+//! 5. An external vector that was replaced by an equal copy is freed only after every pin that
+//!    could have loaded its address is dropped.
+
+#![allow(unsafe_code)]
+
+use std::alloc::{self, Layout};
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::path::Path;
+use std::ptr::{self, NonNull};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicPtr, AtomicU32, AtomicU64, Ordering};
+use std::{io, slice, str, thread};
+
+use bytemuck::Zeroable;
+use memmap2::Mmap;
+use parking_lot::Mutex;
+use tidegate_core::Timestamp;
+use tidegate_core::command::Upsert;
+use tidegate_kernels::{CACHE_LINE_BYTES, SegmentedArray, prefetch};
+
+use super::{Lifetime, Row};
+use crate::file::add_path;
+use crate::pins::{Holder, Pin, PinId, PinRegistry, Protection};
+
+/// Vectors up to this dimension stay in memory, addressed by slot. Longer ones are read from
+/// checkpoint files, so the kernel decides how many of them are resident.
+const MAX_INLINE_DIMENSION: usize = 256;
+
+/// A table with more slots is freed on its own thread, so that no reader or writer pauses.
+const MAX_SLOTS_FREED_INLINE: usize = 1 << 16;
+
+/// A text block starts with the lengths of the id and the attributes.
+const TEXT_HEADER_BYTES: usize = size_of::<[u32; 2]>();
+
+/// Set in the address of an external vector that lies in a [`MappedFile`] instead of the heap.
+const MAPPED_FLAG: usize = 1;
+
+/// Returns whether vectors of `dimension` are served from checkpoint files.
+pub(crate) fn has_external_vectors(dimension: usize) -> bool {
+    dimension > MAX_INLINE_DIMENSION
+}
+
+/// Half a cache line for each slot.
+#[derive(Zeroable)]
+#[repr(C, align(32))]
+struct Version {
+    commit_timestamp: AtomicU64,
+    expiry_timestamp: AtomicU64,
+    /// Header, id and attributes. It is null in a vacant slot.
+    text: AtomicPtr<u8>,
+    links: Links,
+}
+
+/// The neighbors of a version among those of the same id.
+#[derive(Zeroable)]
+pub(super) struct Links {
+    pub older: Link,
+    pub newer: Link,
+}
+
+/// An optional slot.
+#[derive(Zeroable)]
+pub(super) struct Link(AtomicU32);
+
+impl Link {
+    #[inline]
+    pub fn get(&self) -> Option<u32> {
+        self.0.load(Ordering::Acquire).checked_sub(1)
+    }
+
+    #[inline]
+    pub fn set(&self, slot: Option<u32>) {
+        self.0
+            .store(slot.map_or(0, |slot| slot + 1), Ordering::Release);
+    }
+}
+
+impl Version {
+    #[inline]
+    fn load_lifetime(&self) -> Lifetime {
+        let expiry_timestamp = Timestamp(self.expiry_timestamp.load(Ordering::Acquire));
+        let commit_timestamp = Timestamp(self.commit_timestamp.load(Ordering::Acquire));
+        Lifetime {
+            commit_timestamp,
+            expiry_timestamp,
+        }
+    }
+}
+
+/// A read-only mapping of a checkpoint file.
+pub(crate) struct MappedFile(Mmap);
+
+impl MappedFile {
+    pub fn open(path: &Path) -> io::Result<Arc<Self>> {
+        let file = File::open(path).map_err(add_path(path))?;
+        // SAFETY: a committed checkpoint file is never modified, only unlinked.
+        let mapping = unsafe { Mmap::map(&file) }.map_err(add_path(path))?;
+        // Read-ahead would evict useful pages. It is only advice, so a refusal is ignored.
+        let _ = mapping.advise(memmap2::Advice::Random);
+        Ok(Arc::new(Self(mapping)))
+    }
+
+    /// Returns the flagged address of the vector at `offset`.
+    fn locate_vector(&self, offset: usize, dimension: usize) -> *mut f32 {
+        let vector: &[f32] =
+            bytemuck::cast_slice(&self.0[offset..][..dimension * size_of::<f32>()]);
+        vector
+            .as_ptr()
+            .cast_mut()
+            .map_addr(|address| address | MAPPED_FLAG)
+    }
+}
+
+/// A heap block that no slot refers to any more.
+struct Allocation(NonNull<u8>, Layout);
+
+// SAFETY: the block holds plain bytes and has one owner.
+unsafe impl Send for Allocation {}
+
+impl Drop for Allocation {
+    fn drop(&mut self) {
+        // SAFETY: the block was allocated with this layout, and `self` is its only owner.
+        unsafe { alloc::dealloc(self.0.as_ptr(), self.1) }
+    }
+}
+
+#[inline]
+fn get_layout(size_bytes: usize) -> Layout {
+    Layout::from_size_align(size_bytes, align_of::<u32>())
+        .expect("a row is smaller than the address space")
+}
+
+/// Returns a heap block with the concatenation of `parts`, which must not be empty.
+#[inline]
+fn allocate_copy<const N: usize>(parts: [&[u8]; N]) -> *mut u8 {
+    let layout = get_layout(parts.iter().map(|part| part.len()).sum());
+    assert!(layout.size() > 0, "parts must not be empty");
+    // SAFETY: the size is not zero, and the block has room for all parts.
+    unsafe {
+        let block = alloc::alloc(layout);
+        if block.is_null() {
+            alloc::handle_alloc_error(layout);
+        }
+        parts.iter().fold(block, |destination, part| {
+            destination.copy_from_nonoverlapping(part.as_ptr(), part.len());
+            destination.add(part.len())
+        });
+        block
+    }
+}
+
+/// Returns the id and the attributes.
+///
+/// # Safety
+///
+/// `text` must be a block from [`SlotMemory::write`] that stays allocated for `'a`.
+#[inline]
+unsafe fn read_text<'a>(text: *const u8) -> (&'a str, &'a str) {
+    // SAFETY: the block is aligned and holds both lengths, followed by both strings.
+    unsafe {
+        let [id_bytes, attribute_bytes] =
+            text.cast::<[u32; 2]>().read().map(|length| length as usize);
+        let bytes = slice::from_raw_parts(text.add(TEXT_HEADER_BYTES), id_bytes + attribute_bytes);
+        let (id, attributes) = bytes.split_at(id_bytes);
+        (
+            str::from_utf8_unchecked(id),
+            str::from_utf8_unchecked(attributes),
+        )
+    }
+}
+
+#[inline]
+fn prefetch_address(address: *const u8, size_bytes: usize) {
+    let end = address.addr() + size_bytes;
+    for line in (address.addr() & !(CACHE_LINE_BYTES - 1)..end).step_by(CACHE_LINE_BYTES) {
+        // SAFETY: an empty slice of bytes is valid at any address except null.
+        prefetch(unsafe { slice::from_raw_parts(address.with_addr(line + 1), 0) });
+    }
+}
+
+enum Vectors {
+    Inline(SegmentedArray<u8>),
+    /// A vector is on the heap until a checkpoint has written it.
+    External(SegmentedArray<AtomicPtr<f32>>),
+}
+
+/// Memory that pins older than `pin_id` may still read.
+struct Garbage {
+    pin_id: PinId,
+    min_commit_timestamp: Timestamp,
+    _vectors: Vec<Allocation>,
+    _files: Vec<Arc<MappedFile>>,
+}
+
+/// The owners of external vectors. Only the writer uses them.
+#[derive(Default)]
+struct ExternalMemory {
+    /// Each file by its address, with the number of slots that refer to it.
+    files: BTreeMap<usize, (Arc<MappedFile>, usize)>,
+    garbage: Vec<Garbage>,
+}
+
+impl ExternalMemory {
+    fn add_reference(&mut self, file: &Arc<MappedFile>) {
+        let address = file.0.as_ptr().addr();
+        self.files
+            .entry(address)
+            .or_insert_with(|| (Arc::clone(file), 0))
+            .1 += 1;
+    }
+
+    /// Removes the reference of `vector` to its file, and returns the file.
+    fn remove_reference(&mut self, vector: *mut f32) -> Option<Arc<MappedFile>> {
+        let (&address, (file, count)) = self.files.range_mut(..vector.addr()).next_back()?;
+        let file = Arc::clone(file);
+        *count -= 1;
+        if *count == 0 {
+            self.files.remove(&address);
+        }
+        Some(file)
+    }
+}
+
+struct SlotMemory {
+    dimension: usize,
+    versions: SegmentedArray<Version>,
+    vectors: Vectors,
+}
+
+impl SlotMemory {
+    fn new(dimension: usize) -> Self {
+        let vectors = if has_external_vectors(dimension) {
+            Vectors::External(SegmentedArray::new(1))
+        } else {
+            Vectors::Inline(SegmentedArray::new(dimension * size_of::<f32>()))
+        };
+        Self {
+            dimension,
+            versions: SegmentedArray::new(1),
+            vectors,
+        }
+    }
+
+    /// Readers see the new slots only after their vectors exist.
+    fn reserve(&self, slot_count: usize) {
+        assert!(
+            slot_count < u32::MAX as usize,
+            "a table holds fewer than 2^32 row versions"
+        );
+        match &self.vectors {
+            Vectors::Inline(vectors) => vectors.reserve_rows(slot_count),
+            Vectors::External(vectors) => vectors.reserve_rows(slot_count),
+        }
+        self.versions.reserve_rows(slot_count);
+    }
+
+    #[inline]
+    fn find_version(&self, slot: u32) -> Option<&Version> {
+        ((slot as usize) < self.versions.get_row_count()).then(|| self.get_version(slot))
+    }
+
+    #[inline]
+    fn get_version(&self, slot: u32) -> &Version {
+        &self.versions.get_row(slot as usize)[0]
+    }
+
+    /// Fills the vacant `slot`. An external vector is copied unless `mapped_vector` has its address.
+    #[inline]
+    fn write(
+        &self,
+        slot: u32,
+        row: Upsert<'_>,
+        timestamp: Timestamp,
+        mapped_vector: Option<*mut f32>,
+    ) {
+        assert_eq!(row.vector.len(), self.dimension * size_of::<f32>());
+        let lengths = [row.id, row.attributes]
+            .map(|text| u32::try_from(text.len()).expect("the length was validated"));
+        let text = allocate_copy([
+            bytemuck::bytes_of(&lengths),
+            row.id.as_bytes(),
+            row.attributes.as_bytes(),
+        ]);
+        let version = self.get_version(slot);
+        let claim = version.text.compare_exchange(
+            ptr::null_mut(),
+            text,
+            Ordering::AcqRel,
+            Ordering::Relaxed,
+        );
+        assert!(claim.is_ok(), "slot {slot} is not vacant");
+        match &self.vectors {
+            // SAFETY: this call claimed the slot, and no pin covers it.
+            Vectors::Inline(vectors) => unsafe { vectors.write_row(slot as usize, row.vector) },
+            Vectors::External(vectors) => {
+                let vector = mapped_vector.unwrap_or_else(|| allocate_copy([row.vector]).cast());
+                vectors.get_row(slot as usize)[0].store(vector, Ordering::Release);
+            }
+        }
+        version
+            .commit_timestamp
+            .store(timestamp.0, Ordering::Release);
+        version
+            .expiry_timestamp
+            .store(Timestamp::MAX.0, Ordering::Release);
+    }
+
+    #[inline]
+    fn get_vector_address(&self, slot: u32) -> *const f32 {
+        match &self.vectors {
+            Vectors::Inline(vectors) => vectors.get_row(slot as usize).as_ptr().cast(),
+            Vectors::External(vectors) => vectors.get_row(slot as usize)[0]
+                .load(Ordering::Acquire)
+                .map_addr(|address| address & !MAPPED_FLAG),
+        }
+    }
+
+    /// # Safety
+    ///
+    /// `slot` must hold a version whose memory stays allocated and unchanged for `'a`.
+    #[inline]
+    unsafe fn read_row<'a>(&self, slot: u32, version: &Version) -> Row<'a> {
+        // SAFETY: guaranteed by the caller.
+        let ((id, attributes), vector) = unsafe {
+            (
+                read_text(version.text.load(Ordering::Acquire)),
+                slice::from_raw_parts(self.get_vector_address(slot), self.dimension),
+            )
+        };
+        let commit_timestamp = Timestamp(version.commit_timestamp.load(Ordering::Relaxed));
+        Row {
+            id,
+            vector,
+            attributes,
+            commit_timestamp,
+        }
+    }
+
+    /// Takes ownership of an external vector that was removed from its slot, if it is on the heap.
+    fn take_heap_vector(&self, vector: *mut f32) -> Option<Allocation> {
+        let block = NonNull::new(vector.cast()).filter(|_| vector.addr() & MAPPED_FLAG == 0)?;
+        Some(Allocation(
+            block,
+            get_layout(self.dimension * size_of::<f32>()),
+        ))
+    }
+
+    /// Frees the heap blocks of `slot`, and returns the address of its vector if that is mapped.
+    ///
+    /// # Safety
+    ///
+    /// No other thread may use the data of `slot`.
+    #[inline]
+    unsafe fn free(&self, slot: u32) -> Option<*mut f32> {
+        let version = self.get_version(slot);
+        let text = NonNull::new(version.text.load(Ordering::Acquire))?;
+        version.text.store(ptr::null_mut(), Ordering::Release);
+        // SAFETY: the block came from `write` and is freed only below.
+        let (id, attributes) = unsafe { read_text(text.as_ptr()) };
+        drop(Allocation(
+            text,
+            get_layout(TEXT_HEADER_BYTES + id.len() + attributes.len()),
+        ));
+        let Vectors::External(vectors) = &self.vectors else {
+            return None;
+        };
+        let vector = vectors.get_row(slot as usize)[0].swap(ptr::null_mut(), Ordering::AcqRel);
+        self.take_heap_vector(vector).is_none().then_some(vector)
+    }
+}
+
+impl Drop for SlotMemory {
+    fn drop(&mut self) {
+        for slot in 0..self.versions.get_row_count() as u32 {
+            // SAFETY: `&mut self` is exclusive.
+            unsafe { self.free(slot) };
+        }
+    }
+}
+
+/// The readers' side. `pin` parameters must come from the store that owns the table.
+pub(crate) struct Slots {
+    memory: SlotMemory,
+    external: Mutex<ExternalMemory>,
+}
+
+impl Slots {
+    #[inline]
+    pub fn get_slot_count(&self) -> u32 {
+        self.memory.versions.get_row_count() as u32
+    }
+
+    /// A slot that was never filled has an empty lifetime. A cleared one keeps its last lifetime.
+    #[inline]
+    pub fn get_lifetime(&self, slot: u32) -> Lifetime {
+        self.memory
+            .find_version(slot)
+            .map_or(Lifetime::default(), Version::load_lifetime)
+    }
+
+    #[inline]
+    pub(super) fn get_links(&self, slot: u32) -> &Links {
+        &self.memory.get_version(slot).links
+    }
+
+    #[inline]
+    fn find_covered_version(&self, slot: u32, pin: &Pin) -> Option<&Version> {
+        self.memory
+            .find_version(slot)
+            .filter(|version| pin.covers(version.load_lifetime()))
+    }
+
+    #[inline]
+    pub fn get_vector<'a>(&'a self, slot: u32, pin: &'a Pin) -> Option<&'a [f32]> {
+        self.find_covered_version(slot, pin)?;
+        // SAFETY: `pin` covers the version for `'a`.
+        Some(unsafe {
+            slice::from_raw_parts(self.memory.get_vector_address(slot), self.memory.dimension)
+        })
+    }
+
+    #[inline]
+    pub fn get_row<'a>(&'a self, slot: u32, pin: &'a Pin) -> Option<Row<'a>> {
+        let version = self.find_covered_version(slot, pin)?;
+        // SAFETY: `pin` covers the version for `'a`.
+        Some(unsafe { self.memory.read_row(slot, version) })
+    }
+
+    #[inline]
+    pub fn prefetch_version(&self, slot: u32) {
+        if let Some(version) = self.memory.find_version(slot) {
+            prefetch(slice::from_ref(version));
+        }
+    }
+
+    #[inline]
+    pub fn prefetch_vector(&self, slot: u32) {
+        if slot < self.get_slot_count() {
+            // The hardware prefetcher follows the rest of a long vector.
+            let size_bytes = self.memory.dimension.min(MAX_INLINE_DIMENSION) * size_of::<f32>();
+            prefetch_address(self.memory.get_vector_address(slot).cast(), size_bytes);
+        }
+    }
+
+    #[inline]
+    pub fn prefetch_text(&self, slot: u32) {
+        /// Covers a short id and a few attributes.
+        const TYPICAL_TEXT_BYTES: usize = 80;
+        if let Some(version) = self.memory.find_version(slot) {
+            prefetch_address(version.text.load(Ordering::Relaxed), TYPICAL_TEXT_BYTES);
+        }
+    }
+}
+
+impl Drop for Slots {
+    fn drop(&mut self) {
+        if self.memory.versions.get_row_count() > MAX_SLOTS_FREED_INLINE {
+            let memory = std::mem::replace(&mut self.memory, SlotMemory::new(1));
+            let external = std::mem::take(self.external.get_mut());
+            // If no thread can start, the closure is dropped here.
+            let _ = thread::Builder::new()
+                .name("table-drop".into())
+                .spawn(move || drop((memory, external)));
+        }
+    }
+}
+
+/// The location of a vector in a checkpoint file.
+#[derive(Clone, Copy)]
+pub(crate) struct MappedVector<'a> {
+    pub file: &'a Arc<MappedFile>,
+    pub offset: usize,
+}
+
+/// Fills a table from several threads before any reader exists.
+pub(crate) struct SlotLoader(Slots);
+
+impl SlotLoader {
+    pub fn new(dimension: usize, slot_count: usize) -> Self {
+        let memory = SlotMemory::new(dimension);
+        memory.reserve(slot_count);
+        Self(Slots {
+            memory,
+            external: Mutex::default(),
+        })
+    }
+
+    /// Fills the vacant `slot`. `location` holds a copy of the vector.
+    pub fn write(
+        &self,
+        slot: u32,
+        row: Upsert<'_>,
+        timestamp: Timestamp,
+        location: Option<MappedVector<'_>>,
+    ) {
+        let dimension = self.0.memory.dimension;
+        let vector = location.filter(|_| has_external_vectors(dimension)).map(
+            |MappedVector { file, offset }| {
+                self.0.external.lock().add_reference(file);
+                file.locate_vector(offset, dimension)
+            },
+        );
+        self.0.memory.write(slot, row, timestamp, vector);
+    }
+
+    pub(super) fn finish(self) -> SlotWriter {
+        SlotWriter(Arc::new(self.0))
+    }
+}
+
+/// The only handle that changes a published table.
+pub(super) struct SlotWriter(Arc<Slots>);
+
+impl SlotWriter {
+    #[inline]
+    pub fn get_shared(&self) -> &Arc<Slots> {
+        &self.0
+    }
+
+    /// Adds `count` vacant slots at the end.
+    pub fn grow(&mut self, count: u32) {
+        self.0
+            .memory
+            .reserve(self.0.get_slot_count() as usize + count as usize);
+    }
+
+    /// Fills the vacant `slot`. `timestamp` must be above the applied timestamp.
+    #[inline]
+    pub fn write(&mut self, slot: u32, row: Upsert<'_>, timestamp: Timestamp) {
+        self.0.memory.write(slot, row, timestamp, None);
+    }
+
+    /// Ends the lifetime of `slot`. `timestamp` must be above the applied timestamp.
+    #[inline]
+    pub fn expire(&mut self, slot: u32, timestamp: Timestamp) {
+        self.0
+            .memory
+            .get_version(slot)
+            .expiry_timestamp
+            .store(timestamp.0, Ordering::Release);
+    }
+
+    /// Returns the version in `slot`, expired or not, unless the slot is vacant.
+    #[inline]
+    pub fn get_row(&self, slot: u32) -> Option<Row<'_>> {
+        let version = self.0.memory.get_version(slot);
+        // SAFETY: the slot is filled, and every method that frees memory needs `&mut self`.
+        (!version.text.load(Ordering::Relaxed).is_null())
+            .then(|| unsafe { self.0.memory.read_row(slot, version) })
+    }
+
+    /// Makes `slot` vacant, unless `protection` covers its version.
+    #[inline]
+    pub fn clear(&mut self, slot: u32, protection: &Protection) -> Result<(), Holder> {
+        if let Some(holder) = protection.find_holder(self.0.get_lifetime(slot)) {
+            return Err(holder);
+        }
+        // SAFETY: no pin covers the version.
+        if let Some(vector) = unsafe { self.0.memory.free(slot) } {
+            self.0.external.lock().remove_reference(vector);
+        }
+        Ok(())
+    }
+
+    /// Serves each vector of `moves` from its equal copy in a checkpoint taken at `timestamp`.
+    /// Slots that were cleared or reused since then are skipped.
+    pub fn move_vectors<'a>(
+        &mut self,
+        moves: impl Iterator<Item = (u32, MappedVector<'a>)>,
+        timestamp: Timestamp,
+        registry: &PinRegistry,
+    ) {
+        let memory = &self.0.memory;
+        let Vectors::External(addresses) = &memory.vectors else {
+            return;
+        };
+        let mut external = self.0.external.lock();
+        let (mut vectors, mut files, mut min_commit_timestamp) =
+            (Vec::new(), Vec::new(), Timestamp::MAX);
+        for (slot, MappedVector { file, offset }) in moves {
+            let address = &addresses.get_row(slot as usize)[0];
+            let commit_timestamp = self.0.get_lifetime(slot).commit_timestamp;
+            if commit_timestamp > timestamp || address.load(Ordering::Relaxed).is_null() {
+                continue;
+            }
+            external.add_reference(file);
+            let old_vector = address.swap(
+                file.locate_vector(offset, memory.dimension),
+                Ordering::AcqRel,
+            );
+            min_commit_timestamp = min_commit_timestamp.min(commit_timestamp);
+            match memory.take_heap_vector(old_vector) {
+                Some(allocation) => vectors.push(allocation),
+                None => files.extend(external.remove_reference(old_vector)),
+            }
+        }
+        let pin_id = registry.get_next_pin_id();
+        external.garbage.push(Garbage {
+            pin_id,
+            min_commit_timestamp,
+            _vectors: vectors,
+            _files: files,
+        });
+    }
+
+    /// Frees moved vectors that no reader can reach, and returns whether any are left.
+    pub fn collect_garbage(&mut self, protection: &Protection) -> bool {
+        if matches!(self.0.memory.vectors, Vectors::Inline(_)) {
+            return false;
+        }
+        let garbage = &mut self.0.external.lock().garbage;
+        garbage.retain(|garbage| {
+            protection.has_older_pin(garbage.pin_id, garbage.min_commit_timestamp)
+        });
+        !garbage.is_empty()
+    }
+}

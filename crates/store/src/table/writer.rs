@@ -1,0 +1,351 @@
+//! Changes to one table, and the reuse of its slots.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use smallvec::SmallVec;
+use tidegate_core::command::Upsert;
+use tidegate_core::{RowKey, Timestamp};
+
+use super::id_index::IdIndexWriter;
+use super::slots::SlotWriter;
+use super::{MappedVector, Row, SlotLoader, Table, Tag};
+use crate::parallel::map_in_parallel;
+use crate::pins::{Holder, PinId, PinRegistry, Protection};
+use crate::{Collection, TableChanges};
+
+/// Rows whose cache misses overlap. A core tracks a few dozen outstanding misses.
+pub(crate) const PREFETCH_GROUP_SIZE: usize = 32;
+
+/// Slots that a full table adds at once.
+const GROWTH_SLOT_COUNT: u32 = 16;
+
+/// Loads what finding each of `rows` reads: bucket, version and id. Each stage runs for all rows
+/// before the next one starts, so the group waits for memory three times instead of once a row.
+#[inline]
+pub(crate) fn prefetch_rows<'a>(rows: impl Iterator<Item = (&'a TableWriter, &'a str)>) {
+    let tags: SmallVec<[(&TableWriter, Tag); PREFETCH_GROUP_SIZE]> = rows
+        .map(|(table, id)| (table, table.compute_tag(id)))
+        .inspect(|&(table, tag)| table.id_index.prefetch(tag))
+        .collect();
+    let slots: SmallVec<[_; PREFETCH_GROUP_SIZE]> = tags
+        .iter()
+        .filter_map(|&(table, tag)| {
+            Some((
+                table.slots.get_shared(),
+                table.id_index.find(tag, |_| true)?,
+            ))
+        })
+        .inspect(|(slots, slot)| slots.prefetch_version(*slot))
+        .collect();
+    slots
+        .iter()
+        .for_each(|(slots, slot)| slots.prefetch_text(*slot));
+}
+
+#[derive(Clone, Copy)]
+struct ExpiredVersion {
+    slot: u32,
+    tag: Tag,
+}
+
+pub(crate) struct TableWriter {
+    pub collection: Arc<Collection>,
+    shared: Arc<Table>,
+    slots: SlotWriter,
+    id_index: IdIndexWriter,
+    row_count: usize,
+    /// A stack, so that the slots that were cleared last, and are still cached, are reused first.
+    vacant_slots: Vec<u32>,
+    /// In order of expiry.
+    expired_versions: VecDeque<ExpiredVersion>,
+    /// Versions that wait for one pin to be dropped.
+    held_versions: Vec<(PinId, VecDeque<ExpiredVersion>)>,
+    inserted_slots: Vec<u32>,
+    expired_slots: Vec<u32>,
+}
+
+impl TableWriter {
+    pub fn new(collection: Collection) -> Self {
+        let loader = SlotLoader::new(collection.settings.dimension, 0);
+        Self::from_loader(collection, loader, &[])
+    }
+
+    /// `keys[slot]` is the key of the live row in each slot of `loader`. The ids are distinct.
+    pub fn from_loader(collection: Collection, loader: SlotLoader, keys: &[RowKey]) -> Self {
+        let slots = loader.finish();
+        let mut id_index = IdIndexWriter::with_capacity(keys.len());
+        let shared_index = Arc::clone(id_index.get_shared());
+        for (slot, &key) in keys.iter().enumerate() {
+            if let Some(&key) = keys.get(slot + PREFETCH_GROUP_SIZE) {
+                id_index.prefetch(shared_index.compute_tag(key));
+            }
+            id_index.replace(shared_index.compute_tag(key), None, Some(slot as u32));
+        }
+        Self {
+            collection: Arc::new(collection),
+            shared: Arc::new(Table {
+                slots: Arc::clone(slots.get_shared()),
+                id_index: shared_index,
+                row_count: keys.len().into(),
+                reclamation_count: 0.into(),
+            }),
+            slots,
+            id_index,
+            row_count: keys.len(),
+            vacant_slots: Vec::new(),
+            expired_versions: VecDeque::new(),
+            held_versions: Vec::new(),
+            inserted_slots: Vec::new(),
+            expired_slots: Vec::new(),
+        }
+    }
+
+    pub fn get_shared(&self) -> &Arc<Table> {
+        &self.shared
+    }
+
+    #[inline]
+    fn compute_tag(&self, id: &str) -> Tag {
+        self.id_index.get_shared().compute_tag(RowKey::from_id(id))
+    }
+
+    #[inline]
+    fn find_newest_slot(&self, tag: Tag, id: &str) -> Option<u32> {
+        self.id_index.find(tag, |slot| {
+            self.slots.get_row(slot).is_some_and(|row| row.id == id)
+        })
+    }
+
+    #[inline]
+    fn is_live(&self, slot: u32) -> bool {
+        self.slots.get_shared().get_lifetime(slot).expiry_timestamp == Timestamp::MAX
+    }
+
+    /// Returns the live version of the row `id`, including changes of the current batch.
+    pub fn find_live_row(&self, id: &str) -> Option<Row<'_>> {
+        let slot = self.find_newest_slot(self.compute_tag(id), id)?;
+        self.slots.get_row(slot).filter(|_| self.is_live(slot))
+    }
+
+    /// Inserts or replaces a row. Its id must not have changed at `timestamp` already.
+    #[inline]
+    pub fn upsert(&mut self, row: Upsert<'_>, timestamp: Timestamp) {
+        let tag = self.compute_tag(row.id);
+        let older_slot = self.find_newest_slot(tag, row.id);
+        let slot = self.allocate_slot();
+        self.slots.write(slot, row, timestamp);
+        let links = self.slots.get_shared().get_links(slot);
+        links.older.set(older_slot);
+        links.newer.set(None);
+        if let Some(older_slot) = older_slot {
+            self.slots
+                .get_shared()
+                .get_links(older_slot)
+                .newer
+                .set(Some(slot));
+            self.expire_if_live(older_slot, tag, timestamp);
+        }
+        self.id_index.replace(tag, older_slot, Some(slot));
+        self.inserted_slots.push(slot);
+        self.row_count += 1;
+    }
+
+    /// Deletes the row `id` if it exists.
+    #[inline]
+    pub fn delete(&mut self, id: &str, timestamp: Timestamp) {
+        let tag = self.compute_tag(id);
+        if let Some(slot) = self.find_newest_slot(tag, id) {
+            self.expire_if_live(slot, tag, timestamp);
+        }
+    }
+
+    /// Deletes the rows whose attributes pass `is_match`, and returns the number of slots scanned.
+    ///
+    /// No other command applies meanwhile, so a large table is scanned on all cores.
+    pub fn delete_matching(
+        &mut self,
+        is_match: impl Fn(&str) -> bool + Sync,
+        timestamp: Timestamp,
+    ) -> usize {
+        const SLOTS_PER_TASK: u32 = 1 << 15;
+        const PREFETCH_DISTANCE: u32 = 16;
+        let slot_count = self.slots.get_shared().get_slot_count();
+        let find_matches = |start: u32| -> Vec<ExpiredVersion> {
+            let test_slot = |slot: u32| {
+                self.slots
+                    .get_shared()
+                    .prefetch_text(slot.saturating_add(PREFETCH_DISTANCE));
+                let row = self
+                    .slots
+                    .get_row(slot)
+                    .filter(|row| self.is_live(slot) && is_match(row.attributes))?;
+                Some(ExpiredVersion {
+                    slot,
+                    tag: self.compute_tag(row.id),
+                })
+            };
+            (start..slot_count)
+                .take(SLOTS_PER_TASK as usize)
+                .filter_map(test_slot)
+                .collect()
+        };
+        let starts = (0..slot_count).step_by(SLOTS_PER_TASK as usize).collect();
+        for version in map_in_parallel(starts, find_matches).into_iter().flatten() {
+            self.expire_if_live(version.slot, version.tag, timestamp);
+        }
+        slot_count as usize
+    }
+
+    #[inline]
+    fn expire_if_live(&mut self, slot: u32, tag: Tag, timestamp: Timestamp) {
+        if self.is_live(slot) {
+            self.slots.expire(slot, timestamp);
+            self.expired_versions
+                .push_back(ExpiredVersion { slot, tag });
+            self.expired_slots.push(slot);
+            self.row_count -= 1;
+        }
+    }
+
+    #[inline]
+    fn allocate_slot(&mut self) -> u32 {
+        /// The slot that is used this many upserts later is prefetched.
+        const PREFETCH_DISTANCE: usize = 4;
+        let slot = self.vacant_slots.pop().unwrap_or_else(|| {
+            let first_slot = self.slots.get_shared().get_slot_count();
+            self.slots.grow(GROWTH_SLOT_COUNT);
+            self.vacant_slots
+                .extend((first_slot + 1..first_slot + GROWTH_SLOT_COUNT).rev());
+            first_slot
+        });
+        if let Some(&later_slot) = self.vacant_slots.iter().nth_back(PREFETCH_DISTANCE - 1) {
+            self.slots.get_shared().prefetch_version(later_slot);
+            self.slots.get_shared().prefetch_vector(later_slot);
+        }
+        slot
+    }
+
+    /// Returns the changes since the last call, if any, and publishes the row count.
+    pub fn take_changes(&mut self) -> Option<TableChanges> {
+        if self.inserted_slots.is_empty() && self.expired_slots.is_empty() {
+            return None;
+        }
+        self.shared
+            .row_count
+            .store(self.row_count, Ordering::Relaxed);
+        let take = |slots: &mut Vec<u32>| {
+            std::mem::replace(slots, Vec::with_capacity(slots.len().min(1024)))
+        };
+        Some(TableChanges {
+            collection: self.collection.id,
+            inserted: take(&mut self.inserted_slots),
+            expired: take(&mut self.expired_slots),
+        })
+    }
+
+    /// Serves vectors from their copies in a checkpoint taken at `timestamp`.
+    pub fn move_vectors<'a>(
+        &mut self,
+        moves: impl Iterator<Item = (u32, MappedVector<'a>)>,
+        timestamp: Timestamp,
+        registry: &PinRegistry,
+    ) {
+        self.slots.move_vectors(moves, timestamp, registry);
+    }
+
+    /// Clears the expired versions that `protection` does not cover, examining at most `budget` of
+    /// them. Returns whether any memory remains to be reclaimed.
+    pub fn reclaim(&mut self, protection: &Protection, budget: &mut usize) -> bool {
+        let vacant_slot_count = self.vacant_slots.len();
+        let mut expired_versions = std::mem::take(&mut self.expired_versions);
+        self.reclaim_from(&mut expired_versions, protection, budget);
+        self.expired_versions = expired_versions;
+        while *budget > 0
+            && let Some(index) = self
+                .held_versions
+                .iter()
+                .position(|(pin, _)| !protection.contains_pin(*pin))
+        {
+            let (pin, mut versions) = self.held_versions.swap_remove(index);
+            self.reclaim_from(&mut versions, protection, budget);
+            if !versions.is_empty() {
+                self.held_versions.push((pin, versions));
+                break;
+            }
+        }
+        if self.vacant_slots.len() > vacant_slot_count {
+            let count = &self.shared.reclamation_count;
+            count.store(count.load(Ordering::Relaxed) + 1, Ordering::Release);
+        }
+        let has_garbage = self.slots.collect_garbage(protection);
+        has_garbage || !self.expired_versions.is_empty() || !self.held_versions.is_empty()
+    }
+
+    fn reclaim_from(
+        &mut self,
+        versions: &mut VecDeque<ExpiredVersion>,
+        protection: &Protection,
+        budget: &mut usize,
+    ) {
+        while *budget > 0
+            && let Some(first) = versions.front()
+        {
+            let slots = self.slots.get_shared();
+            if protection.find_holder(slots.get_lifetime(first.slot)) == Some(Holder::OpenRange) {
+                return;
+            }
+            let group_size = versions.len().min(PREFETCH_GROUP_SIZE).min(*budget);
+            versions
+                .range(..group_size)
+                .for_each(|version| slots.prefetch_version(version.slot));
+            for version in versions.range(..group_size) {
+                slots.prefetch_text(version.slot);
+                match slots.get_links(version.slot).newer.get() {
+                    Some(newer_slot) => slots.prefetch_version(newer_slot),
+                    None => self.id_index.prefetch(version.tag),
+                }
+            }
+            for _ in 0..group_size {
+                let version = versions[0];
+                match self.slots.clear(version.slot, protection) {
+                    Ok(()) => self.unlink(version),
+                    Err(Holder::Pin(pin)) => self.hold(version, pin),
+                    Err(Holder::OpenRange) => return,
+                }
+                versions.pop_front();
+                *budget -= 1;
+            }
+        }
+    }
+
+    /// The links of `version` itself stay valid for a reader that has already reached it.
+    #[inline]
+    fn unlink(&mut self, version: ExpiredVersion) {
+        let slots = self.slots.get_shared();
+        let links = slots.get_links(version.slot);
+        let (older_slot, newer_slot) = (links.older.get(), links.newer.get());
+        if let Some(older_slot) = older_slot {
+            slots.get_links(older_slot).newer.set(newer_slot);
+        }
+        match newer_slot {
+            Some(newer_slot) => slots.get_links(newer_slot).older.set(older_slot),
+            None => self
+                .id_index
+                .replace(version.tag, Some(version.slot), older_slot),
+        }
+        self.vacant_slots.push(version.slot);
+    }
+
+    fn hold(&mut self, version: ExpiredVersion, pin: PinId) {
+        match self
+            .held_versions
+            .iter_mut()
+            .find(|(other, _)| *other == pin)
+        {
+            Some((_, versions)) => versions.push_back(version),
+            None => self.held_versions.push((pin, [version].into())),
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! The writer's handle.
+
+use std::io;
+use std::path::Path;
+use std::sync::{Arc, mpsc};
+
+use tidegate_core::{Result, Timestamp};
+
+use crate::checkpoint::{CheckpointJob, Checkpointer, Pacing};
+use crate::state::State;
+use crate::{Checkpoint, Store, StoreError};
+
+/// Slots that each batch may reclaim beyond twice those that the previous batch changed. This
+/// bounds the pause after a long-lived snapshot is dropped.
+const BASE_RECLAMATION_BUDGET: usize = 4096;
+
+/// A batch counts as this many bytes toward the next checkpoint, so that ticks are truncated too.
+const BATCH_OVERHEAD_BYTES: usize = 128;
+
+/// Applies the log to the store. Dropping it cancels a running checkpoint.
+pub struct StoreWriter {
+    store: Arc<Store>,
+    state: State,
+    checkpointer: Option<Checkpointer>,
+    previous_change_count: usize,
+}
+
+impl StoreWriter {
+    pub(crate) fn new(store: Arc<Store>, state: State, checkpointer: Option<Checkpointer>) -> Self {
+        Self {
+            store,
+            state,
+            checkpointer,
+            previous_change_count: 0,
+        }
+    }
+
+    /// Returns the readers' handle.
+    pub fn get_store(&self) -> &Arc<Store> {
+        &self.store
+    }
+
+    /// Applies encoded [`Command`](tidegate_core::Command)s in order and returns their results.
+    ///
+    /// Each command, refused or not, takes the timestamp max(previous + 1, `proposed`). A repeated
+    /// `request_id` returns the result of its first copy. An empty batch is a tick, which raises the
+    /// applied timestamp to `proposed`. Snapshots see the batch only when all of it is applied.
+    pub fn apply_batch(
+        &mut self,
+        proposed: Timestamp,
+        commands: &[impl AsRef<[u8]>],
+    ) -> Vec<Result<Timestamp>> {
+        let registry = &self.store.registry;
+        let budget = BASE_RECLAMATION_BUDGET + 2 * self.previous_change_count;
+        if let Some(checkpointer) = &self.checkpointer {
+            for moves in checkpointer.take_vector_moves(budget) {
+                self.state.move_vectors(&moves, registry);
+            }
+        }
+        self.state.reclaim(registry, budget);
+
+        let (results, effects) = self.state.apply_batch(proposed, commands);
+        let tables = effects.changes.tables.iter();
+        self.previous_change_count = tables
+            .map(|table| table.inserted.len() + table.expired.len())
+            .sum();
+        for listener in registry.publish(self.state.timestamp, effects.catalogs) {
+            listener.on_changes(&effects.changes);
+        }
+        if let Some(checkpointer) = &mut self.checkpointer {
+            let command_bytes: usize = commands.iter().map(|command| command.as_ref().len()).sum();
+            checkpointer.record_write(
+                (BATCH_OVERHEAD_BYTES + command_bytes + effects.derived_bytes) as u64,
+            );
+        }
+        results
+    }
+
+    /// Raises the applied timestamp to `proposed`, like an empty batch.
+    pub fn apply_tick(&mut self, proposed: Timestamp) {
+        self.apply_batch(proposed, &[] as &[&[u8]]);
+    }
+
+    /// Returns whether enough was written since the last checkpoint, and none is running.
+    pub fn is_checkpoint_due(&self) -> bool {
+        self.checkpointer.as_ref().is_some_and(Checkpointer::is_due)
+    }
+
+    /// Starts a background checkpoint of the applied state, together with `log_state`.
+    ///
+    /// `on_done` runs on the checkpoint thread once the checkpoint is durable or has failed. A failure
+    /// leaves the previous checkpoint intact. Checkpoints complete in the order of these calls.
+    pub fn start_checkpoint(
+        &mut self,
+        log_state: Vec<u8>,
+        on_done: impl FnOnce(Result<Arc<Checkpoint>, StoreError>) + Send + 'static,
+    ) {
+        self.submit_checkpoint(log_state, Pacing::Background, Box::new(on_done));
+    }
+
+    /// Writes a checkpoint at full speed and waits until it is durable.
+    pub fn write_checkpoint(&mut self, log_state: Vec<u8>) -> Result<Arc<Checkpoint>, StoreError> {
+        let (sender, receiver) = mpsc::channel();
+        self.submit_checkpoint(
+            log_state,
+            Pacing::FullSpeed,
+            Box::new(move |result| drop(sender.send(result))),
+        );
+        receiver.recv().unwrap_or(Err(StoreError::Cancelled))
+    }
+
+    fn submit_checkpoint(
+        &mut self,
+        log_state: Vec<u8>,
+        pacing: Pacing,
+        on_done: crate::checkpoint::Completion,
+    ) {
+        let Some(checkpointer) = &mut self.checkpointer else {
+            return on_done(Err(create_in_memory_error()));
+        };
+        let job = CheckpointJob {
+            snapshot: self.store.pin_latest(),
+            log_state,
+            requests: self.state.requests.take_unsaved_records(),
+        };
+        checkpointer.submit(job, pacing, self.state.count_slots(), on_done);
+    }
+
+    /// Replaces all state by the checkpoint whose files are in `staging_directory`.
+    ///
+    /// The files are verified and then moved, so the directory must be on the store's file system.
+    /// Running checkpoints are cancelled and subscriptions end. Existing snapshots keep the old rows.
+    /// After an error the state in memory is unchanged.
+    pub fn install_checkpoint(
+        &mut self,
+        staging_directory: &Path,
+    ) -> Result<Arc<Checkpoint>, StoreError> {
+        let checkpointer = self
+            .checkpointer
+            .as_mut()
+            .ok_or_else(create_in_memory_error)?;
+        let (checkpoint, state) = checkpointer.install(staging_directory)?;
+        self.state = state;
+        for listener in self
+            .store
+            .registry
+            .reset(self.state.timestamp, self.state.catalog.clone())
+        {
+            listener.on_reset();
+        }
+        Ok(checkpoint)
+    }
+}
+
+fn create_in_memory_error() -> StoreError {
+    StoreError::Io(io::Error::new(
+        io::ErrorKind::Unsupported,
+        "an in-memory store has no checkpoints",
+    ))
+}
