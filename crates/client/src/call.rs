@@ -1,0 +1,327 @@
+//! Drives one request to its result through retries, hedges and failover.
+//!
+//! | Event | Read | Write | Uses the budget |
+//! |---|---|---|---|
+//! | Connection lost or refused | Another node | Another node | No |
+//! | No answer | Hedge on another node | Copy to a new leader | Reads only |
+//! | `NOT_READY` | Another node | | Yes |
+//! | `OVERLOADED` | Retry after the hint | Retry after the hint | Yes |
+//! | `UNAVAILABLE`, `OUTCOME_UNKNOWN` | Another node | Retry after a backoff | Reads only |
+//!
+//! All copies of a write carry one `request_id`, so at most one applies. Once a copy may have
+//! applied, no error that implies "not applied" is returned.
+
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use smallvec::SmallVec;
+use tidegate_core::validation::quote;
+use tidegate_core::{Error, ErrorCode, Result};
+use tidegate_proto::Operation;
+
+use crate::cluster::{Cluster, Node, NodeList, RequestKind};
+use crate::{PendingResponse, Route};
+
+/// Time after the deadline in which a node's own timeout error can still arrive.
+const RESPONSE_GRACE: Duration = Duration::from_millis(100);
+const FAILOVER_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+const RESUMPTION_CHECK_INTERVAL: Duration = Duration::from_millis(1);
+const INITIAL_BACKOFF: Duration = Duration::from_millis(20);
+const MAX_BACKOFF: Duration = Duration::from_millis(320);
+const MAX_CONCURRENT_ATTEMPTS: usize = 3;
+
+struct Attempt<O> {
+    node: Arc<Node>,
+    response: PendingResponse<O>,
+    is_read: bool,
+}
+
+impl<O> Drop for Attempt<O> {
+    fn drop(&mut self) {
+        if self.is_read {
+            self.node.reads_in_flight.fetch_sub(1, Ordering::Relaxed);
+        }
+    }
+}
+
+/// What to send, where, and for how long.
+pub(crate) struct CallSettings<'a, O> {
+    pub route: &'a Route,
+    pub kind: RequestKind,
+    pub timeout_ms: u32,
+    /// Stores the remaining time in a copy of the request.
+    pub set_timeout_ms: fn(&mut O, u32),
+}
+
+pub(crate) struct Call<'a, O> {
+    cluster: &'a Mutex<Cluster>,
+    request: O,
+    settings: CallSettings<'a, O>,
+    started_at: Instant,
+    deadline: Instant,
+    attempts: SmallVec<[Attempt<O>; 1]>,
+    /// Nodes that the next attempt avoids.
+    tried_nodes: NodeList,
+    backoff: Duration,
+    last_error: Option<Error>,
+    has_uncertain_attempt: bool,
+}
+
+impl<'a, O: Operation> Call<'a, O> {
+    pub fn new(cluster: &'a Mutex<Cluster>, request: O, settings: CallSettings<'a, O>) -> Self {
+        let started_at = Instant::now();
+        Self {
+            cluster,
+            request,
+            started_at,
+            deadline: started_at + Duration::from_millis(settings.timeout_ms.into()),
+            settings,
+            attempts: SmallVec::new(),
+            tried_nodes: NodeList::new(),
+            backoff: INITIAL_BACKOFF,
+            last_error: None,
+            has_uncertain_attempt: false,
+        }
+    }
+
+    pub async fn run(mut self) -> Result<O::Response> {
+        let check_time = self.send_first_attempt().await?;
+        let mut timer = pin!(tokio::time::sleep_until(self.limit_wait(check_time)));
+        loop {
+            let event = poll_fn(|context| match self.poll_attempts(context) {
+                Poll::Ready(completed) => Poll::Ready(Some(completed)),
+                Poll::Pending => timer.as_mut().poll(context).map(|()| None),
+            })
+            .await;
+            let now = Instant::now();
+            let next_time = match event {
+                Some((_, Ok(response))) => {
+                    if self.is_read() {
+                        (self.cluster.lock()).record_read_latency(now - self.started_at);
+                    }
+                    return Ok(response);
+                }
+                Some((_, Err(error))) if !error.code.is_retryable() => {
+                    return Err(self.convert_refusal(error));
+                }
+                Some((node, Err(error))) => self.handle_failure(&node, error, now),
+                None if now >= self.deadline => None,
+                None => Some(self.send_next_attempt(now)).filter(|_| !self.attempts.is_empty()),
+            };
+            match next_time {
+                Some(time) => timer.as_mut().reset(self.limit_wait(time)),
+                None => return Err(self.into_error()),
+            }
+        }
+    }
+
+    fn is_read(&self) -> bool {
+        self.settings.kind != RequestKind::Write
+    }
+
+    fn limit_wait(&self, time: Instant) -> tokio::time::Instant {
+        let is_before_deadline = time + Duration::from_millis(2) < self.deadline;
+        let final_time = self.deadline + RESPONSE_GRACE;
+        if is_before_deadline { time } else { final_time }.into()
+    }
+
+    fn poll_attempts(
+        &mut self,
+        context: &mut Context<'_>,
+    ) -> Poll<(Arc<Node>, Result<O::Response>)> {
+        for index in 0..self.attempts.len() {
+            if let Poll::Ready(result) = Pin::new(&mut self.attempts[index].response).poll(context)
+            {
+                return Poll::Ready((Arc::clone(&self.attempts.remove(index).node), result));
+            }
+        }
+        Poll::Pending
+    }
+
+    fn select_node(&self, cluster: &mut Cluster, now: Instant) -> Option<Arc<Node>> {
+        let settings = &self.settings;
+        cluster.select_node(settings.kind, settings.route, &self.tried_nodes, now)
+    }
+
+    fn get_check_delay(&self, cluster: &Cluster) -> Duration {
+        if self.is_read() {
+            cluster.get_hedge_delay() * self.attempts.len().max(1) as u32
+        } else {
+            FAILOVER_CHECK_INTERVAL
+        }
+    }
+
+    fn send_to(&mut self, node: Arc<Node>, request: O) {
+        let is_read = self.is_read();
+        if is_read {
+            node.reads_in_flight.fetch_add(1, Ordering::Relaxed);
+        }
+        self.tried_nodes.push(Arc::clone(&node));
+        let response = node.connection.call(request);
+        self.attempts.push(Attempt {
+            node,
+            response,
+            is_read,
+        });
+    }
+
+    /// Returns the time of the next check.
+    async fn send_first_attempt(&mut self) -> Result<Instant> {
+        let mut now = self.started_at;
+        loop {
+            let (node, check_delay, is_resuming) = {
+                let mut cluster = self.cluster.lock();
+                if now == self.started_at {
+                    cluster.budget.record_request();
+                    cluster.statistics.requests += 1;
+                }
+                let node = self.select_node(&mut cluster, now);
+                (
+                    node,
+                    self.get_check_delay(&cluster),
+                    cluster.is_resuming(now),
+                )
+            };
+            if let Some(node) = node {
+                self.send_to(node, self.request.clone());
+                return Ok(now + check_delay);
+            }
+            if !is_resuming || now >= self.deadline {
+                return Err(self.create_no_node_error());
+            }
+            tokio::time::sleep(RESUMPTION_CHECK_INTERVAL).await;
+            now = Instant::now();
+        }
+    }
+
+    fn create_no_node_error(&self) -> Error {
+        match (self.settings.kind, self.settings.route) {
+            (RequestKind::ForwardedRead(_), _) => Error::overloaded(
+                "no node that covers the token has forwarding credit",
+                INITIAL_BACKOFF.as_millis() as u32,
+            ),
+            (_, Route::Only(node_id)) => {
+                Error::unavailable(format!("no member has node id {}", quote(node_id)))
+            }
+            _ => Error::unavailable("every member is blocked"),
+        }
+    }
+
+    /// Sends a retry if nothing is pending, and otherwise a hedge or a failover copy if one is
+    /// justified. Returns the time of the next check.
+    fn send_next_attempt(&mut self, now: Instant) -> Instant {
+        let mut cluster = self.cluster.lock();
+        let is_retry = self.attempts.is_empty();
+        if !self.is_read() {
+            let pending = self.attempts.iter().map(|attempt| &attempt.node);
+            self.tried_nodes = pending.cloned().collect();
+        }
+        let node = if is_retry {
+            cluster.statistics.retries += 1;
+            self.select_node(&mut cluster, now).or_else(|| {
+                self.tried_nodes.clear();
+                self.select_node(&mut cluster, now)
+            })
+        } else if self.attempts.len() < MAX_CONCURRENT_ATTEMPTS
+            && (self.is_read() || cluster.should_fail_over(&self.tried_nodes, now))
+        {
+            let node = (self.select_node(&mut cluster, now))
+                .filter(|_| !self.is_read() || cluster.budget.try_withdraw(now));
+            cluster.statistics.hedges += u64::from(node.is_some());
+            node
+        } else {
+            None
+        };
+        let check_delay = self.get_check_delay(&cluster);
+        drop(cluster);
+        if let Some(node) = node {
+            let mut request = self.request.clone();
+            let remaining_ms = (self.deadline - now).as_millis().max(1) as u32;
+            (self.settings.set_timeout_ms)(&mut request, remaining_ms);
+            self.send_to(node, request);
+        }
+        now + check_delay
+    }
+
+    /// Returns the time of the next attempt or check, or `None` if the call has failed.
+    fn handle_failure(&mut self, node: &Node, error: Error, now: Instant) -> Option<Instant> {
+        let (code, retry_after_ms) = (error.code, error.retry_after_ms);
+        let is_disconnected = node.connection.get_health().report.is_none();
+        self.has_uncertain_attempt |= code == ErrorCode::OutcomeUnknown;
+        // A node's answer explains more than a later connection failure.
+        if !is_disconnected || self.last_error.is_none() {
+            self.last_error = Some(error);
+        }
+        let mut cluster = self.cluster.lock();
+        if is_disconnected {
+            cluster.invalidate_router();
+        }
+        if !self.attempts.is_empty() {
+            return Some(now + self.get_check_delay(&cluster));
+        }
+
+        let is_first_failure = self.backoff == INITIAL_BACKOFF;
+        let can_switch_node = !matches!(self.settings.route, Route::Only(_))
+            && (self.is_read() || is_disconnected)
+            && code != ErrorCode::Overloaded;
+        let delay = if is_first_failure && can_switch_node {
+            Duration::ZERO
+        } else {
+            let hint = Duration::from_millis(retry_after_ms.unwrap_or(0).into());
+            hint.max(self.backoff.mul_f32(rand::random_range(0.5..1.0)))
+        };
+        self.backoff = MAX_BACKOFF.min(self.backoff * 2);
+        // A write without a leader and a request to a dead node put no load on the cluster.
+        let is_free = is_disconnected || (!self.is_read() && code != ErrorCode::Overloaded);
+        (now + delay < self.deadline && (is_free || cluster.budget.try_withdraw(now)))
+            .then_some(now + delay)
+    }
+
+    /// A node that refuses the credentials or the token says nothing about other copies.
+    fn convert_refusal(&self, error: Error) -> Error {
+        use ErrorCode::{InvalidToken, PermissionDenied, Unauthenticated};
+        let is_node_local = matches!(
+            error.code,
+            InvalidToken | PermissionDenied | Unauthenticated
+        );
+        if is_node_local {
+            self.account_for_other_copies(error)
+        } else {
+            error
+        }
+    }
+
+    /// Replaces `error` with `OUTCOME_UNKNOWN` if another copy of the write may have applied.
+    fn account_for_other_copies(&self, error: Error) -> Error {
+        let may_have_applied = self.has_uncertain_attempt || !self.attempts.is_empty();
+        if self.is_read() || !may_have_applied {
+            return error;
+        }
+        Error::outcome_unknown(format!(
+            "an earlier copy of the write may have applied; the last copy got {error}"
+        ))
+    }
+
+    fn into_error(mut self) -> Error {
+        let is_read = self.is_read();
+        let error = match (self.attempts.first(), self.last_error.take()) {
+            (None, Some(error)) => error,
+            (Some(_), Some(error)) if is_read && error.code == ErrorCode::NotReady => error,
+            (attempt, _) => Error::outcome_unknown(format!(
+                "no response from {} within timeout_ms {}",
+                attempt.map_or("any node", |attempt| attempt.node.connection.get_url()),
+                self.settings.timeout_ms
+            )),
+        };
+        match error.code {
+            ErrorCode::OutcomeUnknown if is_read => Error::unavailable(error.message),
+            ErrorCode::OutcomeUnknown => error,
+            _ => self.account_for_other_copies(error),
+        }
+    }
+}

@@ -1,0 +1,244 @@
+//! The cluster-wide client: member discovery, routing and retries, without session state.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::future::select_ok;
+use parking_lot::Mutex;
+use tidegate_core::limits::{DEFAULT_READ_TIMEOUT_MS, DEFAULT_WRITE_TIMEOUT_MS};
+use tidegate_core::{Error, Result, SessionToken, Timestamp};
+use tidegate_proto::{
+    Consistency, MemberStatus, ReadOperation, StatusRequest, StatusResponse, WriteOperation,
+    WriteResponse,
+};
+use uuid::Uuid;
+
+use crate::call::{Call, CallSettings};
+use crate::cluster::{Cluster, RequestKind};
+use crate::{Connection, ConnectionOptions, Session};
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(4);
+const DISCOVERY_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const DISCOVERY_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Settings of a [`Client`].
+#[derive(Clone, Debug)]
+pub struct ClientOptions {
+    /// API key, TLS and coalescing.
+    pub connection: ConnectionOptions,
+    /// The client's zone. Reads stay in it until its nodes are busier than the others.
+    pub zone: Option<String>,
+    /// Whether to use every member of the cluster (the default) or only the given URLs.
+    pub discover_members: bool,
+}
+
+impl Default for ClientOptions {
+    fn default() -> Self {
+        Self {
+            connection: ConnectionOptions::default(),
+            zone: None,
+            discover_members: true,
+        }
+    }
+}
+
+/// Restricts the nodes to which a request is sent. The node may still forward it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum Route {
+    /// The leader for a write, and the better of two eligible nodes for a read.
+    #[default]
+    Any,
+    /// Only the node with this id.
+    Only(String),
+    /// Not the node with this id, unless no other node is reachable.
+    Avoid(String),
+}
+
+/// Counters since the client was created.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ClientStatistics {
+    /// Requests made by the application.
+    pub requests: u64,
+    /// Attempts sent after all earlier ones had failed.
+    pub retries: u64,
+    /// Attempts sent while an earlier one was pending.
+    pub hedges: u64,
+}
+
+/// A client of one cluster. Clones share the connections, so create one client per process.
+#[derive(Clone)]
+pub struct Client {
+    cluster: Arc<Mutex<Cluster>>,
+}
+
+impl Client {
+    /// Creates a client without waiting for any node. Must be called within a Tokio runtime.
+    ///
+    /// # Errors
+    ///
+    /// `INVALID_ARGUMENT` for a malformed URL.
+    pub fn new(
+        urls: impl IntoIterator<Item = impl AsRef<str>>,
+        options: ClientOptions,
+    ) -> Result<Self> {
+        let urls: Vec<_> = urls.into_iter().map(|url| url.as_ref().into()).collect();
+        if urls.is_empty() {
+            return Err(Error::invalid_argument("urls must not be empty"));
+        }
+        let cluster = Cluster::new(&urls, options, Instant::now())?;
+        Ok(Self {
+            cluster: Arc::new(Mutex::new(cluster)),
+        })
+    }
+
+    /// Connects to the nodes at `urls` and learns the other members from the first that answers.
+    ///
+    /// # Errors
+    ///
+    /// `INVALID_ARGUMENT` for a malformed URL, `UNAUTHENTICATED` for a refused API key, and
+    /// `UNAVAILABLE` if no node answers.
+    pub async fn connect(
+        urls: impl IntoIterator<Item = impl AsRef<str>>,
+        options: ClientOptions,
+    ) -> Result<Self> {
+        let client = Self::new(urls, options)?;
+        let nodes = client.cluster.lock().get_nodes();
+        let calls = nodes
+            .iter()
+            .map(|node| Box::pin(fetch_status(&node.connection)));
+        let (status, _) = select_ok(calls).await?;
+        client.set_members(&status.members);
+        Ok(client)
+    }
+
+    /// Creates a session without a token.
+    pub fn create_session(&self) -> Session {
+        Session::new(self.clone())
+    }
+
+    /// Returns the id and connection of each known member.
+    pub fn list_members(&self) -> Vec<(String, Connection)> {
+        self.cluster.lock().list_members()
+    }
+
+    /// Replaces the list of members, which the client otherwise refreshes every 5 s while in use.
+    pub fn set_members(&self, members: &[MemberStatus]) {
+        if !members.is_empty() {
+            let (mut cluster, now) = (self.cluster.lock(), Instant::now());
+            cluster.set_members(members, now);
+            cluster.next_discovery_time = now + DISCOVERY_INTERVAL;
+        }
+    }
+
+    /// Replaces the set of nodes to which nothing is sent. A node that forwards blocks itself.
+    pub fn set_blocked_nodes(&self, node_ids: Vec<String>) {
+        let mut cluster = self.cluster.lock();
+        cluster.blocked_node_ids = node_ids;
+        cluster.invalidate_router();
+    }
+
+    /// Returns the id of the node to which writes are sent, if a leader is known and reachable.
+    pub fn get_leader_id(&self) -> Option<String> {
+        self.cluster.lock().get_leader_id(Instant::now())
+    }
+
+    /// Returns the numbers of requests, retries and hedges.
+    pub fn get_statistics(&self) -> ClientStatistics {
+        self.cluster.lock().statistics
+    }
+
+    /// Returns the status of one node that `route` permits.
+    pub async fn get_status(&self, route: &Route) -> Result<StatusResponse> {
+        let settings = CallSettings {
+            route,
+            kind: RequestKind::Read(Timestamp::ZERO),
+            timeout_ms: DEFAULT_READ_TIMEOUT_MS,
+            set_timeout_ms: |_, _| {},
+        };
+        Call::new(&self.cluster, StatusRequest {}, settings)
+            .run()
+            .await
+    }
+
+    /// Sends a read with the token in its options. `timeout_ms` covers all attempts.
+    ///
+    /// # Errors
+    ///
+    /// The node's error, or `UNAVAILABLE` if no node answered in time. A read with `is_forwarded`
+    /// gets `OVERLOADED` at once unless an eligible node has forwarding credit.
+    pub async fn read<O: ReadOperation>(
+        &self,
+        mut request: O,
+        route: &Route,
+    ) -> Result<O::Response> {
+        self.start_discovery_if_due();
+        let options = request.get_options_mut();
+        let minimum = if options.consistency() == Consistency::Strong {
+            Timestamp::MAX
+        } else if options.token.is_empty() {
+            Timestamp::ZERO
+        } else {
+            options.token.parse::<SessionToken>()?.get_timestamp()
+        };
+        let settings = CallSettings::<O> {
+            route,
+            kind: if options.is_forwarded {
+                RequestKind::ForwardedRead(minimum)
+            } else {
+                RequestKind::Read(minimum)
+            },
+            timeout_ms: options.timeout_ms.unwrap_or(DEFAULT_READ_TIMEOUT_MS),
+            set_timeout_ms: |request, value| request.get_options_mut().timeout_ms = Some(value),
+        };
+        Call::new(&self.cluster, request, settings).run().await
+    }
+
+    /// Sends a write, with a new `request_id` unless it has one. `timeout_ms` covers all attempts.
+    ///
+    /// # Errors
+    ///
+    /// `OUTCOME_UNKNOWN` and `REQUEST_EXPIRED` leave open whether the write applied. After any
+    /// other error, no copy that this call sent has applied or will apply.
+    pub async fn write<O: WriteOperation>(
+        &self,
+        mut request: O,
+        route: &Route,
+    ) -> Result<WriteResponse> {
+        self.start_discovery_if_due();
+        let options = request.get_options_mut();
+        if options.request_id.is_empty() {
+            options.request_id = Uuid::now_v7().to_string();
+        }
+        let settings = CallSettings::<O> {
+            route,
+            kind: RequestKind::Write,
+            timeout_ms: options.timeout_ms.unwrap_or(DEFAULT_WRITE_TIMEOUT_MS),
+            set_timeout_ms: |request, value| request.get_options_mut().timeout_ms = Some(value),
+        };
+        Call::new(&self.cluster, request, settings).run().await
+    }
+
+    fn start_discovery_if_due(&self) {
+        let now = Instant::now();
+        let mut cluster = self.cluster.lock();
+        if now < cluster.next_discovery_time {
+            return;
+        }
+        cluster.next_discovery_time = now + DISCOVERY_RETRY_INTERVAL;
+        let client = self.clone();
+        tokio::spawn(async move {
+            // After a failure the known members remain in use until the next interval.
+            if let Ok(status) = client.get_status(&Route::Any).await {
+                client.set_members(&status.members);
+            }
+        });
+    }
+}
+
+async fn fetch_status(connection: &Connection) -> Result<StatusResponse> {
+    let response = tokio::time::timeout(STATUS_TIMEOUT, connection.call(StatusRequest {})).await;
+    response.map_err(|_| {
+        let url = connection.get_url();
+        Error::unavailable(format!("no status from {url} within {STATUS_TIMEOUT:?}"))
+    })?
+}

@@ -1,0 +1,326 @@
+//! The client's view of the cluster: members, their connections and their reported state.
+//!
+//! Requests drive all updates, so an idle client sends nothing.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::{Duration, Instant};
+
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use smallvec::SmallVec;
+use tidegate_core::{Result, Timestamp};
+use tidegate_proto::MemberStatus;
+
+use crate::budget::RetryBudget;
+use crate::router::{Report, Router};
+use crate::{ClientOptions, ClientStatistics, Connection, NodeHealth, Route};
+
+const ROUTER_UPDATE_INTERVAL: Duration = Duration::from_millis(1);
+/// A node without traffic is pinged at an interval in this range: as often as possible while
+/// pings remain a small fraction of the requests.
+const PING_INTERVALS: (Duration, Duration) = (Duration::from_millis(20), Duration::from_secs(1));
+const REQUESTS_PER_PING: u64 = 8;
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(25);
+/// A read is hedged when it has taken this multiple of the mean latency.
+const HEDGE_LATENCY_FACTOR: u32 = 4;
+/// Inverse weight of the newest sample in the mean latency.
+const LATENCY_SMOOTHING: u32 = 64;
+
+/// Time in which connections open and pings are answered after an idle period.
+const RESUMPTION_TIME: Duration = Duration::from_millis(50);
+
+/// Determines which nodes suit a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum RequestKind {
+    /// A read that must cover the timestamp.
+    Read(Timestamp),
+    /// A read that a node forwards. Only eligible nodes with credit may receive it.
+    ForwardedRead(Timestamp),
+    Write,
+}
+
+/// A node to which requests can be sent.
+pub(crate) struct Node {
+    pub connection: Connection,
+    pub reads_in_flight: AtomicU32,
+}
+
+struct Member {
+    node: Arc<Node>,
+    /// Empty until the node or another member has reported it.
+    node_id: String,
+    zone: String,
+    /// Whether the application named the URL. Such a member is never removed.
+    is_seed: bool,
+    forward_credit: u32,
+    pinged_at: Instant,
+    request_count_at_ping: u64,
+}
+
+/// The nodes that a request has already been sent to.
+pub(crate) type NodeList = SmallVec<[Arc<Node>; 2]>;
+
+pub(crate) struct Cluster {
+    options: ClientOptions,
+    members: Vec<Member>,
+    router: Router,
+    router_updated_at: Option<Instant>,
+    rng: SmallRng,
+    mean_read_latency: Duration,
+    pub budget: RetryBudget,
+    pub statistics: ClientStatistics,
+    pub next_discovery_time: Instant,
+    pub blocked_node_ids: Vec<String>,
+    used_at: Instant,
+    resumed_at: Instant,
+}
+
+impl Cluster {
+    pub fn new(seed_urls: &[String], options: ClientOptions, now: Instant) -> Result<Self> {
+        let mut cluster = Self {
+            options,
+            members: Vec::new(),
+            router: Router::new(std::iter::empty(), now),
+            router_updated_at: None,
+            rng: SmallRng::from_rng(&mut rand::rng()),
+            mean_read_latency: Duration::ZERO,
+            budget: RetryBudget::new(now),
+            statistics: ClientStatistics::default(),
+            next_discovery_time: now,
+            blocked_node_ids: Vec::new(),
+            used_at: now,
+            resumed_at: now,
+        };
+        for url in seed_urls {
+            cluster.add_member(url, true, now)?;
+        }
+        cluster.reset_router(now);
+        Ok(cluster)
+    }
+
+    fn add_member(&mut self, url: &str, is_seed: bool, now: Instant) -> Result<&mut Member> {
+        let connection = Connection::new(url.trim_end_matches('/'), &self.options.connection)?;
+        connection.send_ping();
+        Ok(self.members.push_mut(Member {
+            node: Arc::new(Node {
+                connection,
+                reads_in_flight: AtomicU32::new(0),
+            }),
+            node_id: String::new(),
+            zone: String::new(),
+            is_seed,
+            forward_credit: 0,
+            pinged_at: now,
+            request_count_at_ping: 0,
+        }))
+    }
+
+    fn reset_router(&mut self, now: Instant) {
+        let own_zone = self.options.zone.as_ref();
+        let is_local = (self.members.iter()).map(|member| Some(&member.zone) == own_zone);
+        self.router = Router::new(is_local, now);
+        self.router_updated_at = None;
+    }
+
+    /// Adds and removes members so that they match `statuses`. A seed URL takes precedence over
+    /// the advertised URL of the same node, which the client may be unable to reach.
+    pub fn set_members(&mut self, statuses: &[MemberStatus], now: Instant) {
+        self.update_router(now);
+        let describe_members = |members: &[Member]| -> Vec<_> {
+            let describe = |member: &Member| {
+                (
+                    member.node.connection.get_url().to_owned(),
+                    member.zone.clone(),
+                )
+            };
+            members.iter().map(describe).collect()
+        };
+        let previous = describe_members(&self.members);
+        let seeds = self.members.iter().filter(|member| member.is_seed);
+        let seed_ids: Vec<_> = seeds.map(|member| member.node_id.clone()).collect();
+        self.members.retain(|member| {
+            let url = member.node.connection.get_url();
+            let is_listed = statuses.iter().any(|status| status.url == url);
+            member.is_seed || (is_listed && !seed_ids.contains(&member.node_id))
+        });
+        for status in statuses {
+            let position = self.members.iter().position(|member| {
+                member.node_id == status.node_id || member.node.connection.get_url() == status.url
+            });
+            let member = match position {
+                Some(position) => Some(&mut self.members[position]),
+                // A member whose advertised URL is unusable is skipped; the others serve.
+                None if self.options.discover_members => {
+                    self.add_member(&status.url, false, now).ok()
+                }
+                None => None,
+            };
+            if let Some(member) = member {
+                member.node_id.clone_from(&status.node_id);
+                member.zone.clone_from(&status.zone);
+            }
+        }
+        if describe_members(&self.members) != previous {
+            self.reset_router(now);
+        }
+    }
+
+    pub fn get_nodes(&self) -> Vec<Arc<Node>> {
+        let nodes = self.members.iter().map(|member| Arc::clone(&member.node));
+        nodes.collect()
+    }
+
+    /// Returns the id and connection of each member whose id is known.
+    pub fn list_members(&self) -> Vec<(String, Connection)> {
+        (self.members.iter())
+            .filter(|member| !member.node_id.is_empty())
+            .map(|member| (member.node_id.clone(), member.node.connection.clone()))
+            .collect()
+    }
+
+    /// Makes the next selection read the connections' health, for example after a failure.
+    pub fn invalidate_router(&mut self) {
+        self.router_updated_at = None;
+    }
+
+    fn update_router_if_old(&mut self, now: Instant) {
+        if (self.router_updated_at).is_none_or(|time| now - time >= ROUTER_UPDATE_INTERVAL) {
+            self.update_router(now);
+        }
+    }
+
+    fn update_router(&mut self, now: Instant) {
+        self.router_updated_at = Some(now);
+        if now - self.used_at >= PING_INTERVALS.1 {
+            self.resumed_at = now;
+        }
+        self.used_at = now;
+        let request_count = self.statistics.requests;
+        let requests_per_ping = REQUESTS_PER_PING * self.members.len() as u64;
+        let mut healths = SmallVec::<[NodeHealth; 16]>::new();
+        for member in &mut self.members {
+            if self.blocked_node_ids.contains(&member.node_id) {
+                healths.push(NodeHealth::default());
+                continue;
+            }
+            let health = member.node.connection.get_health();
+            let mut contacted_at = member.pinged_at;
+            if let Some((state, received_at)) = &health.report {
+                member.node_id.clone_from(&state.node_id);
+                member.forward_credit = state.forward_credit;
+                contacted_at = contacted_at.max(*received_at);
+            }
+            let is_busy = request_count - member.request_count_at_ping >= requests_per_ping;
+            let (short, long) = PING_INTERVALS;
+            // A slow request leaves a frame unanswered too. A ping tells it from a paused node.
+            let is_suspect = (health.unanswered_since).is_some_and(|time| time > member.pinged_at);
+            let is_urgent = is_busy || is_suspect;
+            if now - contacted_at >= if is_urgent { short } else { long } {
+                member.node.connection.send_ping();
+                member.pinged_at = now;
+                member.request_count_at_ping = request_count;
+            }
+            healths.push(health);
+        }
+        let members = &self.members;
+        let reports = members.iter().zip(&healths).map(|(member, health)| {
+            let (state, received_at) = health.report.as_ref()?;
+            let reads_in_flight = member.node.reads_in_flight.load(Ordering::Relaxed);
+            Some(Report {
+                received_at: *received_at,
+                silence: (health.unanswered_since).map_or(Duration::ZERO, |time| now - time),
+                is_ready: state.is_ready,
+                watermark: Timestamp(state.watermark),
+                reads_per_second: state.reads_per_second,
+                queue_length: state.pending_reads.max(reads_in_flight),
+                leader: (state.leader_id.as_ref())
+                    .and_then(|id| members.iter().position(|member| member.node_id == *id)),
+            })
+        });
+        self.router.update(reports, now);
+    }
+
+    /// Returns the id of the leader, if one is known and reachable.
+    pub fn get_leader_id(&mut self, now: Instant) -> Option<String> {
+        self.update_router_if_old(now);
+        Some(self.members[self.router.get_leader()?].node_id.clone())
+    }
+
+    /// Selects a node that `route` permits and that is not in `excluded`.
+    pub fn select_node(
+        &mut self,
+        kind: RequestKind,
+        route: &Route,
+        excluded: &[Arc<Node>],
+        now: Instant,
+    ) -> Option<Arc<Node>> {
+        self.update_router_if_old(now);
+        let is_any_other_reachable = |node_id: &str| {
+            (self.members.iter().enumerate())
+                .any(|(index, member)| member.node_id != node_id && self.router.is_reachable(index))
+        };
+        let route = match route {
+            Route::Avoid(node_id) if !is_any_other_reachable(node_id) => &Route::Any,
+            route => route,
+        };
+        let is_allowed = |(index, member): (usize, &Member)| {
+            let is_on_route = match route {
+                Route::Any => true,
+                Route::Only(node_id) => member.node_id == *node_id,
+                Route::Avoid(node_id) => member.node_id != *node_id,
+            };
+            let accepts_request = match kind {
+                RequestKind::ForwardedRead(minimum) => {
+                    self.router.is_eligible(index, minimum)
+                        && member.node.reads_in_flight.load(Ordering::Relaxed)
+                            < member.forward_credit
+                }
+                RequestKind::Read(_) | RequestKind::Write => true,
+            };
+            is_on_route
+                && accepts_request
+                && !self.blocked_node_ids.contains(&member.node_id)
+                && !excluded.iter().any(|node| Arc::ptr_eq(node, &member.node))
+        };
+        let allowed: SmallVec<[bool; 16]> =
+            self.members.iter().enumerate().map(is_allowed).collect();
+        let is_allowed = |index: usize| allowed[index];
+        let index = match kind {
+            RequestKind::Read(minimum) | RequestKind::ForwardedRead(minimum) => self
+                .router
+                .select_for_read(minimum, is_allowed, &mut self.rng),
+            RequestKind::Write => self.router.select_for_write(is_allowed, &mut self.rng),
+        };
+        Some(Arc::clone(&self.members[index?].node))
+    }
+
+    /// Returns whether the client was idle until recently, so that reports may still be arriving.
+    pub fn is_resuming(&self, now: Instant) -> bool {
+        now - self.resumed_at < RESUMPTION_TIME
+    }
+
+    /// Returns whether a write that is pending on `nodes` should also be sent elsewhere: either
+    /// another node has become the leader, or none of `nodes` is reachable.
+    pub fn should_fail_over(&mut self, nodes: &[Arc<Node>], now: Instant) -> bool {
+        self.update_router_if_old(now);
+        let is_pending =
+            |index: usize| (nodes.iter()).any(|node| Arc::ptr_eq(node, &self.members[index].node));
+        match self.router.get_leader() {
+            Some(leader) => !is_pending(leader),
+            None => !(0..self.members.len())
+                .any(|index| is_pending(index) && self.router.is_reachable(index)),
+        }
+    }
+
+    pub fn record_read_latency(&mut self, latency: Duration) {
+        self.mean_read_latency =
+            (self.mean_read_latency * (LATENCY_SMOOTHING - 1) + latency) / LATENCY_SMOOTHING;
+    }
+
+    /// Returns the time after which an unanswered read is also sent to another node. It grows
+    /// with the mean latency, so expensive queries and overload do not cause hedges.
+    pub fn get_hedge_delay(&self) -> Duration {
+        MIN_HEDGE_DELAY.max(self.mean_read_latency * HEDGE_LATENCY_FACTOR)
+    }
+}

@@ -1,0 +1,367 @@
+//! One multiplexed stream to one node.
+//!
+//! A request gets exactly one attempt. If the transport fails, the error is `UNAVAILABLE` when the
+//! request was certainly not sent and `OUTCOME_UNKNOWN` otherwise. The stream is opened on demand
+//! and reopened by the next request or ping, so an idle connection does no work.
+
+use std::collections::{HashMap, VecDeque};
+use std::marker::PhantomData;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tidegate_core::limits::MAX_REQUEST_BYTES;
+use tidegate_core::{Error, ErrorCode, Result};
+use tidegate_proto::tidegate_client::TidegateClient;
+use tidegate_proto::{
+    NodeState, Operation, Request, RequestFrame, ResponseFrame, convert_status_to_error, request,
+    response,
+};
+use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::task::AbortHandle;
+use tokio_stream::wrappers::ReceiverStream;
+use tonic::Streaming;
+use tonic::metadata::AsciiMetadataValue;
+use tonic::transport::Endpoint;
+
+use crate::endpoint::{ConnectionOptions, build_endpoint, describe_root_cause};
+use crate::pacer::Pacer;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+const RECONNECT_DELAY: Duration = Duration::from_millis(20);
+/// A frame is closed at this size. A larger request is sent in a frame of its own.
+const MAX_FRAME_BYTES: usize = 256 << 10;
+const MAX_QUEUED_REQUESTS: usize = 1 << 16;
+const QUEUE_FULL_RETRY_AFTER_MS: u32 = 50;
+
+type Responder = oneshot::Sender<Result<response::Body>>;
+
+/// What a connection knows about its node.
+#[derive(Clone, Debug, Default)]
+pub struct NodeHealth {
+    /// The state in the newest frame of the current stream and its arrival time. `None` while
+    /// disconnected.
+    pub report: Option<(Arc<NodeState>, Instant)>,
+    /// When the first frame after the node's last one was sent. A paused node stays in this state.
+    pub unanswered_since: Option<Instant>,
+}
+
+struct QueuedRequest {
+    body: request::Body,
+    byte_count: usize,
+    responder: Responder,
+}
+
+#[derive(Default)]
+struct Queue {
+    requests: VecDeque<QueuedRequest>,
+    is_ping_requested: bool,
+}
+
+impl Queue {
+    fn has_work(&self) -> bool {
+        self.is_ping_requested || !self.requests.is_empty()
+    }
+}
+
+struct Shared {
+    url: String,
+    queue: Mutex<Queue>,
+    work_available: Notify,
+    health: Mutex<NodeHealth>,
+}
+
+impl Shared {
+    async fn wait_for_work(&self) {
+        while !self.queue.lock().has_work() {
+            self.work_available.notified().await;
+        }
+    }
+}
+
+struct AbortOnDrop(AbortHandle);
+
+impl Drop for AbortOnDrop {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}
+
+/// A multiplexed stream to one node. Clones share the stream, which closes with the last clone.
+#[derive(Clone)]
+pub struct Connection {
+    shared: Arc<Shared>,
+    _driver: Arc<AbortOnDrop>,
+}
+
+impl Connection {
+    /// Creates a connection to `url`, driven by a task on the current Tokio runtime.
+    ///
+    /// # Errors
+    ///
+    /// `INVALID_ARGUMENT` if `url` or `options` is malformed. An unreachable node is no error.
+    pub fn new(url: &str, options: &ConnectionOptions) -> Result<Self> {
+        let shared = Arc::new(Shared {
+            url: url.to_owned(),
+            queue: Mutex::default(),
+            work_available: Notify::new(),
+            health: Mutex::default(),
+        });
+        let driver = Driver {
+            shared: Arc::clone(&shared),
+            endpoint: build_endpoint(url, options)?,
+            authorization: options.get_authorization()?,
+            pacer: Pacer::new(options.linger, Instant::now()),
+            in_flight: HashMap::new(),
+            next_request_id: 0,
+        };
+        Ok(Self {
+            shared,
+            _driver: Arc::new(AbortOnDrop(tokio::spawn(driver.run()).abort_handle())),
+        })
+    }
+
+    /// Returns the node's URL.
+    pub fn get_url(&self) -> &str {
+        &self.shared.url
+    }
+
+    /// Returns the node's last reported state and whether it is answering.
+    pub fn get_health(&self) -> NodeHealth {
+        self.shared.health.lock().clone()
+    }
+
+    /// Asks the node for its state, connecting if necessary. The answer updates the health.
+    pub fn send_ping(&self) {
+        self.shared.queue.lock().is_ping_requested = true;
+        self.shared.work_available.notify_one();
+    }
+
+    /// Enqueues `request` unchanged and returns the future of its response.
+    ///
+    /// The future has no timeout. Dropping it cancels the request only if it is not yet sent.
+    pub fn call<O: Operation>(&self, request: O) -> PendingResponse<O> {
+        let (responder, receiver) = oneshot::channel();
+        let body = request.into_body();
+        let request = QueuedRequest {
+            byte_count: body.encoded_len(),
+            body,
+            responder,
+        };
+        if let Some((error, refused)) = self.enqueue(request) {
+            let _ = refused.send(Err(error));
+        }
+        PendingResponse {
+            receiver,
+            operation: PhantomData,
+        }
+    }
+
+    /// Adds `request` to the queue, or returns the reason for its refusal and its responder.
+    fn enqueue(&self, request: QueuedRequest) -> Option<(Error, Responder)> {
+        if request.byte_count > MAX_REQUEST_BYTES {
+            let message = format!(
+                "request has {} bytes, the limit is {MAX_REQUEST_BYTES}",
+                request.byte_count
+            );
+            return Some((Error::invalid_argument(message), request.responder));
+        }
+        let mut queue = self.shared.queue.lock();
+        // While the node accepts no data, expired requests collect at the front.
+        while queue
+            .requests
+            .pop_front_if(|oldest| oldest.responder.is_closed())
+            .is_some()
+        {}
+        if queue.requests.len() >= MAX_QUEUED_REQUESTS {
+            let message = format!(
+                "{MAX_QUEUED_REQUESTS} requests are queued for {}",
+                self.shared.url
+            );
+            let error = Error::overloaded(message, QUEUE_FULL_RETRY_AFTER_MS);
+            return Some((error, request.responder));
+        }
+        queue.requests.push_back(request);
+        let was_empty = queue.requests.len() == 1;
+        drop(queue);
+        if was_empty {
+            self.shared.work_available.notify_one();
+        }
+        None
+    }
+}
+
+/// The future returned by [`Connection::call`].
+#[must_use = "dropping the future cancels a request that is not yet sent"]
+pub struct PendingResponse<O> {
+    receiver: oneshot::Receiver<Result<response::Body>>,
+    operation: PhantomData<fn() -> O>,
+}
+
+impl<O: Operation> Future for PendingResponse<O> {
+    type Output = Result<O::Response>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        Pin::new(&mut self.receiver).poll(context).map(|received| {
+            let body = received.map_err(|_| Error::outcome_unknown("the connection was closed"))?;
+            O::unwrap_response(body?)
+        })
+    }
+}
+
+/// The task that owns the stream.
+struct Driver {
+    shared: Arc<Shared>,
+    endpoint: Endpoint,
+    authorization: Option<AsciiMetadataValue>,
+    pacer: Pacer,
+    in_flight: HashMap<u64, Responder>,
+    next_request_id: u64,
+}
+
+impl Driver {
+    async fn run(mut self) {
+        loop {
+            self.shared.wait_for_work().await;
+            let opened = tokio::time::timeout(CONNECT_TIMEOUT, self.open_stream()).await;
+            let connect_error = match opened {
+                Ok(Ok((outbound, inbound))) => {
+                    let cause = self.exchange_frames(&outbound, inbound).await;
+                    self.fail_in_flight_requests(&cause);
+                    continue;
+                }
+                Ok(Err(error)) => error,
+                Err(_) => self.create_connect_error(&format!("timeout of {CONNECT_TIMEOUT:?}")),
+            };
+            let queue = std::mem::take(&mut *self.shared.queue.lock());
+            for request in queue.requests {
+                let _ = request.responder.send(Err(connect_error.clone()));
+            }
+            tokio::time::sleep(RECONNECT_DELAY).await;
+        }
+    }
+
+    /// Opens the stream and waits for the node's state. No request is sent before that, so a
+    /// failure here certainly had no effect.
+    async fn open_stream(&self) -> Result<(mpsc::Sender<RequestFrame>, Streaming<ResponseFrame>)> {
+        let channel = (self.endpoint.connect().await)
+            .map_err(|error| self.create_connect_error(&describe_root_cause(&error)))?;
+        let (outbound, receiver) = mpsc::channel(1);
+        let _ = outbound.try_send(RequestFrame::default());
+        let mut request = tonic::Request::new(ReceiverStream::new(receiver));
+        if let Some(value) = &self.authorization {
+            request
+                .metadata_mut()
+                .insert("authorization", value.clone());
+        }
+        let convert_status = |status: tonic::Status| {
+            convert_status_to_error(&status).unwrap_or_else(|| match status.code() {
+                tonic::Code::Unauthenticated => {
+                    Error::new(ErrorCode::Unauthenticated, status.message())
+                }
+                _ => self.create_connect_error(&describe_root_cause(&status)),
+            })
+        };
+        let mut client = TidegateClient::new(channel).max_decoding_message_size(usize::MAX);
+        let response = client.multiplex(request).await.map_err(convert_status)?;
+        let mut inbound = response.into_inner();
+        let frame = inbound.message().await.map_err(convert_status)?;
+        let frame = frame.ok_or_else(|| self.create_connect_error("the node closed the stream"))?;
+        self.record_state(frame.state);
+        Ok((outbound, inbound))
+    }
+
+    fn create_connect_error(&self, cause: &str) -> Error {
+        Error::unavailable(format!("cannot connect to {}: {cause}", self.shared.url))
+    }
+
+    /// Sends and receives frames until the stream fails, and returns the cause.
+    async fn exchange_frames(
+        &mut self,
+        outbound: &mpsc::Sender<RequestFrame>,
+        mut inbound: Streaming<ResponseFrame>,
+    ) -> String {
+        let shared = Arc::clone(&self.shared);
+        let mut earliest_send_time: Option<Instant> = None;
+        loop {
+            let wait_for_send = async {
+                shared.wait_for_work().await;
+                if let Some(time) = earliest_send_time.filter(|&time| time > Instant::now()) {
+                    tokio::time::sleep_until(time.into()).await;
+                }
+                outbound.reserve().await
+            };
+            tokio::select! {
+                received = inbound.message() => match received {
+                    Ok(Some(frame)) => self.dispatch_frame(frame),
+                    Ok(None) => return "the node closed the stream".to_owned(),
+                    Err(status) => return describe_root_cause(&status),
+                },
+                permit = wait_for_send => {
+                    let Ok(permit) = permit else {
+                        return "the node stopped reading the stream".to_owned();
+                    };
+                    let (frame, is_full) = self.take_frame();
+                    let now = Instant::now();
+                    let next_time = self.pacer.record_frame(frame.requests.len(), now);
+                    earliest_send_time = next_time.filter(|_| !is_full);
+                    shared.health.lock().unanswered_since.get_or_insert(now);
+                    permit.send(frame);
+                }
+            }
+        }
+    }
+
+    /// Moves queued requests into a frame. Also returns whether some did not fit.
+    fn take_frame(&mut self) -> (RequestFrame, bool) {
+        let mut queue = self.shared.queue.lock();
+        queue.is_ping_requested = false;
+        let mut requests = Vec::with_capacity(queue.requests.len().min(1024));
+        let mut byte_count = 0;
+        while let Some(queued) = queue.requests.pop_front_if(|next| {
+            requests.is_empty() || byte_count + next.byte_count <= MAX_FRAME_BYTES
+        }) {
+            if queued.responder.is_closed() {
+                continue;
+            }
+            byte_count += queued.byte_count;
+            self.next_request_id += 1;
+            self.in_flight
+                .insert(self.next_request_id, queued.responder);
+            requests.push(Request {
+                id: self.next_request_id,
+                body: Some(queued.body),
+            });
+        }
+        (RequestFrame { requests }, !queue.requests.is_empty())
+    }
+
+    fn dispatch_frame(&mut self, frame: ResponseFrame) {
+        self.record_state(frame.state);
+        for response in frame.responses {
+            if let Some(responder) = self.in_flight.remove(&response.id) {
+                let missing_body = || Error::outcome_unknown("the response has no known body");
+                let _ = responder.send(response.body.ok_or_else(missing_body));
+            }
+        }
+    }
+
+    fn record_state(&self, state: Option<NodeState>) {
+        let state = state.map(Arc::new);
+        let mut health = self.shared.health.lock();
+        health.unanswered_since = None;
+        if let Some(state) = state {
+            health.report = Some((state, Instant::now()));
+        }
+    }
+
+    fn fail_in_flight_requests(&mut self, cause: &str) {
+        *self.shared.health.lock() = NodeHealth::default();
+        let message = format!("lost the connection to {}: {cause}", self.shared.url);
+        for (_, responder) in self.in_flight.drain() {
+            let _ = responder.send(Err(Error::outcome_unknown(message.clone())));
+        }
+    }
+}

@@ -1,0 +1,140 @@
+//! Transport settings: URL, TLS and API key.
+
+use std::fmt;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use tidegate_core::validation::quote;
+use tidegate_core::{Error, Result};
+use tonic::metadata::AsciiMetadataValue;
+use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
+
+/// A peer that answers no HTTP/2 ping is disconnected after twice this time.
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(5);
+const FLOW_CONTROL_WINDOW_BYTES: u32 = 8 << 20;
+
+/// Settings of a [`Connection`](crate::Connection).
+#[derive(Clone)]
+pub struct ConnectionOptions {
+    /// Sent as `Authorization: Bearer KEY`.
+    pub api_key: Option<String>,
+    /// The certificate authority of `https` URLs, as PEM. The default is the system's trust store.
+    pub ca_certificate_pem: Option<Vec<u8>>,
+    /// Minimum interval between frames while the connection is busy. Zero disables lingering.
+    pub linger: Duration,
+}
+
+impl Default for ConnectionOptions {
+    fn default() -> Self {
+        Self {
+            api_key: None,
+            ca_certificate_pem: None,
+            linger: Duration::from_millis(1),
+        }
+    }
+}
+
+impl fmt::Debug for ConnectionOptions {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_struct("ConnectionOptions")
+            .field("linger", &self.linger)
+            .finish_non_exhaustive()
+    }
+}
+
+/// The command-line flags for connecting to a secured cluster.
+#[derive(Clone, Default, clap::Args)]
+pub struct CredentialArgs {
+    /// API key of the cluster.
+    #[arg(
+        long,
+        env = "TIDEGATE_API_KEY",
+        hide_env_values = true,
+        value_name = "KEY"
+    )]
+    pub api_key: Option<String>,
+    /// PEM file of the certificate authority for https URLs [default: the system's trust store].
+    #[arg(long, env = "TIDEGATE_TLS_CA", value_name = "FILE")]
+    pub tls_ca: Option<PathBuf>,
+}
+
+impl fmt::Debug for CredentialArgs {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_struct("CredentialArgs")
+            .field("tls_ca", &self.tls_ca)
+            .finish_non_exhaustive()
+    }
+}
+
+impl CredentialArgs {
+    /// Reads the certificate file and returns the connection options.
+    pub fn load_options(&self) -> Result<ConnectionOptions> {
+        let read_file = |path: &PathBuf| {
+            std::fs::read(path).map_err(|error| {
+                Error::invalid_argument(format!("cannot read --tls-ca {}: {error}", path.display()))
+            })
+        };
+        Ok(ConnectionOptions {
+            api_key: self.api_key.clone(),
+            ca_certificate_pem: self.tls_ca.as_ref().map(read_file).transpose()?,
+            ..ConnectionOptions::default()
+        })
+    }
+}
+
+impl ConnectionOptions {
+    /// Returns the value of the `authorization` metadata entry, if there is an API key.
+    pub fn get_authorization(&self) -> Result<Option<AsciiMetadataValue>> {
+        let Some(api_key) = &self.api_key else {
+            return Ok(None);
+        };
+        let mut value = AsciiMetadataValue::try_from(format!("Bearer {api_key}"))
+            .map_err(|_| Error::invalid_argument("api_key must contain only printable ASCII"))?;
+        value.set_sensitive(true);
+        Ok(Some(value))
+    }
+}
+
+/// Returns a channel to `url` for unary calls. It connects on first use.
+pub fn open_channel(url: &str, options: &ConnectionOptions) -> Result<Channel> {
+    Ok(build_endpoint(url, options)?.connect_lazy())
+}
+
+pub(crate) fn build_endpoint(url: &str, options: &ConnectionOptions) -> Result<Endpoint> {
+    let endpoint = Endpoint::from_shared(url.to_owned())
+        .ok()
+        .filter(|endpoint| matches!(endpoint.uri().scheme_str(), Some("http" | "https")))
+        .ok_or_else(|| {
+            Error::invalid_argument(format!(
+                "url must have the form http://HOST:PORT or https://HOST:PORT, got {}",
+                quote(url)
+            ))
+        })?
+        .http2_keep_alive_interval(KEEP_ALIVE_INTERVAL)
+        .keep_alive_timeout(KEEP_ALIVE_INTERVAL)
+        .initial_stream_window_size(FLOW_CONTROL_WINDOW_BYTES)
+        .initial_connection_window_size(FLOW_CONTROL_WINDOW_BYTES);
+    if endpoint.uri().scheme_str() == Some("http") {
+        return Ok(endpoint);
+    }
+    let tls = match &options.ca_certificate_pem {
+        Some(pem) => ClientTlsConfig::new().ca_certificate(Certificate::from_pem(pem)),
+        None => ClientTlsConfig::new().with_native_roots(),
+    };
+    endpoint.tls_config(tls).map_err(|error| {
+        Error::invalid_argument(format!(
+            "cannot configure TLS for {url}: {}",
+            describe_root_cause(&error)
+        ))
+    })
+}
+
+/// Returns the innermost cause of `error`. The outer ones only say "transport error".
+pub(crate) fn describe_root_cause(mut error: &(dyn std::error::Error + 'static)) -> String {
+    while let Some(source) = error.source() {
+        error = source;
+    }
+    error.to_string()
+}

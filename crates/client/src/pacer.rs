@@ -1,0 +1,124 @@
+//! Decides when a connection may send its next frame.
+//!
+//! Waking a server thread costs about 30 µs and a request within a frame about 2 µs, so a busy
+//! connection lingers between frames. Callers that wait for each response before the next request
+//! would only be slowed by that. They are recognized by their rate falling once lingering starts,
+//! which suspends it. See `journal/client-coalescing.md`.
+
+use std::time::{Duration, Instant};
+
+const WINDOW: Duration = Duration::from_millis(50);
+const SUSPENSION: Duration = Duration::from_secs(2);
+/// Lingering needs this many requests per linger interval.
+const MIN_REQUESTS_PER_INTERVAL: f64 = 1.5;
+/// Lingering is suspended if it reduces the rate below this fraction.
+const MIN_RATE_RATIO: f64 = 0.7;
+
+#[derive(Clone, Copy, Debug)]
+enum Mode {
+    Immediate { until: Instant },
+    Trial { immediate_rate: f64 },
+    Lingering,
+}
+
+#[derive(Debug)]
+pub(crate) struct Pacer {
+    linger: Duration,
+    mode: Mode,
+    window_start: Instant,
+    window_request_count: usize,
+}
+
+impl Pacer {
+    pub fn new(linger: Duration, now: Instant) -> Self {
+        Self {
+            linger,
+            mode: Mode::Immediate { until: now },
+            window_start: now,
+            window_request_count: 0,
+        }
+    }
+
+    /// Records a frame sent at `now`. Returns the earliest time of the next frame, if limited.
+    pub fn record_frame(&mut self, request_count: usize, now: Instant) -> Option<Instant> {
+        self.window_request_count += request_count;
+        let elapsed = now - self.window_start;
+        if elapsed >= WINDOW {
+            let rate = self.window_request_count as f64 / elapsed.as_secs_f64();
+            self.mode = self.select_mode(rate, now);
+            self.window_start = now;
+            self.window_request_count = 0;
+        }
+        match self.mode {
+            Mode::Immediate { .. } => None,
+            Mode::Trial { .. } | Mode::Lingering => Some(now + self.linger),
+        }
+    }
+
+    fn select_mode(&self, rate: f64, now: Instant) -> Mode {
+        let is_busy = rate * self.linger.as_secs_f64() >= MIN_REQUESTS_PER_INTERVAL;
+        match self.mode {
+            Mode::Immediate { until } if is_busy && now >= until => Mode::Trial {
+                immediate_rate: rate,
+            },
+            Mode::Immediate { .. } => self.mode,
+            Mode::Trial { immediate_rate } if rate < MIN_RATE_RATIO * immediate_rate => {
+                Mode::Immediate {
+                    until: now + SUSPENSION,
+                }
+            }
+            Mode::Trial { .. } | Mode::Lingering if is_busy => Mode::Lingering,
+            Mode::Trial { .. } | Mode::Lingering => Mode::Immediate { until: now },
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LINGER: Duration = Duration::from_millis(1);
+
+    /// Simulates 10 s. `count_requests` maps the time since the last frame to the next frame's
+    /// size. Returns the numbers of frames and requests.
+    fn simulate(gap: Duration, count_requests: impl Fn(Duration) -> usize) -> (usize, usize) {
+        let start = Instant::now();
+        let mut pacer = Pacer::new(LINGER, start);
+        let (mut now, mut earliest) = (start, None);
+        let (mut frame_count, mut request_count) = (0, 0);
+        while now - start < Duration::from_secs(10) {
+            let send_time = earliest.unwrap_or(now).max(now + gap);
+            let frame_size = count_requests(send_time - now);
+            now = send_time;
+            earliest = pacer.record_frame(frame_size, now);
+            frame_count += 1;
+            request_count += frame_size;
+        }
+        (frame_count, request_count)
+    }
+
+    #[test]
+    fn open_loop_load_is_coalesced() {
+        let (frame_count, request_count) = simulate(Duration::from_micros(100), |elapsed| {
+            elapsed.as_micros() as usize / 100
+        });
+        assert!(request_count > 9 * frame_count, "{frame_count} frames");
+    }
+
+    #[test]
+    fn closed_loop_callers_keep_their_throughput() {
+        for caller_count in [1, 8, 64] {
+            let (_, request_count) = simulate(Duration::from_micros(200), |_| caller_count);
+            assert!(request_count > 48_000 * caller_count, "{request_count}");
+        }
+    }
+
+    #[test]
+    fn light_load_never_lingers() {
+        let start = Instant::now();
+        let mut pacer = Pacer::new(LINGER, start);
+        for index in 0..1000 {
+            assert_eq!(pacer.record_frame(1, start + LINGER * index), None);
+        }
+    }
+}

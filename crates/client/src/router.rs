@@ -1,0 +1,374 @@
+//! Chooses the node for a request. Performs no I/O; time and randomness are arguments.
+//!
+//! Routing affects only latency and load. Each node's gate enforces the token whatever is chosen
+//! here. See `journal/client-routing.md`.
+
+use std::time::{Duration, Instant};
+
+use rand::Rng;
+use smallvec::SmallVec;
+use tidegate_core::Timestamp;
+
+/// A node that has left a frame unanswered for this long gets no reads.
+const READ_SILENCE_LIMIT: Duration = Duration::from_millis(20);
+/// A leader that has left a frame unanswered for this long gets no writes.
+const WRITE_SILENCE_LIMIT: Duration = Duration::from_secs(1);
+/// A node within this lag reaches any token soon enough to wait for it.
+const CURRENT_LAG_MS: i64 = 20;
+/// A node beyond this lag is avoided even for tokens that it covers.
+const MAX_LAG_MS: i64 = 1000;
+/// A queue counts as longer than another if it exceeds twice its length by this many reads.
+const QUEUE_MARGIN: u32 = 64;
+/// Time constant of the decay of [`Node::recent_reads`].
+const RECENT_READS_DECAY: Duration = Duration::from_millis(200);
+/// Reads leave the client's zone while its nodes exceed the mean load by this factor.
+const ZONE_LOAD_TOLERANCE: f64 = 1.05;
+/// Below this rate per node, balance is not worth cross-zone traffic.
+const MIN_BALANCED_READS_PER_SECOND: f64 = 500.0;
+/// Change of the spill fraction per second and unit of relative excess load.
+const SPILL_GAIN: f64 = 2.0;
+
+/// A node's last reported state.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Report {
+    pub received_at: Instant,
+    /// Time for which a frame has been unanswered.
+    pub silence: Duration,
+    pub is_ready: bool,
+    pub watermark: Timestamp,
+    pub reads_per_second: u32,
+    /// Reads pending on the node or in flight from this client, whichever is larger.
+    pub queue_length: u32,
+    /// Index of the node that this one believes to be the leader.
+    pub leader: Option<usize>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Node {
+    is_local: bool,
+    /// `None` while disconnected.
+    report: Option<Report>,
+    /// Estimated distance behind the most advanced node.
+    lag_ms: i64,
+    /// Exponentially decayed count of the reads that this client assigned.
+    recent_reads: f64,
+}
+
+impl Node {
+    fn get_serving_report(&self) -> Option<&Report> {
+        (self.report.as_ref())
+            .filter(|report| report.is_ready && report.silence < READ_SILENCE_LIMIT)
+    }
+
+    fn is_eligible(&self, minimum: Timestamp) -> bool {
+        self.get_serving_report().is_some_and(|report| {
+            self.lag_ms <= CURRENT_LAG_MS
+                || (self.lag_ms <= MAX_LAG_MS && report.watermark >= minimum)
+        })
+    }
+
+    fn has_longer_queue(&self, other: &Self) -> bool {
+        let get_length = |node: &Self| node.report.map_or(0, |report| report.queue_length);
+        get_length(self).saturating_sub(QUEUE_MARGIN) / 2 > get_length(other)
+    }
+}
+
+type Candidates = SmallVec<[usize; 16]>;
+
+#[derive(Debug)]
+pub(crate) struct Router {
+    nodes: Vec<Node>,
+    leader: Option<usize>,
+    /// Fraction of the reads that are routed without regard to the zone.
+    spill_fraction: f64,
+    updated_at: Instant,
+}
+
+impl Router {
+    /// Creates a router. `is_local` tells for each node whether it is in the client's zone.
+    pub fn new(is_local: impl Iterator<Item = bool>, now: Instant) -> Self {
+        let create_node = |is_local| Node {
+            is_local,
+            ..Node::default()
+        };
+        Self {
+            nodes: is_local.map(create_node).collect(),
+            leader: None,
+            spill_fraction: 0.0,
+            updated_at: now,
+        }
+    }
+
+    /// Replaces the reports, which are in the order of the nodes.
+    pub fn update(&mut self, reports: impl Iterator<Item = Option<Report>>, now: Instant) {
+        let elapsed = now - self.updated_at;
+        self.updated_at = now;
+        let decay = (-elapsed.div_duration_f64(RECENT_READS_DECAY)).exp();
+        for (node, report) in self.nodes.iter_mut().zip(reports) {
+            node.report = report;
+            node.recent_reads *= decay;
+        }
+
+        // Reports differ in age, so each watermark is extrapolated to now before the comparison.
+        let extrapolate = |report: &Report| {
+            report.watermark.to_unix_millis() as i64 + (now - report.received_at).as_millis() as i64
+        };
+        let serving = self.nodes.iter().filter_map(Node::get_serving_report);
+        let newest_ms = serving.map(extrapolate).max().unwrap_or(0);
+        for node in &mut self.nodes {
+            node.lag_ms = node
+                .report
+                .map_or(0, |report| newest_ms - extrapolate(&report));
+        }
+
+        // A deposed leader that is cut off still names itself, but its watermark has stopped.
+        let reports = self.nodes.iter().filter_map(|node| node.report);
+        self.leader = reports
+            .filter(|report| report.leader.is_some())
+            .max_by_key(|report| report.watermark)
+            .and_then(|report| report.leader);
+        self.update_spill_fraction(elapsed);
+    }
+
+    /// Integrates the excess load of the client's zone. The nodes report smoothed rates, so
+    /// choosing the less loaded node for each request would oscillate.
+    fn update_spill_fraction(&mut self, elapsed: Duration) {
+        let get_mean_load = |only_local: bool| {
+            let (sum, count) = (self.nodes.iter())
+                .filter(|node| node.is_eligible(Timestamp::MAX) && (node.is_local || !only_local))
+                .filter_map(|node| node.report)
+                .fold((0.0, 0.0), |(sum, count), report| {
+                    (sum + f64::from(report.reads_per_second), count + 1.0)
+                });
+            (count > 0.0).then(|| sum / count)
+        };
+        if let (Some(local), Some(overall)) = (get_mean_load(true), get_mean_load(false)) {
+            let limit = (overall * ZONE_LOAD_TOLERANCE).max(MIN_BALANCED_READS_PER_SECOND);
+            let step = SPILL_GAIN * (local / limit - 1.0) * elapsed.as_secs_f64().min(0.1);
+            self.spill_fraction = (self.spill_fraction + step).clamp(0.0, 1.0);
+        }
+    }
+
+    /// Returns the better of two eligible nodes for a read at `minimum`. If no allowed node is
+    /// eligible, returns the one most likely to answer, and `None` if no node is allowed.
+    pub fn select_for_read(
+        &mut self,
+        minimum: Timestamp,
+        is_allowed: impl Fn(usize) -> bool,
+        rng: &mut impl Rng,
+    ) -> Option<usize> {
+        let allowed = (0..self.nodes.len()).filter(|&index| is_allowed(index));
+        let eligible: Candidates = (allowed.clone())
+            .filter(|&index| self.nodes[index].is_eligible(minimum))
+            .collect();
+        let selected = if eligible.is_empty() {
+            self.select_fallback(allowed, rng)?
+        } else {
+            self.select_among(&eligible, rng)
+        };
+        let node = &mut self.nodes[selected];
+        node.recent_reads += 1.0;
+        Some(selected)
+    }
+
+    fn select_among(&self, eligible: &[usize], rng: &mut impl Rng) -> usize {
+        let in_any_zone = self.select_better_of_two(eligible, rng);
+        let local: Candidates = (eligible.iter().copied())
+            .filter(|&index| self.nodes[index].is_local)
+            .collect();
+        if local.is_empty() || rng.random_bool(self.spill_fraction) {
+            return in_any_zone;
+        }
+        let in_own_zone = self.select_better_of_two(&local, rng);
+        if self.nodes[in_own_zone].has_longer_queue(&self.nodes[in_any_zone]) {
+            in_any_zone
+        } else {
+            in_own_zone
+        }
+    }
+
+    /// Queue length decides only if the difference is large: it grows with the round-trip time,
+    /// so comparing it directly would overload the nearest nodes.
+    fn select_better_of_two(&self, candidates: &[usize], rng: &mut impl Rng) -> usize {
+        let count = candidates.len();
+        let position = rng.random_range(0..count);
+        let other_position = (position + rng.random_range(1..count.max(2))) % count;
+        let (first, second) = (candidates[position], candidates[other_position]);
+        let (first_node, second_node) = (&self.nodes[first], &self.nodes[second]);
+        let is_second_better = first_node.has_longer_queue(second_node)
+            || (!second_node.has_longer_queue(first_node)
+                && second_node.recent_reads < first_node.recent_reads);
+        if is_second_better { second } else { first }
+    }
+
+    /// Prefers connected to disconnected nodes, then answering, then ready, then less lagging ones.
+    fn select_fallback(
+        &self,
+        allowed: impl Iterator<Item = usize>,
+        rng: &mut impl Rng,
+    ) -> Option<usize> {
+        allowed.min_by_key(|&index| {
+            let node = &self.nodes[index];
+            let rank = node.report.map(|report| {
+                let silence_class = report.silence.div_duration_f32(4 * READ_SILENCE_LIMIT) as u32;
+                (silence_class, !report.is_ready, node.lag_ms / MAX_LAG_MS)
+            });
+            (rank.is_none(), rank, rng.random::<u32>())
+        })
+    }
+
+    /// Returns whether the node is eligible for a read at `minimum`.
+    pub fn is_eligible(&self, index: usize, minimum: Timestamp) -> bool {
+        self.nodes[index].is_eligible(minimum)
+    }
+
+    /// Returns whether the node is connected and has answered recently enough to get writes.
+    pub fn is_reachable(&self, index: usize) -> bool {
+        (self.nodes[index].report).is_some_and(|report| report.silence < WRITE_SILENCE_LIMIT)
+    }
+
+    /// Returns the leader if it is reachable.
+    pub fn get_leader(&self) -> Option<usize> {
+        self.leader.filter(|&index| self.is_reachable(index))
+    }
+
+    /// Returns the leader or, failing that, an allowed node that can forward a write.
+    pub fn select_for_write(
+        &self,
+        is_allowed: impl Fn(usize) -> bool,
+        rng: &mut impl Rng,
+    ) -> Option<usize> {
+        let allowed = (0..self.nodes.len()).filter(|&index| is_allowed(index));
+        (self.get_leader().filter(|&index| is_allowed(index)))
+            .or_else(|| self.select_fallback(allowed, rng))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand::rngs::SmallRng;
+
+    use super::*;
+
+    const NOW_MS: u64 = 1_000_000;
+    const NEWEST: Timestamp = Timestamp::from_unix_millis(NOW_MS + 1);
+
+    fn create_report(now: Instant, lag_ms: u64) -> Report {
+        Report {
+            received_at: now,
+            silence: Duration::ZERO,
+            is_ready: true,
+            watermark: Timestamp::from_unix_millis(NOW_MS - lag_ms),
+            reads_per_second: 0,
+            queue_length: 0,
+            leader: Some(0),
+        }
+    }
+
+    fn create_router(reports: &[Option<Report>], now: Instant) -> Router {
+        let mut router = Router::new(reports.iter().map(|_| false), now);
+        router.update(reports.iter().copied(), now);
+        router
+    }
+
+    fn count_reads(router: &mut Router, minimum: Timestamp, read_count: usize) -> Vec<usize> {
+        let mut rng = SmallRng::seed_from_u64(router.nodes[0].recent_reads.to_bits());
+        let mut counts = vec![0; router.nodes.len()];
+        for _ in 0..read_count {
+            counts[router.select_for_read(minimum, |_| true, &mut rng).unwrap()] += 1;
+        }
+        counts
+    }
+
+    #[test]
+    fn unhealthy_nodes_get_no_reads_and_the_others_get_even_shares() {
+        let now = Instant::now();
+        let healthy = create_report(now, 0);
+        let mut reports = vec![Some(healthy); 12];
+        reports[0] = Some(create_report(now, 2000));
+        reports[1] = None;
+        reports[2].as_mut().unwrap().silence = Duration::from_millis(30);
+        reports[3].as_mut().unwrap().is_ready = false;
+        reports[4].as_mut().unwrap().queue_length = 500;
+        let counts = count_reads(&mut create_router(&reports, now), NEWEST, 7000);
+        assert_eq!(counts[..5], [0; 5]);
+        assert!(counts[5..].iter().all(|count| count.abs_diff(1000) < 10));
+    }
+
+    #[test]
+    fn slightly_lagging_node_gets_only_tokens_that_it_covers() {
+        let now = Instant::now();
+        let reports = [0, 300].map(|lag_ms| Some(create_report(now, lag_ms)));
+        let mut router = create_router(&reports, now);
+        let old_token = Timestamp::from_unix_millis(NOW_MS - 400);
+        assert_eq!(count_reads(&mut router, old_token, 100), [50, 50]);
+        assert_eq!(count_reads(&mut router, NEWEST, 100), [100, 0]);
+    }
+
+    #[test]
+    fn old_report_is_not_mistaken_for_lag() {
+        let earlier = Instant::now();
+        let now = earlier + Duration::from_millis(700);
+        let reports = [create_report(now, 0), create_report(earlier, 700)].map(Some);
+        let counts = count_reads(&mut create_router(&reports, now), NEWEST, 100);
+        assert_eq!(counts, [50, 50]);
+    }
+
+    #[test]
+    fn most_advanced_node_names_the_leader() {
+        let now = Instant::now();
+        let mut reports = [900, 0, 1].map(|lag_ms| create_report(now, lag_ms));
+        reports[1].leader = Some(2);
+        assert_eq!(create_router(&reports.map(Some), now).get_leader(), Some(2));
+        reports[2].silence = WRITE_SILENCE_LIMIT;
+        let router = create_router(&reports.map(Some), now);
+        let target = router.select_for_write(|_| true, &mut SmallRng::seed_from_u64(1));
+        assert!(matches!(target, Some(0 | 1)));
+    }
+
+    /// Simulates one client per zone, with nodes that report smoothed rates. Nodes 0 to 2, all in
+    /// zone 0, lag. Returns the reads in the last of 5 seconds by client and node.
+    fn simulate_zones(reads_per_step: usize) -> Vec<Vec<usize>> {
+        const STEP: Duration = Duration::from_millis(10);
+        let mut now = Instant::now();
+        let mut routers =
+            [0, 1, 2].map(|zone| Router::new((0..12).map(|index| index / 4 == zone), now));
+        let mut rates = [0.0; 12];
+        let mut totals = vec![vec![0; 12]; 3];
+        for step in 0..500 {
+            now += STEP;
+            let reports = (0..12).map(|index| Report {
+                reads_per_second: rates[index] as u32,
+                ..create_report(now, if index < 3 { 2000 } else { 0 })
+            });
+            let reports: Vec<_> = reports.map(Some).collect();
+            rates = rates.map(|rate| rate * 0.98);
+            for (router, total) in routers.iter_mut().zip(&mut totals) {
+                router.update(reports.iter().copied(), now);
+                let counts = count_reads(router, NEWEST, reads_per_step);
+                for (index, count) in counts.into_iter().enumerate() {
+                    rates[index] += count as f64 * 2.0;
+                    total[index] += if step >= 400 { count } else { 0 };
+                }
+            }
+        }
+        totals
+    }
+
+    #[test]
+    fn light_load_stays_in_its_zone() {
+        for (zone, counts) in simulate_zones(2).iter().enumerate() {
+            assert_eq!(counts[zone * 4..][..4].iter().sum::<usize>(), 200);
+        }
+    }
+
+    #[test]
+    fn heavy_load_spills_out_of_a_degraded_zone() {
+        let totals = simulate_zones(300);
+        for index in 3..12 {
+            let count: usize = totals.iter().map(|counts| counts[index]).sum();
+            assert!(count < 11_500, "node {index} served {count} of 90,000");
+        }
+    }
+}
