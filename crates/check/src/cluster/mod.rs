@@ -1,5 +1,6 @@
 //! A cluster of real server processes on this machine, started with `tidegate cluster up`.
 
+mod membership;
 mod node;
 
 use std::fs::{self, File};
@@ -62,6 +63,7 @@ pub struct LocalCluster {
     /// The nodes, in the order of `cluster.json`.
     pub nodes: Vec<Node>,
     launcher: Child,
+    ports: std::ops::Range<u16>,
     /// Holding the last port of the block keeps other clusters out of it while nodes are stopped.
     _port_reservation: TcpListener,
 }
@@ -113,6 +115,7 @@ impl LocalCluster {
         let mut cluster = Self {
             nodes: Vec::new(),
             launcher,
+            ports: base_port..base_port + PORTS_PER_CLUSTER - 1,
             _port_reservation: port_reservation,
         };
 

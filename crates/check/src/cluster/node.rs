@@ -72,6 +72,39 @@ impl Node {
         })
     }
 
+    /// Starts a node that belongs to no cluster yet, with this node's settings and zone.
+    pub(super) fn start_successor(
+        &self,
+        replica: u32,
+        port: u16,
+        seed_urls: &[&str],
+    ) -> Result<Self> {
+        let mut description = self.description.clone();
+        description.id = format!("r{replica}");
+        description.replica = replica;
+        description.url = format!("http://127.0.0.1:{port}");
+        description.data_dir.set_file_name(&description.id);
+        for (flag, value) in [
+            ("--data-dir", description.data_dir.display().to_string()),
+            ("--listen", format!("127.0.0.1:{port}")),
+            ("--advertise-url", description.url.clone()),
+            ("--replica", replica.to_string()),
+            ("--seeds", seed_urls.join(",")),
+        ] {
+            let position = description
+                .command
+                .iter()
+                .position(|argument| argument == flag);
+            description.command
+                [position.with_context(|| format!("the command lacks {flag}"))? + 1] = value;
+        }
+        let directory = self.log_path.parent().context("the log has no directory")?;
+        let mut node = Self::adopt(description, directory, self.environment.clone())?;
+        node.process = Process::Stopped;
+        node.restart()?;
+        Ok(node)
+    }
+
     /// Returns the id of the process, or `None` if it has exited.
     fn get_live_pid(&mut self) -> Option<Pid> {
         match &mut self.process {

@@ -55,15 +55,24 @@ pub enum Fault {
     PowerLoss,
     /// Voters lose acknowledged writes and then meet only nodes that never had them
     StaleQuorum,
+    /// A new replica is added and a victim removed, in either order or in one step
+    MembershipChange,
 }
 
 impl Fault {
-    /// Returns whether the fault destroys synced data, which is allowed only on a minority.
-    pub(super) fn damages_disks(self) -> bool {
+    /// Returns whether the fault takes synced data out of the cluster, which is allowed only on a
+    /// minority.
+    pub(super) fn loses_data(self) -> bool {
         use Fault::*;
         matches!(
             self,
-            EmptyDirectory | RollBackDirectory | TornFile | BitFlip | MissingFile | StaleQuorum
+            EmptyDirectory
+                | RollBackDirectory
+                | TornFile
+                | BitFlip
+                | MissingFile
+                | StaleQuorum
+                | MembershipChange
         )
     }
 
@@ -149,6 +158,7 @@ impl Runner {
                     .await
             }
             Fault::StaleQuorum => self.form_stale_quorum().await,
+            Fault::MembershipChange => self.exchange_member(victims[0]).await,
         }
     }
 
@@ -243,6 +253,40 @@ impl Runner {
         self.note_event(format!(
             "nodes {victims:?} lost {undone_count} unsynced writes"
         ));
+        Ok(())
+    }
+
+    async fn exchange_member(&mut self, index: usize) -> Result<()> {
+        let method = self.rng.random_range(0..3);
+        let is_stopped = self.rng.random();
+        let name = ["replace", "add, then remove", "remove, then add"][method];
+        self.note_event(format!("{name}; stopped first: {is_stopped}"));
+        if is_stopped {
+            self.cluster.nodes[index].kill().await?;
+        }
+        let successor = self.cluster.start_spare_node(index)?;
+        // The new node takes requests while it joins, and the old one after it has left.
+        let mut endpoints = self.cluster.list_endpoints();
+        endpoints.push(successor.endpoint.clone());
+        self.workload.set_endpoints(endpoints).await;
+        match method {
+            0 => self.cluster.replace_member(index, &successor).await?,
+            1 => {
+                self.cluster.add_member(&successor).await?;
+                self.cluster.remove_member(index).await?;
+            }
+            _ => {
+                self.cluster.remove_member(index).await?;
+                self.cluster.add_member(&successor).await?;
+            }
+        }
+        self.workload.wait_for_progress(50).await?;
+        self.cluster.nodes[index].kill().await?;
+        self.cluster.nodes[index] = successor;
+        self.cluster.wait_until_healthy().await?;
+        self.workload
+            .set_endpoints(self.cluster.list_endpoints())
+            .await;
         Ok(())
     }
 

@@ -130,7 +130,7 @@ impl Runner {
 
     async fn run_round(&mut self, fault: Fault) -> Result<()> {
         // A disk that was damaged counts toward the minority until its node has recovered.
-        let starts_healthy = fault.damages_disks() || self.rng.random_bool(0.7);
+        let starts_healthy = fault.loses_data() || self.rng.random_bool(0.7);
         if starts_healthy {
             self.wait_for_recovery().await?;
         }
@@ -146,7 +146,7 @@ impl Runner {
         self.hold_faults().await;
 
         let mut additions = self.schedule.faults.clone();
-        additions.retain(|fault| !fault.damages_disks());
+        additions.retain(|fault| !fault.loses_data());
         while self.rng.random_bool(0.3)
             && let Some(&addition) = additions.choose(&mut self.rng)
         {
@@ -169,7 +169,7 @@ impl Runner {
     /// Injects `fault` into random nodes, among them the leader half of the time, and returns them.
     async fn start_fault(&mut self, fault: Fault) -> Result<Vec<usize>> {
         let node_count = self.cluster.nodes.len();
-        let may_hit_majority = !fault.damages_disks() && self.rng.random_bool(0.15);
+        let may_hit_majority = !fault.loses_data() && self.rng.random_bool(0.15);
         let maximum = if may_hit_majority {
             node_count
         } else {

@@ -59,8 +59,8 @@ impl GrpcTransport {
         })
     }
 
-    pub(super) async fn send_request(&self, request: &Request<'_>) -> Result<Reply, Failure> {
-        let response = self.enqueue_request(encode_request(request));
+    pub(super) async fn send_message(&self, message: request::Body) -> Result<Reply, Failure> {
+        let response = self.enqueue_request(message);
         decode_response(response.await.unwrap_or(Err(Failure::NoResponse))?)
     }
 
@@ -143,7 +143,7 @@ fn format_ids(keys: &[Key]) -> Vec<String> {
     keys.iter().copied().map(format_id).collect()
 }
 
-fn encode_request(request: &Request<'_>) -> request::Body {
+pub(super) fn encode_request(request: &Request<'_>) -> request::Body {
     let token = request.token.unwrap_or_default().to_owned();
     match request.body {
         RequestBody::Write {

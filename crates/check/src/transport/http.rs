@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use reqwest::{Certificate, Client, Method, header};
+use reqwest::{Certificate, Client, Method, RequestBuilder, header};
 use serde_json::{Value, json};
 
 use super::{Reply, Request, RequestBody};
@@ -52,24 +52,55 @@ impl HttpTransport {
             _ if has_query => request.query(&body),
             _ => request.json(&body),
         };
-        let response = request.send().await.map_err(|error| {
-            if error.is_connect() {
-                Failure::NotSent
-            } else {
-                Failure::NoResponse
-            }
-        })?;
-        let status = response.status().as_u16();
-        let bytes = response.bytes().await.map_err(|_| Failure::NoResponse)?;
-        let describe =
-            || Failure::Malformed(format!("{status} {}", String::from_utf8_lossy(&bytes)));
-        match (status, serde_json::from_slice::<Value>(&bytes)) {
-            (200..300, body) => Ok(Reply::Success(body.unwrap_or_default())),
-            (_, Ok(mut body)) if is_documented_status(status, &body["error"]["code"]) => {
-                Ok(Reply::Error(body["error"].take()))
-            }
-            _ => Err(describe()),
+        receive_reply(request).await
+    }
+
+    pub(super) async fn post_text(
+        &self,
+        path: &str,
+        text: String,
+        timeout: Duration,
+    ) -> Result<Reply, Failure> {
+        let request = self
+            .client
+            .post(format!("{}{path}", self.url))
+            .timeout(timeout);
+        receive_reply(
+            request
+                .header(header::CONTENT_TYPE, "application/json")
+                .body(text),
+        )
+        .await
+    }
+
+    pub(super) async fn get_text(&self, path: &str, timeout: Duration) -> Result<(u16, String)> {
+        let response = self
+            .client
+            .get(format!("{}{path}", self.url))
+            .timeout(timeout)
+            .send()
+            .await?;
+        Ok((response.status().as_u16(), response.text().await?))
+    }
+}
+
+async fn receive_reply(request: RequestBuilder) -> Result<Reply, Failure> {
+    let response = request.send().await.map_err(|error| {
+        if error.is_connect() {
+            Failure::NotSent
+        } else {
+            Failure::NoResponse
         }
+    })?;
+    let status = response.status().as_u16();
+    let bytes = response.bytes().await.map_err(|_| Failure::NoResponse)?;
+    let describe = || Failure::Malformed(format!("{status} {}", String::from_utf8_lossy(&bytes)));
+    match (status, serde_json::from_slice::<Value>(&bytes)) {
+        (200..300, body) => Ok(Reply::Success(body.unwrap_or_default())),
+        (_, Ok(mut body)) if is_documented_status(status, &body["error"]["code"]) => {
+            Ok(Reply::Error(body["error"].take()))
+        }
+        _ => Err(describe()),
     }
 }
 

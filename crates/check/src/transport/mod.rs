@@ -125,9 +125,10 @@ impl Endpoint {
                 let (method, path, body) = http::encode_request(request);
                 self.send_json(method, &path, body, timeout).await
             }
-            Protocol::Grpc => tokio::time::timeout(timeout, self.grpc.send_request(request))
-                .await
-                .unwrap_or(Err(Failure::NoResponse)),
+            Protocol::Grpc => {
+                self.send_message(grpc::encode_request(request), timeout)
+                    .await
+            }
         }
     }
 
@@ -140,6 +141,31 @@ impl Endpoint {
         timeout: Duration,
     ) -> Result<Reply, Failure> {
         self.http.send_json(method, path, body, timeout).await
+    }
+
+    /// Posts `text`, which need not be valid JSON, to `path`.
+    pub async fn post_text(
+        &self,
+        path: &str,
+        text: String,
+        timeout: Duration,
+    ) -> Result<Reply, Failure> {
+        self.http.post_text(path, text, timeout).await
+    }
+
+    /// Returns the status code and body of a `GET` of `path`.
+    pub async fn get_text(&self, path: &str) -> Result<(u16, String)> {
+        self.http.get_text(path, CONTROL_TIMEOUT).await
+    }
+
+    /// Sends `message` on the gRPC stream.
+    pub async fn send_message(
+        &self,
+        message: tidegate_proto::request::Body,
+        timeout: Duration,
+    ) -> Result<Reply, Failure> {
+        let reply = tokio::time::timeout(timeout, self.grpc.send_message(message)).await;
+        reply.unwrap_or(Err(Failure::NoResponse))
     }
 
     /// Sends a request that observes or configures the node, and requires it to succeed.
