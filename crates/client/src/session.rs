@@ -15,6 +15,12 @@ use crate::{Client, Route};
 #[derive(Debug, Default)]
 pub struct TokenCell(Mutex<Option<SessionToken>>);
 
+impl From<SessionToken> for TokenCell {
+    fn from(token: SessionToken) -> Self {
+        Self(Mutex::new(Some(token)))
+    }
+}
+
 impl TokenCell {
     /// Returns the encoded token, or an empty string if there is none yet.
     pub fn get(&self) -> String {

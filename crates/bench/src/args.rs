@@ -1,0 +1,151 @@
+//! Command-line flags. Results of different commits are compared, so flags are only ever added.
+
+use std::path::PathBuf;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+use tidegate_client::CredentialArgs;
+
+/// How the timed requests reach the cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Protocol {
+    /// The Rust client: multiplexed streams, routing by watermark, retries.
+    Grpc,
+    /// Plain HTTP/JSON in round-robin order, as behind a load balancer.
+    Http,
+}
+
+/// One of several load machines. It writes the rows whose number is `index` modulo `count`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    /// From 0 to `count - 1`.
+    pub index: u32,
+    /// The number of load machines.
+    pub count: u32,
+}
+
+impl Part {
+    pub(crate) fn owns(self, row: u32) -> bool {
+        row % self.count == self.index
+    }
+
+    /// Returns the owned rows below `end`.
+    pub(crate) fn iter_rows(self, end: u32) -> impl Iterator<Item = u32> {
+        (self.index..end).step_by(self.count as usize)
+    }
+
+    /// Returns the position of an owned row in [`Self::iter_rows`].
+    pub(crate) fn get_position(self, row: u32) -> usize {
+        (row / self.count) as usize
+    }
+}
+
+impl FromStr for Part {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        (text.split_once('/'))
+            .and_then(|(index, count)| Some((index.parse().ok()?, count.parse().ok()?)))
+            .filter(|(index, count)| index < count)
+            .map(|(index, count)| Self { index, count })
+            .ok_or_else(|| "expected INDEX/COUNT with INDEX below COUNT, such as 0/4".to_owned())
+    }
+}
+
+fn parse_non_negative(text: &str) -> Result<f64, String> {
+    (text.parse().ok())
+        .filter(|value| (0.0..=1e10).contains(value))
+        .ok_or_else(|| "expected a number from 0 to 1e10".to_owned())
+}
+
+/// Loads rows, runs the reference workload open loop, and checks the answers.
+///
+/// Exits with status 1 if a promise was violated.
+#[derive(Clone, Debug, clap::Args)]
+pub struct BenchArgs {
+    /// URLs of one or more nodes. The other members are discovered.
+    #[arg(long, value_delimiter = ',', default_value = "http://127.0.0.1:7420")]
+    pub url: Vec<String>,
+    /// Rows to load (.npy, float32 or float64) [default: synthetic rows].
+    #[arg(long, value_name = "FILE")]
+    pub base: Option<PathBuf>,
+    /// Queries (.npy). Each is perturbed, so none repeats [default: drawn like new rows].
+    #[arg(long, value_name = "FILE", requires = "base")]
+    pub queries: Option<PathBuf>,
+    /// Searches per second, over all load machines.
+    #[arg(long, default_value_t = 150_000.0, value_parser = parse_non_negative)]
+    pub search_rate: f64,
+    /// Single-row writes per second, over all load machines.
+    #[arg(long, default_value_t = 30_000.0, value_parser = parse_non_negative)]
+    pub write_rate: f64,
+    /// Seconds of measurement.
+    #[arg(long, default_value_t = 200, value_parser = clap::value_parser!(u32).range(1..=86_400))]
+    pub duration: u32,
+    /// Print the report as one line of JSON.
+    #[arg(long)]
+    pub json: bool,
+
+    /// Seconds of load before the measurement.
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u32).range(..=86_400))]
+    pub warmup: u32,
+    /// Number of rows [default: all of --base, or 3,000,000].
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1000..=1_000_000_000))]
+    pub rows: Option<u32>,
+    /// Dimension of synthetic rows.
+    #[arg(long, default_value_t = 64, conflicts_with = "base",
+          value_parser = clap::value_parser!(u32).range(2..=4096))]
+    pub dimension: u32,
+    /// Seed of the synthetic rows and of new vectors.
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// Number of sessions, over all load machines.
+    #[arg(long, default_value_t = 40_000, value_parser = clap::value_parser!(u32).range(1..=100_000_000))]
+    pub sessions: u32,
+    /// Collection to create. An existing one is replaced only if its name starts with the default.
+    #[arg(long, default_value = DEFAULT_COLLECTION)]
+    pub collection: String,
+    /// Continue from the collection that an earlier run with the same data left, if it exists.
+    #[arg(long)]
+    pub reuse: bool,
+    /// Stop once every replica has indexed the rows.
+    #[arg(long)]
+    pub load_only: bool,
+
+    /// How the timed requests reach the cluster.
+    #[arg(long, value_enum, default_value_t = Protocol::Grpc)]
+    pub protocol: Protocol,
+    /// Zone of this load machine, whose replicas the client prefers.
+    #[arg(long)]
+    pub zone: Option<String>,
+    /// Send requests only to the nodes in --url.
+    #[arg(long)]
+    pub no_discovery: bool,
+    /// Minimum microseconds between frames on a busy connection.
+    #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(..=20_000))]
+    pub linger_us: u32,
+    /// Threads that send and check requests [default: by rate].
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    pub threads: Option<u16>,
+    /// cluster.json of a cluster on this machine. Adds its CPU and memory use to the report.
+    #[arg(long, value_name = "FILE")]
+    pub cluster_file: Option<PathBuf>,
+    /// API key and certificate authority.
+    #[command(flatten)]
+    pub credentials: CredentialArgs,
+
+    /// This machine's share of a run on several machines, after a run with --load-only.
+    #[arg(long, value_name = "INDEX/COUNT", requires_all = ["start_at", "record"])]
+    pub part: Option<Part>,
+    /// Unix time in seconds at which the warmup starts.
+    #[arg(long, value_name = "SECONDS", value_parser = parse_non_negative)]
+    pub start_at: Option<f64>,
+    /// Save the histograms, writes and sampled responses for --merge.
+    #[arg(long, value_name = "FILE")]
+    pub record: Option<PathBuf>,
+    /// Report on the records of all parts instead of running. Needs the same --base, if any.
+    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["part", "record"])]
+    pub merge: Vec<PathBuf>,
+}
+
+pub(crate) const DEFAULT_COLLECTION: &str = "tidegate-bench";

@@ -1,0 +1,28 @@
+//! `tidegate bench`: loads rows, runs the reference workload open loop, and checks the answers.
+//!
+//! | Step | Modules |
+//! |---|---|
+//! | Derive the data | `rows`, `vectors`, `neighborhoods` |
+//! | Load it or read it back | `collection` |
+//! | Send the timed requests | `schedule`, `driver`, `transport`, `http` |
+//! | Check promises and recall | `verify` |
+//! | Collect and merge figures | `statistics`, `resources`, `record`, `report` |
+
+mod args;
+mod collection;
+mod driver;
+mod http;
+mod neighborhoods;
+mod record;
+mod report;
+mod resources;
+mod rows;
+mod run;
+mod schedule;
+mod statistics;
+mod transport;
+mod vectors;
+mod verify;
+
+pub use args::{BenchArgs, Part, Protocol};
+pub use run::run;

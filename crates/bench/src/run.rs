@@ -1,0 +1,257 @@
+//! The phases of a run, from the flags to the report.
+
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result, ensure};
+use tidegate_client::{Client, ClientOptions, ConnectionOptions};
+use tidegate_core::SessionToken;
+use tokio::runtime::Runtime;
+
+use crate::args::{BenchArgs, Part, Protocol};
+use crate::collection::Collection;
+use crate::driver::Driver;
+use crate::http::HttpBalancer;
+use crate::record::{Record, RunSettings};
+use crate::report::{LoadFigures, Report};
+use crate::resources::ResourceMeter;
+use crate::schedule::Schedule;
+use crate::transport::Transport;
+use crate::vectors::Vectors;
+use crate::verify::{Monitor, WriteRecord};
+
+const WHOLE_RUN: Part = Part { index: 0, count: 1 };
+/// Requests per second for which one thread is started.
+const GRPC_RATE_PER_THREAD: f64 = 40_000.0;
+const HTTP_RATE_PER_THREAD: f64 = 10_000.0;
+
+/// The collection before the timed part.
+struct InitialState {
+    rows: Vec<WriteRecord>,
+    token: SessionToken,
+    /// Absent if the collection was reused.
+    load: Option<LoadFigures>,
+}
+
+/// Runs the command and prints its report. The exit code is 1 if a promise was violated.
+pub fn run(args: BenchArgs) -> Result<ExitCode> {
+    let report = if args.merge.is_empty() {
+        run_against_cluster(&args)?
+    } else {
+        Some(merge_records(&args)?)
+    };
+    let Some(report) = report else {
+        return Ok(ExitCode::SUCCESS);
+    };
+    if args.json {
+        println!("{}", serde_json::to_string(&report)?);
+    } else {
+        println!("{report}");
+    }
+    Ok(u8::from(report.promise_violations > 0).into())
+}
+
+fn create_vectors(
+    args: &BenchArgs,
+    rows: Option<u32>,
+    dimension: u32,
+    seed: u64,
+) -> Result<Vectors> {
+    match &args.base {
+        Some(base) => Vectors::read_files(base, args.queries.as_deref(), rows, seed),
+        None => Ok(Vectors::create_synthetic(rows, dimension, seed)),
+    }
+}
+
+fn merge_records(args: &BenchArgs) -> Result<Report> {
+    let records = Record::load_all(&args.merge)?;
+    let data = records[0].settings.data;
+    let vectors = create_vectors(args, Some(data.row_count), data.dimension, data.seed)?;
+    ensure!(
+        vectors.settings == data,
+        "the records were made with another --base"
+    );
+    Ok(Report::new(&records, &vectors))
+}
+
+fn create_runtime(args: &BenchArgs, part: Part) -> Result<Runtime> {
+    let rate_per_thread = match args.protocol {
+        Protocol::Grpc => GRPC_RATE_PER_THREAD,
+        Protocol::Http => HTTP_RATE_PER_THREAD,
+    };
+    let rate = (args.search_rate + args.write_rate) / f64::from(part.count);
+    let default_count = ((rate / rate_per_thread).ceil() as usize)
+        .max(2)
+        .min(thread::available_parallelism()?.get());
+    Ok(tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(args.threads.map_or(default_count, usize::from))
+        .enable_all()
+        .build()?)
+}
+
+/// Returns `None` with `--load-only`.
+fn run_against_cluster(args: &BenchArgs) -> Result<Option<Report>> {
+    let part = args.part.unwrap_or(WHOLE_RUN);
+    let meter = ResourceMeter::new(args.cluster_file.as_deref())?;
+    let connection = ConnectionOptions {
+        linger: Duration::from_micros(args.linger_us.into()),
+        ..args.credentials.load_options()?
+    };
+    let options = ClientOptions {
+        connection: connection.clone(),
+        zone: args.zone.clone(),
+        discover_members: !args.no_discovery,
+    };
+    let runtime = create_runtime(args, part)?;
+    let collection = Collection {
+        client: runtime.block_on(Client::connect(&args.url, options))?,
+        name: args.collection.clone(),
+        vectors: Arc::new(create_vectors(args, args.rows, args.dimension, args.seed)?),
+    };
+    let row_count = collection.vectors.settings.row_count;
+    ensure!(
+        row_count / part.count >= 100,
+        "{row_count} rows are too few for {} parts",
+        part.count
+    );
+    let state = runtime.block_on(prepare_collection(args, &collection, part))?;
+    if args.load_only {
+        if args.json {
+            println!("{}", serde_json::to_string(&state.load)?);
+        }
+        return Ok(None);
+    }
+
+    let transport = match args.protocol {
+        Protocol::Grpc => Transport::Grpc(collection.client.clone()),
+        Protocol::Http => {
+            let members = collection.client.list_members();
+            let urls: Vec<_> = members.iter().map(|(_, node)| node.get_url()).collect();
+            Transport::Http(HttpBalancer::new(&urls, &collection.name, &connection)?)
+        }
+    };
+    let load = state.load;
+    let record = run_workload(args, &runtime, &collection, transport, state, meter)?;
+    if let Some(path) = &args.record {
+        record.save(path)?;
+    }
+    let mut report = Report::new(&[record], &collection.vectors);
+    report.load = load;
+    Ok(Some(report))
+}
+
+async fn prepare_collection(
+    args: &BenchArgs,
+    collection: &Collection,
+    part: Part,
+) -> Result<InitialState> {
+    let started_at = Instant::now();
+    let is_reused = (args.reuse || args.part.is_some()) && collection.exists().await?;
+    let rows = if is_reused {
+        collection.read_existing_rows(part).await?
+    } else {
+        ensure!(
+            args.part.is_none(),
+            "collection {:?} does not exist; run with --load-only before --part",
+            collection.name
+        );
+        collection.load_rows().await?
+    };
+    let token = collection.fetch_current_token().await?;
+    collection.wait_for_indexes(token.get_timestamp().0).await;
+    let load_seconds = started_at.elapsed().as_secs_f64();
+    let load_rows_per_second = rows.len() as f64 / load_seconds;
+    let action = if is_reused {
+        "reused"
+    } else {
+        "loaded and indexed"
+    };
+    eprintln!(
+        "{action} {} rows in {load_seconds:.1} s ({load_rows_per_second:.0} rows/s)",
+        rows.len()
+    );
+    let load = (!is_reused).then_some(LoadFigures {
+        load_seconds,
+        load_rows_per_second,
+    });
+    Ok(InitialState { rows, token, load })
+}
+
+fn convert_start_time(unix_seconds: Option<f64>) -> Result<Instant> {
+    let Some(unix_seconds) = unix_seconds else {
+        return Ok(Instant::now());
+    };
+    let delay = (UNIX_EPOCH + Duration::from_secs_f64(unix_seconds))
+        .duration_since(SystemTime::now())
+        .with_context(|| format!("--start-at {unix_seconds} passed before the rows were ready"))?;
+    Ok(Instant::now() + delay)
+}
+
+fn sleep_until(time: Instant) {
+    thread::sleep(time.saturating_duration_since(Instant::now()));
+}
+
+fn run_workload(
+    args: &BenchArgs,
+    runtime: &Runtime,
+    collection: &Collection,
+    transport: Transport,
+    state: InitialState,
+    mut meter: ResourceMeter,
+) -> Result<Record> {
+    let part = args.part.unwrap_or(WHOLE_RUN);
+    let settings = RunSettings {
+        data: collection.vectors.settings,
+        protocol: args.protocol,
+        search_rate: args.search_rate,
+        write_rate: args.write_rate,
+        session_count: args.sessions,
+        warmup_seconds: args.warmup,
+        duration_seconds: args.duration,
+        start_at: args.start_at,
+    };
+    let live_versions = state.rows.iter().filter_map(|row| row.get_version());
+    // Every run has new traffic, also on a reused collection.
+    let schedule = Schedule::new(&settings, part, live_versions, rand::random());
+    let monitor = Monitor::new(part, settings.data.get_row_limit(), state.rows);
+    let started_at = convert_start_time(args.start_at)?;
+    let driver = Driver::new(
+        collection.clone(),
+        transport,
+        monitor,
+        (&settings, part),
+        &state.token,
+        started_at,
+    );
+
+    let (start, end) = driver.get_measurement_times();
+    let (resources, before, after) = thread::scope(|scope| {
+        scope.spawn(|| driver.run_schedule(schedule, runtime.handle()));
+        sleep_until(start);
+        meter.start();
+        let before = collection.client.get_statistics();
+        eprintln!("measurement started");
+        sleep_until(end);
+        eprintln!("measurement finished");
+        (
+            meter.measure_use(),
+            before,
+            collection.client.get_statistics(),
+        )
+    });
+    // The figures of a run that stopped the cluster are still worth reporting.
+    if let Err(error) = runtime.block_on(collection.audit_written_rows(&driver.monitor)) {
+        eprintln!("the check for lost writes is incomplete: {error:#}");
+    }
+    Ok(Record {
+        settings,
+        part,
+        seconds: driver.take_seconds(),
+        observations: driver.monitor.take_observations(),
+        resources,
+        retry_count: after.retries - before.retries,
+        hedge_count: after.hedges - before.hedges,
+    })
+}

@@ -1,0 +1,300 @@
+//! The checks that run during the load.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+use tidegate_core::SessionToken;
+use tidegate_proto::{GetResponse, ReadReceipt, SearchResponse, WriteResponse};
+
+use super::{Absence, K, Observations, Outcome, SCORE_TOLERANCE, Sample, Sighting, WriteRecord};
+use crate::args::Part;
+use crate::rows::Version;
+use crate::schedule::Write;
+use crate::vectors::{Vectors, compute_cosine};
+
+/// Bounds the memory of the deferred hits at 512 MiB.
+const MAX_SIGHTINGS: usize = 1 << 24;
+
+#[derive(Clone, Copy, Default)]
+struct RowState {
+    /// The latest acknowledged write.
+    commit_timestamp: u64,
+    revision: Option<u32>,
+    /// Writes that are in flight or whose outcome is unknown.
+    unresolved_write_count: u32,
+}
+
+/// A version that the session's token names.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct OwnRow {
+    pub row: u32,
+    pub commit_timestamp: u64,
+    /// Its cosine with the query.
+    pub score: f32,
+}
+
+/// What was known about a search before its response.
+pub(crate) struct SearchContext<'a> {
+    pub query: &'a [f32],
+    /// The largest commit timestamp or watermark that the session had received.
+    pub token_timestamp: u64,
+    pub own_row: Option<OwnRow>,
+    /// If present, the response is sampled for this second.
+    pub sample_second: Option<u32>,
+}
+
+pub(crate) struct Monitor {
+    part: Part,
+    row_limit: u32,
+    rows: Vec<Mutex<RowState>>,
+    newest_commit_timestamp: AtomicU64,
+    observations: Mutex<Observations>,
+}
+
+impl Monitor {
+    pub fn new(part: Part, row_limit: u32, initial_rows: Vec<WriteRecord>) -> Self {
+        let mut rows: Vec<Mutex<RowState>> =
+            (part.iter_rows(row_limit).map(|_| Mutex::default())).collect();
+        for record in &initial_rows {
+            if let Outcome::Committed(commit_timestamp) = record.outcome {
+                let state = rows[part.get_position(record.row)].get_mut();
+                (state.commit_timestamp, state.revision) = (commit_timestamp, record.revision);
+            }
+        }
+        Self {
+            part,
+            row_limit,
+            rows,
+            newest_commit_timestamp: AtomicU64::new(0),
+            observations: Mutex::new(Observations {
+                initial_rows,
+                ..Observations::default()
+            }),
+        }
+    }
+
+    pub fn take_observations(&self) -> Observations {
+        std::mem::take(&mut self.observations.lock())
+    }
+
+    /// Returns the rows that the run wrote or tried to write.
+    pub fn list_written_rows(&self) -> Vec<u32> {
+        let mut rows: Vec<_> = (self.observations.lock().writes.iter().map(|w| w.row)).collect();
+        rows.sort_unstable();
+        rows.dedup();
+        rows
+    }
+
+    pub fn report_violation(&self, promise: &str, description: std::fmt::Arguments<'_>) {
+        (self.observations.lock().violations).add(promise, description);
+    }
+
+    /// Must precede the sending of `write`. Returns the largest acknowledged commit timestamp.
+    pub fn begin_write(&self, write: Write) -> u64 {
+        let position = self.part.get_position(write.version.row);
+        self.rows[position].lock().unresolved_write_count += 1;
+        self.get_newest_commit_timestamp()
+    }
+
+    pub fn get_newest_commit_timestamp(&self) -> u64 {
+        self.newest_commit_timestamp.load(Ordering::Acquire)
+    }
+
+    pub fn finish_write(&self, write: Write, outcome: Outcome) {
+        let row = write.version.row;
+        let revision = (!write.is_delete).then_some(write.version.revision);
+        let mut state = self.rows[self.part.get_position(row)].lock();
+        state.unresolved_write_count -= u32::from(outcome != Outcome::Unknown);
+        if let Outcome::Committed(timestamp) = outcome {
+            if timestamp > state.commit_timestamp {
+                (state.commit_timestamp, state.revision) = (timestamp, revision);
+            }
+            (self.newest_commit_timestamp).fetch_max(timestamp, Ordering::AcqRel);
+        }
+        drop(state);
+        self.observations.lock().writes.push(WriteRecord {
+            row,
+            outcome,
+            revision,
+        });
+    }
+
+    /// `preceding_timestamp` is the largest timestamp that was known when the write started.
+    pub fn check_write(&self, preceding_timestamp: u64, response: &WriteResponse) {
+        let timestamp = response.commit_timestamp;
+        if timestamp <= preceding_timestamp {
+            self.report_violation(
+                "P10",
+                format_args!("a write after {preceding_timestamp} committed at {timestamp}"),
+            );
+        }
+        self.check_token(&response.token, timestamp);
+    }
+
+    fn check_token(&self, token: &str, timestamp: u64) {
+        let parsed = token.parse::<SessionToken>();
+        if !parsed.is_ok_and(|token| token.get_timestamp().0 >= timestamp) {
+            self.report_violation(
+                "P6",
+                format_args!("token {token:?} does not cover {timestamp}"),
+            );
+        }
+    }
+
+    /// Returns the watermark.
+    fn check_receipt(&self, receipt: Option<&ReadReceipt>, token_timestamp: u64) -> u64 {
+        let Some(receipt) = receipt else {
+            self.report_violation("P4", format_args!("a response has no watermark"));
+            return 0;
+        };
+        let (watermark, node) = (receipt.watermark, &receipt.served_by);
+        if watermark < token_timestamp {
+            self.report_violation(
+                "P4",
+                format_args!("{node} answered at {watermark}, below the token {token_timestamp}"),
+            );
+        }
+        self.check_token(&receipt.token, watermark.max(token_timestamp));
+        watermark
+    }
+
+    /// Checks one returned row, unless another load machine writes it.
+    fn check_row(
+        &self,
+        (id, attributes, commit_timestamp): (&str, &str, u64),
+        token_timestamp: u64,
+        watermark: u64,
+    ) -> Option<Sighting> {
+        let Some(Version { row, revision }) = Version::parse(id, attributes)
+            .filter(|version| version.row < self.row_limit && commit_timestamp <= watermark)
+        else {
+            self.report_violation(
+                "P7",
+                format_args!(
+                    "{id} {attributes} from {commit_timestamp} did not exist at {watermark}"
+                ),
+            );
+            return None;
+        };
+        let sighting = Sighting {
+            row,
+            revision,
+            commit_timestamp,
+            token_timestamp,
+            watermark,
+        };
+        if self.part.owns(row) {
+            // A write that begins after this point commits above the watermark.
+            let state = *self.rows[self.part.get_position(row)].lock();
+            let is_latest = state.unresolved_write_count == 0
+                && (state.commit_timestamp, state.revision) == (commit_timestamp, Some(revision));
+            if !is_latest {
+                let mut observations = self.observations.lock();
+                if observations.sightings.len() < MAX_SIGHTINGS {
+                    observations.sightings.push(sighting);
+                } else {
+                    observations.unchecked_hit_count += 1;
+                }
+            }
+        }
+        Some(sighting)
+    }
+
+    pub fn check_search(&self, context: &SearchContext<'_>, response: &SearchResponse) {
+        let watermark = self.check_receipt(response.receipt.as_ref(), context.token_timestamp);
+        let mut hits = Vec::<(Sighting, f32)>::with_capacity(K);
+        for hit in &response.hits {
+            let row = (&*hit.id, &*hit.attributes, hit.commit_timestamp);
+            let Some(sighting) = self.check_row(row, context.token_timestamp, watermark) else {
+                continue;
+            };
+            if hits.iter().any(|(other, _)| other.row == sighting.row) {
+                self.report_violation("P7", format_args!("{} is twice in one response", hit.id));
+            } else {
+                hits.push((sighting, hit.score));
+            }
+        }
+        let is_ordered = response.hits.is_sorted_by(|a, b| a.score >= b.score);
+        if response.hits.len() != K || !is_ordered {
+            let scores: Vec<_> = response.hits.iter().map(|hit| hit.score).collect();
+            self.report_violation(
+                "P3",
+                format_args!("expected {K} hits, best first, at {watermark}; got {scores:?}"),
+            );
+        }
+        if let Some(own_row) = context.own_row {
+            self.check_own_row(own_row, &hits, watermark);
+        }
+        if let Some(second) = context.sample_second {
+            self.observations.lock().samples.push(Sample {
+                second,
+                query: context.query.to_vec(),
+                watermark,
+                hits,
+            });
+        }
+    }
+
+    fn check_own_row(&self, own_row: OwnRow, hits: &[(Sighting, f32)], watermark: u64) {
+        let OwnRow { row, score, .. } = own_row;
+        let is_own =
+            |hit: &Sighting| (hit.row, hit.commit_timestamp) == (row, own_row.commit_timestamp);
+        if let Some(&(_, actual)) = hits.iter().find(|(hit, _)| is_own(hit)) {
+            if (actual - score).abs() > SCORE_TOLERANCE {
+                self.report_violation(
+                    "P7",
+                    format_args!("row {row} scored {actual}, expected {score}"),
+                );
+            }
+        } else if hits
+            .last()
+            .is_none_or(|&(_, last)| score > last + SCORE_TOLERANCE)
+        {
+            self.observations.lock().absences.push(Absence {
+                row,
+                own_commit_timestamp: Some(own_row.commit_timestamp),
+                watermark,
+            });
+        }
+    }
+
+    /// Checks the answer to a `get` of the owned rows `requested`, which are in ascending order.
+    pub fn check_get(
+        &self,
+        vectors: &Vectors,
+        requested: &[u32],
+        token_timestamp: u64,
+        response: &GetResponse,
+    ) {
+        let watermark = self.check_receipt(response.receipt.as_ref(), token_timestamp);
+        let mut is_found = vec![false; requested.len()];
+        for row in &response.rows {
+            let fields = (&*row.id, &*row.attributes, row.commit_timestamp);
+            let Some(sighting) = self.check_row(fields, token_timestamp, watermark) else {
+                continue;
+            };
+            if let Ok(position) = requested.binary_search(&sighting.row) {
+                is_found[position] = true;
+            }
+            if !has_vector_of_version(vectors, sighting.get_version(), &row.vector) {
+                self.report_violation(
+                    "P7",
+                    format_args!("{} has another version's vector", row.id),
+                );
+            }
+        }
+        let absent = requested.iter().zip(is_found).filter(|(_, found)| !found);
+        let absences = absent.map(|(&row, _)| Absence {
+            row,
+            own_commit_timestamp: None,
+            watermark,
+        });
+        self.observations.lock().absences.extend(absences);
+    }
+}
+
+/// Allows for rounding, because another machine may have derived the stored vector.
+pub(crate) fn has_vector_of_version(vectors: &Vectors, version: Version, vector: &[f32]) -> bool {
+    vector.len() == vectors.get_dimension()
+        && compute_cosine(vector, &vectors.create_row_vector(version)) > 1.0 - SCORE_TOLERANCE
+}
