@@ -1,5 +1,36 @@
 //! Indexes derived from the row store, each with its own watermark.
+//!
+//! Every collection has a vector index and an attribute index. [`IndexEngine`] builds them from the
+//! store's change stream and opens a [`ReadView`] for each read.
+//!
+//! # Guarantees
+//!
+//! - A view shows exactly the rows that were live at its watermark. An index only proposes
+//!   candidates; visibility, filters and scores are decided from the rows.
+//! - A watermark means searchable: each row through it is in an index's main structure or in its
+//!   tail, which is scanned exactly. When the tail is full, the watermark stops.
+//! - A search returns min(k, matching rows) hits, and its effort is calibrated so that recall@10 is
+//!   at least 0.95.
+//! - Indexing never blocks the store, and an index that falls far behind skips superseded versions
+//!   instead of retaining them.
+//! - Index files are only a cache. A missing or corrupt one is rebuilt from the rows.
 
+mod attribute;
+mod calibration;
+mod checkpoint;
+mod collection;
+mod context;
+mod engine;
 pub mod graph;
+mod managed_vector_index;
+mod pipeline;
+mod read;
+mod signal;
 pub mod slot_set;
+mod status;
 pub mod vector_index;
+
+pub use context::EngineOptions;
+pub use engine::IndexEngine;
+pub use read::{CollectionInfo, Hit, Lag, ReadTarget, ReadView, SearchQuery};
+pub use status::{CatchUpProgress, EngineStatus, IndexStatus};

@@ -43,6 +43,23 @@ impl SlotSet {
         self.words.fill(0);
     }
 
+    /// Removes the slots that are not in `other`.
+    pub fn intersect_with(&mut self, other: &Self) {
+        self.words.truncate(other.words.len());
+        for (word, other_word) in self.words.iter_mut().zip(&other.words) {
+            *word &= other_word;
+        }
+    }
+
+    /// Adds the slots of `other`.
+    pub fn unite_with(&mut self, other: &Self) {
+        self.words
+            .resize(self.words.len().max(other.words.len()), 0);
+        for (word, other_word) in self.words.iter_mut().zip(&other.words) {
+            *word |= other_word;
+        }
+    }
+
     /// Counts the slots in the set, in time proportional to the largest slot ever inserted.
     pub fn count_slots(&self) -> usize {
         self.words

@@ -1,0 +1,95 @@
+//! Connects an [`AttributeIndex`] to the pipeline and the compactor.
+
+use std::sync::Arc;
+
+use rayon::ThreadPool;
+use tidegate_core::Timestamp;
+use tidegate_store::TableView;
+
+use super::{AttributeIndex, RowPosition};
+use crate::context::EngineContext;
+use crate::engine::EngineState;
+use crate::pipeline::tracked_index::DerivedIndex;
+
+pub(crate) struct ManagedAttributeIndex {
+    pub index: AttributeIndex,
+    context: Arc<EngineContext>,
+    start_timestamp: Timestamp,
+}
+
+impl ManagedAttributeIndex {
+    pub fn new(context: &Arc<EngineContext>, start_timestamp: Timestamp) -> Self {
+        Self {
+            index: AttributeIndex::default(),
+            context: Arc::clone(context),
+            start_timestamp,
+        }
+    }
+
+    /// Rows from before the change stream are inserted by slot, and later ones by commit timestamp.
+    fn get_position(&self, slot: u32, table: TableView<'_>) -> RowPosition {
+        let lifetime = table
+            .get_lifetime(slot)
+            .expect("an indexed slot is retained");
+        if lifetime.commit_timestamp <= self.start_timestamp {
+            (Timestamp::ZERO, slot)
+        } else {
+            (lifetime.commit_timestamp, 0)
+        }
+    }
+}
+
+impl DerivedIndex for ManagedAttributeIndex {
+    fn get_name(&self) -> &'static str {
+        "attributes"
+    }
+
+    fn insert(&self, slots: &[u32], table: TableView<'_>, _thread_pool: Option<&ThreadPool>) {
+        let Some(&last_slot) = slots.last() else {
+            return;
+        };
+        let rows = table
+            .read_rows(slots.iter().copied())
+            .map(|(slot, row)| (slot, row.attributes));
+        self.index.insert(rows, self.get_position(last_slot, table));
+    }
+
+    fn accepts_partial_batches(&self) -> bool {
+        false
+    }
+
+    fn remove(&self, slots: &[u32], table: TableView<'_>, _thread_pool: Option<&ThreadPool>) {
+        self.index.remove(
+            slots
+                .iter()
+                .map(|&slot| (slot, self.get_position(slot, table))),
+        );
+    }
+
+    fn maintain(&self, _table: TableView<'_>) -> bool {
+        if self.index.is_compaction_due() {
+            self.context.compactor_signal.wake();
+        }
+        false
+    }
+
+    fn get_memory_bytes(&self) -> usize {
+        self.index.get_memory_bytes()
+    }
+}
+
+/// Compacts attribute indexes until the engine stops. A large merge takes too long for the indexer
+/// thread, whose pauses fill the tails.
+pub(crate) fn run_compactor(engine: &EngineState) {
+    while !engine.context.is_stopping() {
+        let collections = engine.pipeline.load().feed.collections.load_full();
+        let compacted_count = collections
+            .values()
+            .filter(|indexes| indexes.attributes.structure.index.compact())
+            .count();
+        drop(collections);
+        if compacted_count == 0 {
+            engine.context.compactor_signal.wait_idle();
+        }
+    }
+}

@@ -1,0 +1,207 @@
+//! The attribute index: finds a superset of the rows that pass a filter, without a schema.
+//!
+//! It is a log-structured inverted index. Each batch of rows becomes an immutable sorted run of
+//! [terms](term), and compaction merges the runs. Removing a row only notes its slot; a run is
+//! rewritten once a fifth of its rows are removed, so the size follows the live rows under churn.
+//! Readers work on an immutable list of runs and take no lock.
+
+mod managed;
+mod run;
+mod selection;
+mod term;
+#[cfg(test)]
+mod tests;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arc_swap::ArcSwap;
+use parking_lot::Mutex;
+use tidegate_core::Timestamp;
+use tidegate_filter::Filter;
+
+pub(crate) use self::managed::{ManagedAttributeIndex, run_compactor};
+use self::run::{Run, RunBuilder};
+pub(crate) use self::selection::Selection;
+use self::selection::Selector;
+use self::term::FieldDictionary;
+
+/// A run is merged with the later ones once they hold this many times its rows.
+const MERGE_RATIO: usize = 4;
+/// A run is rewritten once one in this many of its rows is removed.
+const REMOVED_ROW_RATIO: usize = 5;
+
+/// Orders rows as they are inserted, which tells the run that holds a row.
+type RowPosition = (Timestamp, u32);
+
+/// The attribute index of one collection.
+///
+/// One thread inserts and removes rows, and one other thread may compact meanwhile.
+#[derive(Default)]
+pub(crate) struct AttributeIndex {
+    published: ArcSwap<AttributeSnapshot>,
+    /// Describes the published runs, in the same order. Held while a snapshot is published.
+    run_states: Mutex<Vec<RunState>>,
+}
+
+/// One immutable state of the index.
+#[derive(Clone, Default)]
+pub(crate) struct AttributeSnapshot {
+    dictionary: Arc<FieldDictionary>,
+    /// Oldest first.
+    runs: Vec<Arc<Run>>,
+    /// Rows in the runs, removed ones included.
+    row_count: usize,
+}
+
+struct RunState {
+    /// The run holds the rows after those of the previous run, through this position.
+    last_position: RowPosition,
+    row_count: usize,
+    removed_slots: Vec<u32>,
+    memory_bytes: usize,
+}
+
+impl RunState {
+    fn get_live_row_count(&self) -> usize {
+        self.row_count - self.removed_slots.len()
+    }
+}
+
+impl AttributeSnapshot {
+    pub fn select(&self, filter: &Filter) -> Selection<'_> {
+        let selector = Selector {
+            dictionary: &self.dictionary,
+            runs: &self.runs,
+        };
+        selector.select(filter.get_expression(), false)
+    }
+
+    /// Returns the number of rows that selections are drawn from.
+    pub fn get_row_count(&self) -> usize {
+        self.row_count
+    }
+}
+
+impl AttributeIndex {
+    pub fn get_snapshot(&self) -> Arc<AttributeSnapshot> {
+        self.published.load_full()
+    }
+
+    /// Adds the slots and attributes of rows whose positions lie after all earlier ones and
+    /// through `last_position`.
+    pub fn insert<'a>(
+        &self,
+        rows: impl Iterator<Item = (u32, &'a str)>,
+        last_position: RowPosition,
+    ) {
+        let mut dictionary = Arc::clone(&self.published.load().dictionary);
+        let mut builder = RunBuilder::default();
+        let mut row_count = 0;
+        for (slot, attributes) in rows {
+            while !dictionary.extract_terms(attributes, |term| builder.add_term(term, slot)) {
+                builder.remove_last_row(slot);
+                Arc::make_mut(&mut dictionary).add_fields(attributes);
+            }
+            row_count += 1;
+        }
+        let run = builder.build();
+
+        let mut run_states = self.run_states.lock();
+        run_states.push(RunState {
+            last_position,
+            row_count,
+            removed_slots: Vec::new(),
+            memory_bytes: run.get_memory_bytes(),
+        });
+        let mut snapshot = AttributeSnapshot::clone(&self.published.load());
+        snapshot.dictionary = dictionary;
+        snapshot.runs.push(Arc::new(run));
+        snapshot.row_count += row_count;
+        self.published.store(Arc::new(snapshot));
+    }
+
+    /// Removes rows, given by slot and position.
+    pub fn remove(&self, rows: impl Iterator<Item = (u32, RowPosition)>) {
+        let mut run_states = self.run_states.lock();
+        for (slot, position) in rows {
+            let index = run_states.partition_point(|state| state.last_position < position);
+            run_states[index].removed_slots.push(slot);
+        }
+    }
+
+    /// Returns whether [`compact`](Self::compact) has work.
+    pub fn is_compaction_due(&self) -> bool {
+        choose_runs(&self.run_states.lock()).is_some()
+    }
+
+    /// Merges or rewrites one group of runs, and returns whether there was one to compact.
+    pub fn compact(&self) -> bool {
+        let run_states = self.run_states.lock();
+        let Some(indexes) = choose_runs(&run_states) else {
+            return false;
+        };
+        let snapshot = self.get_snapshot();
+        let removed_slots: Vec<_> = run_states[indexes.clone()]
+            .iter()
+            .map(|state| state.removed_slots.clone())
+            .collect();
+        drop(run_states);
+
+        let inputs: Vec<_> = snapshot.runs[indexes.clone()]
+            .iter()
+            .zip(&removed_slots)
+            .map(|(run, slots)| (&**run, slots.iter().copied().collect()))
+            .collect();
+        let run = Run::merge(&inputs);
+
+        // Meanwhile, runs can only have been appended, and more slots removed.
+        let mut run_states = self.run_states.lock();
+        let mut merged_state = RunState {
+            last_position: run_states[indexes.end - 1].last_position,
+            row_count: 0,
+            removed_slots: Vec::new(),
+            memory_bytes: run.get_memory_bytes(),
+        };
+        for (state, dropped_slots) in run_states[indexes.clone()].iter().zip(&removed_slots) {
+            merged_state.row_count += state.row_count - dropped_slots.len();
+            merged_state
+                .removed_slots
+                .extend(&state.removed_slots[dropped_slots.len()..]);
+        }
+        run_states.splice(indexes.clone(), [merged_state]);
+        let mut next_snapshot = AttributeSnapshot::clone(&self.published.load());
+        next_snapshot.runs.splice(indexes, [Arc::new(run)]);
+        next_snapshot.row_count = run_states.iter().map(|state| state.row_count).sum();
+        self.published.store(Arc::new(next_snapshot));
+        true
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        let get_bytes = |state: &RunState| {
+            state.memory_bytes + state.removed_slots.capacity() * size_of::<u32>()
+        };
+        self.run_states.lock().iter().map(get_bytes).sum()
+    }
+}
+
+/// Chooses the longest suffix of runs that is due for a merge, or else one run to rewrite.
+fn choose_runs(states: &[RunState]) -> Option<Range<usize>> {
+    let mut merge_start = None;
+    let (mut later_row_count, mut total_bytes) = (0, 0);
+    for (index, state) in states.iter().enumerate().rev() {
+        total_bytes += state.memory_bytes;
+        if total_bytes > Run::MAX_BYTES {
+            break;
+        }
+        if index + 1 < states.len() && state.get_live_row_count() * MERGE_RATIO <= later_row_count {
+            merge_start = Some(index);
+        }
+        later_row_count += state.get_live_row_count();
+    }
+    merge_start.map(|start| start..states.len()).or_else(|| {
+        let is_due =
+            |state: &RunState| state.removed_slots.len() * REMOVED_ROW_RATIO > state.row_count;
+        states.iter().position(is_due).map(|index| index..index + 1)
+    })
+}

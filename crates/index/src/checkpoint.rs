@@ -1,0 +1,267 @@
+//! Saves vector indexes to local files, so that a restart indexes only the rows that changed.
+//!
+//! A file holds a header, the identity of the row version in each slot, and the index's own data.
+//! Loading matches those identities against the row store, so a file is usable with any older or
+//! newer state of the rows, also one that came from another replica. Losing a file costs only time.
+//!
+//! The attribute index is not saved: rebuilding it takes about as long as reading it would.
+
+use std::io::{self, Read, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use rayon::ThreadPool;
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+use tidegate_core::{CollectionId, CollectionSettings, IndexKind, RowKey, Timestamp};
+use tidegate_store::TableView;
+use tidegate_store::file::{
+    FileFormat, FileReader, FileWriter, TEMPORARY_SUFFIX, create_corruption_error,
+};
+
+use crate::calibration::CalibrationResult;
+use crate::engine::EngineState;
+use crate::managed_vector_index::ManagedVectorIndex;
+use crate::slot_set::SlotSet;
+use crate::vector_index::{REMOVED_SLOT, UpdateContext, VectorIndex};
+
+const FORMAT: FileFormat = FileFormat {
+    magic: *b"TGVECIDX",
+    version: 1,
+};
+const EXTENSION: &str = "index";
+/// Fewer changes than this are redone faster than a file is written.
+const MIN_CHANGE_COUNT: u64 = 1_024;
+/// The time between saves of an index that keeps changing, in units of the time that a save takes.
+const BUSY_IDLE_RATIO: u32 = 50;
+/// The same for an index that has stopped changing.
+const QUIET_IDLE_RATIO: u32 = 4;
+const MIN_SAVE_DURATION: Duration = Duration::from_millis(200);
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// Identities are read and matched in chunks of this many slots.
+const CHUNK_SLOTS: usize = 1 << 16;
+const PREFETCH_GROUP_SIZE: usize = 16;
+
+#[derive(Serialize, Deserialize)]
+struct Header {
+    kind: IndexKind,
+    settings: CollectionSettings,
+    calibration: CalibrationResult,
+    slot_count: u32,
+}
+
+/// The key and commit timestamp of the row in a slot, little-endian. Zero marks an empty slot.
+type RowIdentity = [[u8; 8]; 2];
+
+/// When an index was last saved.
+#[derive(Default)]
+pub(crate) struct CheckpointSchedule {
+    saved_change_count: u64,
+    polled_change_count: u64,
+    /// The end and the duration of the last attempt.
+    last_save: Option<(Instant, Duration)>,
+}
+
+impl CheckpointSchedule {
+    fn is_save_due(&mut self, change_count: u64, row_count: usize, is_final: bool) -> bool {
+        let is_quiet =
+            std::mem::replace(&mut self.polled_change_count, change_count) == change_count;
+        let idle_ratio = if is_quiet {
+            QUIET_IDLE_RATIO
+        } else {
+            BUSY_IDLE_RATIO
+        };
+        change_count - self.saved_change_count >= MIN_CHANGE_COUNT.max(row_count as u64 / 100)
+            && (is_final
+                || self.last_save.is_none_or(|(time, duration)| {
+                    time.elapsed() >= duration.max(MIN_SAVE_DURATION) * idle_ratio
+                }))
+    }
+}
+
+pub(crate) fn get_path(directory: &Path, id: CollectionId) -> PathBuf {
+    directory.join(format!("{id}.{EXTENSION}"))
+}
+
+/// Writes the index. `table` must stay pinned meanwhile, which keeps its slots from being reused.
+fn save(managed: &ManagedVectorIndex, table: TableView<'_>) -> io::Result<()> {
+    let header = Header {
+        kind: managed.kind,
+        settings: table.get_collection().settings,
+        calibration: managed.calibration.get_result(),
+        slot_count: table.get_slot_count(),
+    };
+    let mut writer = FileWriter::create(&managed.checkpoint_path, FORMAT)?;
+    writer.write_frame(&postcard::to_stdvec(&header).map_err(io::Error::other)?)?;
+    let get_identity = |slot| -> RowIdentity {
+        let row = table.get_row(slot);
+        row.map_or([0; 2], |row| {
+            [RowKey::from_id(row.id).0, row.commit_timestamp.0]
+        })
+        .map(u64::to_le_bytes)
+    };
+    let mut identities = Vec::new();
+    for start in (0..header.slot_count).step_by(CHUNK_SLOTS) {
+        identities.clear();
+        identities.extend(
+            (start..header.slot_count)
+                .take(CHUNK_SLOTS)
+                .map(get_identity),
+        );
+        writer.write_all(bytemuck::cast_slice(&identities))?;
+    }
+    managed.get_index().save(&mut writer)?;
+    writer.commit().map(drop)
+}
+
+/// Reads the saved index, keeping the rows that are visible in `table` and were committed through
+/// `start_timestamp`. Returns the index and its slots.
+pub(crate) fn load(
+    managed: &ManagedVectorIndex,
+    table: TableView<'_>,
+    start_timestamp: Timestamp,
+    thread_pool: &ThreadPool,
+) -> io::Result<(Box<dyn VectorIndex>, SlotSet)> {
+    let path = &managed.checkpoint_path;
+    let mut reader = FileReader::open(path, FORMAT)?;
+    let header = reader
+        .read_frame()?
+        .and_then(|(_, payload)| postcard::from_bytes::<Header>(payload).ok());
+    let header = header.ok_or_else(|| create_corruption_error(path, "the header is malformed"))?;
+    if (header.kind, header.settings) != (managed.kind, table.get_collection().settings) {
+        return Err(io::Error::other(format!(
+            "{} holds another kind of index",
+            path.display()
+        )));
+    }
+
+    let find_slots = |identities: &[RowIdentity]| -> [u32; PREFETCH_GROUP_SIZE] {
+        identities
+            .iter()
+            .for_each(|[key, _]| table.prefetch_key(RowKey(u64::from_le_bytes(*key))));
+        std::array::from_fn(|index| {
+            let [key, commit] = identities
+                .get(index)
+                .map_or([0; 2], |identity| identity.map(u64::from_le_bytes));
+            let is_same_version = |&slot: &u32| {
+                table
+                    .get_lifetime(slot)
+                    .is_some_and(|lifetime| lifetime.commit_timestamp.0 == commit)
+            };
+            let slot = (1..=start_timestamp.0)
+                .contains(&commit)
+                .then(|| table.find_by_key(RowKey(key)));
+            slot.flatten()
+                .filter(is_same_version)
+                .unwrap_or(REMOVED_SLOT)
+        })
+    };
+    let mut slot_map = Vec::new();
+    let mut identities = Vec::new();
+    for start in (0..header.slot_count).step_by(CHUNK_SLOTS) {
+        identities.resize(
+            CHUNK_SLOTS.min((header.slot_count - start) as usize),
+            RowIdentity::default(),
+        );
+        reader.read_exact(bytemuck::cast_slice_mut(&mut identities))?;
+        thread_pool.install(|| {
+            slot_map.par_extend(
+                identities
+                    .par_chunks(PREFETCH_GROUP_SIZE)
+                    .flat_map_iter(find_slots),
+            )
+        });
+    }
+    // Two ids can share a key, and then both map to one slot.
+    let mut mapped_slots = SlotSet::default();
+    for slot in slot_map.iter_mut().filter(|slot| **slot != REMOVED_SLOT) {
+        if !mapped_slots.insert(*slot) {
+            *slot = REMOVED_SLOT;
+        }
+    }
+
+    let index = managed.create_index();
+    let context = UpdateContext {
+        vectors: &table,
+        thread_pool: Some(thread_pool),
+    };
+    let slots = index.load(&mut reader, &slot_map, context)?;
+    if reader.read(&mut [0])? != 0 {
+        return Err(create_corruption_error(path, "data follows the index"));
+    }
+    managed.calibration.set_result(header.calibration);
+    Ok((index, slots))
+}
+
+/// Saves the indexes that have changed enough, until the engine stops and once more then.
+pub(crate) fn run_checkpointer(engine: &EngineState) {
+    let mut collection_ids = None;
+    loop {
+        engine.context.checkpointer_signal.wait_for(POLL_INTERVAL);
+        let is_final = engine.context.is_stopping();
+        let pipeline = engine.pipeline.load_full();
+        let collections = pipeline.feed.collections.load_full();
+        for (&id, indexes) in collections.iter() {
+            let managed = &indexes.vectors.structure;
+            let change_count = managed.get_change_count();
+            let mut schedule = managed.checkpoint_schedule.lock();
+            let snapshot = engine.store.pin_latest();
+            // The snapshot describes the slots of an index only if the index is still maintained.
+            let is_current = pipeline.subscription.pin_retained().is_some()
+                && pipeline
+                    .feed
+                    .collections
+                    .load()
+                    .get(&id)
+                    .is_some_and(|current| Arc::ptr_eq(current, indexes));
+            let Some(table) = snapshot.get_table(id).filter(|_| is_current) else {
+                continue;
+            };
+            if !(is_final || pipeline.is_ready())
+                || !schedule.is_save_due(change_count, table.get_row_count(), is_final)
+            {
+                continue;
+            }
+            let start_time = Instant::now();
+            match save(managed, table) {
+                Ok(()) => schedule.saved_change_count = change_count,
+                Err(error) => {
+                    tracing::warn!(collection = %table.get_collection().name, %error, "could not save an index")
+                }
+            }
+            schedule.last_save = Some((Instant::now(), start_time.elapsed()));
+        }
+        let current_ids = Some(collections.keys().copied().collect::<Vec<_>>());
+        if collection_ids != current_ids {
+            collection_ids = current_ids;
+            if let Err(error) = remove_orphaned_files(engine) {
+                tracing::warn!(%error, "could not remove the indexes of dropped collections");
+            }
+        }
+        if is_final {
+            return;
+        }
+    }
+}
+
+/// Removes the files of dropped collections, and those that a crash left unfinished.
+fn remove_orphaned_files(engine: &EngineState) -> io::Result<()> {
+    let snapshot = engine.store.pin_latest();
+    for entry in std::fs::read_dir(&engine.context.directory)? {
+        let entry = entry?;
+        let file_name = entry.file_name();
+        let file_name = file_name.to_string_lossy();
+        let id = file_name
+            .strip_suffix(EXTENSION)
+            .and_then(|stem| stem.strip_suffix('.')?.parse().ok());
+        let is_dropped = |id| {
+            Timestamp(id) <= snapshot.get_timestamp()
+                && snapshot.get_table(CollectionId(Timestamp(id))).is_none()
+        };
+        if file_name.ends_with(TEMPORARY_SUFFIX) || id.is_some_and(is_dropped) {
+            std::fs::remove_file(entry.path())?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,112 @@
+//! The indexes of one collection.
+
+use std::sync::Arc;
+
+use tidegate_core::Timestamp;
+use tidegate_store::Collection;
+
+use crate::attribute::ManagedAttributeIndex;
+use crate::context::EngineContext;
+use crate::managed_vector_index::ManagedVectorIndex;
+use crate::pipeline::tracked_index::{BATCH_ROWS, TrackedIndex};
+
+/// The tail holds at least this many rows, so that a steady load of wide vectors does not fill it.
+const MIN_TAIL_ROWS: usize = 8 * BATCH_ROWS;
+const MAX_TAIL_ROWS: usize = 64 * BATCH_ROWS;
+
+/// An immutable set of indexes. A change of the set publishes a new value.
+#[derive(Clone)]
+pub(crate) struct CollectionIndexes {
+    pub name: Arc<str>,
+    pub attributes: Arc<TrackedIndex<ManagedAttributeIndex>>,
+    pub vectors: Arc<TrackedIndex<ManagedVectorIndex>>,
+    /// A vector index that is being built, and takes over once it has caught up.
+    pub replacement: Option<Arc<TrackedIndex<ManagedVectorIndex>>>,
+}
+
+impl CollectionIndexes {
+    /// Creates empty indexes that receive the changes after `start_timestamp`.
+    /// `existing_row_count` is `None` if the collection is newer than that.
+    pub fn new(
+        context: &Arc<EngineContext>,
+        collection: &Collection,
+        start_timestamp: Timestamp,
+        existing_row_count: Option<usize>,
+    ) -> Self {
+        let tail_limit = get_tail_limit(context, collection);
+        let attributes = ManagedAttributeIndex::new(context, start_timestamp);
+        let vectors = ManagedVectorIndex::new(context, collection, true);
+        Self {
+            name: Arc::from(&*collection.name),
+            attributes: Arc::new(TrackedIndex::new(
+                attributes,
+                tail_limit,
+                start_timestamp,
+                existing_row_count,
+            )),
+            vectors: Arc::new(TrackedIndex::new(
+                vectors,
+                tail_limit,
+                start_timestamp,
+                existing_row_count,
+            )),
+            replacement: None,
+        }
+    }
+
+    /// Adds a replacement that is built from the rows alone. It supersedes an earlier replacement.
+    pub fn start_replacement(
+        &self,
+        context: &Arc<EngineContext>,
+        collection: &Collection,
+        start_timestamp: Timestamp,
+    ) -> Self {
+        let vectors = ManagedVectorIndex::new(context, collection, false);
+        let tail_limit = get_tail_limit(context, collection);
+        Self {
+            replacement: Some(Arc::new(TrackedIndex::new(
+                vectors,
+                tail_limit,
+                start_timestamp,
+                Some(0),
+            ))),
+            ..self.clone()
+        }
+    }
+
+    /// Returns whether a replacement exists and covers everything that is available.
+    pub fn is_replacement_ready(&self, available: Timestamp) -> bool {
+        self.replacement
+            .as_ref()
+            .is_some_and(|replacement| replacement.backlog.get_watermark(available) == available)
+    }
+
+    pub fn promote_replacement(&self) -> Self {
+        Self {
+            vectors: Arc::clone(self.replacement.as_ref().unwrap_or(&self.vectors)),
+            replacement: None,
+            ..self.clone()
+        }
+    }
+
+    /// Returns the lowest watermark of the serving indexes.
+    pub fn get_watermark(&self, available: Timestamp) -> Timestamp {
+        let watermark = self.attributes.backlog.get_watermark(available);
+        watermark.min(self.vectors.backlog.get_watermark(available))
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &TrackedIndex> {
+        let replacement = self
+            .replacement
+            .as_deref()
+            .map(|index| index as &TrackedIndex);
+        [&*self.attributes as &TrackedIndex, &*self.vectors]
+            .into_iter()
+            .chain(replacement)
+    }
+}
+
+fn get_tail_limit(context: &EngineContext, collection: &Collection) -> usize {
+    let row_bytes = collection.settings.dimension * size_of::<f32>();
+    (context.options.tail_bytes / row_bytes).clamp(MIN_TAIL_ROWS, MAX_TAIL_ROWS)
+}

@@ -1,0 +1,103 @@
+//! The settings and signals that all parts of one engine share.
+
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
+
+use tokio::sync::watch;
+
+use crate::signal::Signal;
+
+/// Settings of an [`IndexEngine`](crate::IndexEngine). The defaults suit production.
+#[derive(Clone, Debug)]
+pub struct EngineOptions {
+    /// Threads that index a backlog together.
+    pub thread_count: usize,
+    /// The size of the vectors in a full tail, which bounds the cost of scanning it.
+    pub tail_bytes: usize,
+    /// A lagging index keeps serving older tokens until more expired rows than this, and more than
+    /// a quarter of the live rows, wait for it. Then it skips ahead and is not ready meanwhile.
+    pub min_retained_rows: usize,
+    /// A search scans a collection exactly if its vectors are no larger than this, or than 64
+    /// times this before its effort is calibrated.
+    pub exact_scan_bytes: usize,
+}
+
+impl Default for EngineOptions {
+    fn default() -> Self {
+        Self {
+            thread_count: std::thread::available_parallelism().map_or(1, usize::from),
+            tail_bytes: 2 << 20,
+            min_retained_rows: 500_000,
+            exact_scan_bytes: 512 << 10,
+        }
+    }
+}
+
+pub(crate) struct EngineContext {
+    pub options: EngineOptions,
+    /// Holds the index checkpoints.
+    pub directory: PathBuf,
+    /// Rows inserted into vector indexes since the start.
+    pub inserted_row_count: AtomicU64,
+    pub indexer_signal: Signal,
+    pub compactor_signal: Signal,
+    pub calibrator_signal: Signal,
+    pub checkpointer_signal: Signal,
+    watermark_sender: watch::Sender<()>,
+    indexing_delay_micros: AtomicU64,
+    is_stopping: AtomicBool,
+}
+
+impl EngineContext {
+    pub fn new(options: EngineOptions, directory: PathBuf) -> Self {
+        Self {
+            options,
+            directory,
+            inserted_row_count: AtomicU64::new(0),
+            indexer_signal: Signal::default(),
+            compactor_signal: Signal::default(),
+            calibrator_signal: Signal::default(),
+            checkpointer_signal: Signal::default(),
+            watermark_sender: watch::Sender::new(()),
+            indexing_delay_micros: AtomicU64::new(0),
+            is_stopping: AtomicBool::new(false),
+        }
+    }
+
+    pub fn subscribe_watermarks(&self) -> watch::Receiver<()> {
+        self.watermark_sender.subscribe()
+    }
+
+    pub fn notify_watermark_change(&self) {
+        self.watermark_sender.send_replace(());
+    }
+
+    pub fn get_indexing_delay(&self) -> Duration {
+        Duration::from_micros(self.indexing_delay_micros.load(Ordering::Relaxed))
+    }
+
+    pub fn set_indexing_delay(&self, delay: Duration) {
+        let delay_micros = u64::try_from(delay.as_micros()).unwrap_or(u64::MAX);
+        self.indexing_delay_micros
+            .store(delay_micros, Ordering::Relaxed);
+        self.indexer_signal.wake();
+    }
+
+    pub fn is_stopping(&self) -> bool {
+        self.is_stopping.load(Ordering::Relaxed)
+    }
+
+    /// Tells every worker thread to return.
+    pub fn request_stop(&self) {
+        self.is_stopping.store(true, Ordering::Relaxed);
+        for signal in [
+            &self.indexer_signal,
+            &self.compactor_signal,
+            &self.calibrator_signal,
+            &self.checkpointer_signal,
+        ] {
+            signal.wake();
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! The engine: owns the indexes of a node and the threads that maintain them.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use arc_swap::ArcSwap;
+use parking_lot::Mutex;
+use rayon::ThreadPoolBuilder;
+use tidegate_core::{Timestamp, Watermark};
+use tidegate_store::Store;
+use tokio::sync::watch;
+
+use crate::attribute::run_compactor;
+use crate::calibration::run_calibrator;
+use crate::checkpoint::run_checkpointer;
+use crate::context::{EngineContext, EngineOptions};
+use crate::pipeline::Pipeline;
+use crate::pipeline::indexer::run_indexer;
+use crate::read::{Lag, ReadTarget, ReadView};
+use crate::status::{self, CatchUpTracker, EngineStatus};
+
+/// Builds the indexes of every collection in a [`Store`], and opens views for reads.
+pub struct IndexEngine {
+    state: Arc<EngineState>,
+    threads: Mutex<Vec<JoinHandle<()>>>,
+}
+
+pub(crate) struct EngineState {
+    pub store: Arc<Store>,
+    pub context: Arc<EngineContext>,
+    pub pipeline: ArcSwap<Pipeline>,
+    pub catch_up: CatchUpTracker,
+}
+
+impl IndexEngine {
+    /// Starts indexing `store` in the background, with index checkpoints in `directory`.
+    ///
+    /// # Errors
+    ///
+    /// Fails if `directory` cannot be created or a thread cannot be started.
+    pub fn start(store: Arc<Store>, directory: &Path, options: EngineOptions) -> io::Result<Self> {
+        tidegate_store::file::create_directory(directory)?;
+        let thread_pool = ThreadPoolBuilder::new()
+            .num_threads(options.thread_count)
+            .thread_name(|index| format!("index-pool-{index}"))
+            .build()
+            .map_err(io::Error::other)?;
+        let context = Arc::new(EngineContext::new(options, directory.to_owned()));
+        let engine = Self {
+            state: Arc::new(EngineState {
+                pipeline: ArcSwap::from_pointee(Pipeline::start(&store, &context)),
+                store,
+                context,
+                catch_up: CatchUpTracker::default(),
+            }),
+            threads: Mutex::default(),
+        };
+        engine.spawn_thread("indexer", move |state| run_indexer(state, &thread_pool))?;
+        engine.spawn_thread("index-compact", run_compactor)?;
+        engine.spawn_thread("index-calibrate", run_calibrator)?;
+        engine.spawn_thread("index-save", run_checkpointer)?;
+        Ok(engine)
+    }
+
+    fn spawn_thread(
+        &self,
+        name: &str,
+        run: impl FnOnce(&EngineState) + Send + 'static,
+    ) -> io::Result<()> {
+        let state = Arc::clone(&self.state);
+        let thread = std::thread::Builder::new()
+            .name(name.to_owned())
+            .spawn(move || run(&state))?;
+        self.threads.lock().push(thread);
+        Ok(())
+    }
+
+    /// Opens a view at the newest timestamp that the indexes of `target` cover. It does not wait.
+    ///
+    /// # Errors
+    ///
+    /// [`Lag`] if that timestamp is below `minimum`, or an index of `target` is catching up.
+    pub fn open_view(&self, target: ReadTarget<'_>, minimum: Timestamp) -> Result<ReadView, Lag> {
+        ReadView::open(&self.state, target, minimum)
+    }
+
+    /// Returns a receiver that is notified after any watermark moves.
+    pub fn subscribe_watermarks(&self) -> watch::Receiver<()> {
+        self.state.context.subscribe_watermarks()
+    }
+
+    /// Returns the lowest watermark of the serving indexes, in constant time.
+    pub fn get_watermark(&self) -> Watermark {
+        Watermark(self.state.pipeline.load().feed.get_lowest_watermark())
+    }
+
+    /// Returns whether every index can serve searches, in constant time.
+    pub fn is_ready(&self) -> bool {
+        self.state.pipeline.load().is_ready()
+    }
+
+    /// Returns the state of every index.
+    pub fn get_status(&self) -> EngineStatus {
+        status::get_status(&self.state)
+    }
+
+    /// Injects a fault: indexes cover each change only `delay` after the store applied it.
+    pub fn set_indexing_delay(&self, delay: Duration) {
+        self.state.context.set_indexing_delay(delay);
+    }
+
+    /// Stops the threads, after saving the indexes that have changed. Dropping the engine does too.
+    pub fn shutdown(&self) {
+        self.state.context.request_stop();
+        for thread in self.threads.lock().drain(..) {
+            if let Err(panic) = thread.join()
+                && !std::thread::panicking()
+            {
+                std::panic::resume_unwind(panic);
+            }
+        }
+    }
+}
+
+impl Drop for IndexEngine {
+    fn drop(&mut self) {
+        self.shutdown();
+    }
+}

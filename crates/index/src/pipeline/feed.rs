@@ -1,0 +1,274 @@
+//! Receives the row store's changes on its apply thread.
+//!
+//! The feed only appends slot numbers to backlogs, so a write becomes searchable without a thread
+//! wake-up, and slow indexing never delays the store.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use arc_swap::ArcSwap;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tidegate_core::{CollectionId, Timestamp};
+use tidegate_store::{ChangeBatch, ChangeListener, Store, Subscription};
+
+use super::tracked_index::BATCH_ROWS;
+use crate::collection::CollectionIndexes;
+use crate::context::EngineContext;
+
+/// The indexes of every collection.
+pub(crate) type CollectionMap = FxHashMap<CollectionId, Arc<CollectionIndexes>>;
+
+/// The rows of one collection that expired in one change batch.
+pub(crate) struct ExpiredRows {
+    pub timestamp: Timestamp,
+    pub collection: CollectionId,
+    pub slots: Vec<u32>,
+}
+
+/// The indexes that follow one subscription, and how far the changes have come.
+pub(crate) struct ChangeFeed {
+    context: Arc<EngineContext>,
+    pub collections: ArcSwap<CollectionMap>,
+    /// Every backlog has the changes through this timestamp.
+    received_timestamp: AtomicU64,
+    /// The part of those that indexes may cover, which is less only under an injected delay.
+    available_timestamp: AtomicU64,
+    /// At most the lowest watermark that is below the available timestamp, or else the maximum.
+    stalled_watermark: AtomicU64,
+    is_reset: AtomicBool,
+    state: Mutex<FeedState>,
+}
+
+/// Its lock also orders all changes to `collections` and the timestamps.
+#[derive(Default)]
+struct FeedState {
+    expired_rows: VecDeque<ExpiredRows>,
+    expired_row_count: usize,
+    /// The arrival of each change batch that is not yet available.
+    delayed_batches: VecDeque<(Instant, Timestamp)>,
+    /// Indexes to free on the indexer thread.
+    retired_collections: Vec<Arc<CollectionIndexes>>,
+}
+
+impl ChangeFeed {
+    /// Subscribes to `store`, with an empty index for each of its collections.
+    pub fn subscribe(store: &Store, context: &Arc<EngineContext>) -> (Arc<Self>, Subscription) {
+        let feed = Arc::new(Self {
+            context: Arc::clone(context),
+            collections: ArcSwap::default(),
+            received_timestamp: AtomicU64::new(0),
+            available_timestamp: AtomicU64::new(0),
+            stalled_watermark: AtomicU64::new(0),
+            is_reset: AtomicBool::new(false),
+            state: Mutex::default(),
+        });
+        // The first batch waits for this lock until the collections are known.
+        let state = feed.state.lock();
+        let (subscription, snapshot) = store.subscribe(Arc::clone(&feed) as _);
+        let timestamp = snapshot.get_timestamp();
+        let collections = snapshot.list_tables().map(|table| {
+            let indexes = CollectionIndexes::new(
+                context,
+                table.get_collection(),
+                timestamp,
+                Some(table.get_row_count()),
+            );
+            (table.get_collection().id, Arc::new(indexes))
+        });
+        feed.collections.store(Arc::new(collections.collect()));
+        feed.received_timestamp
+            .store(timestamp.0, Ordering::Release);
+        feed.available_timestamp
+            .store(timestamp.0, Ordering::Release);
+        drop(state);
+        feed.publish_watermarks();
+        (feed, subscription)
+    }
+
+    pub fn get_received_timestamp(&self) -> Timestamp {
+        Timestamp(self.received_timestamp.load(Ordering::Acquire))
+    }
+
+    pub fn get_available_timestamp(&self) -> Timestamp {
+        Timestamp(self.available_timestamp.load(Ordering::Acquire))
+    }
+
+    /// Returns a lower bound of the watermarks of all serving indexes, in constant time.
+    pub fn get_lowest_watermark(&self) -> Timestamp {
+        let available = self.get_available_timestamp();
+        available.min(Timestamp(self.stalled_watermark.load(Ordering::Acquire)))
+    }
+
+    /// Returns whether any serving index is missing rows beyond its tail.
+    pub fn is_stalled(&self) -> bool {
+        self.stalled_watermark.load(Ordering::Acquire) != Timestamp::MAX.0
+    }
+
+    /// Returns whether the store replaced its state, which ends the subscription.
+    pub fn is_reset(&self) -> bool {
+        self.is_reset.load(Ordering::Acquire)
+    }
+
+    /// Recomputes the lowest watermark after indexing, and wakes the reads that wait for it.
+    pub fn publish_watermarks(&self) {
+        let state = self.state.lock();
+        let collections = self.collections.load();
+        let watermarks = collections
+            .values()
+            .map(|indexes| indexes.get_watermark(Timestamp::MAX));
+        let lowest = watermarks.min().unwrap_or(Timestamp::MAX);
+        self.stalled_watermark.store(lowest.0, Ordering::Release);
+        drop(state);
+        self.context.notify_watermark_change();
+    }
+
+    /// Makes delayed batches available, and returns the time until the next one is.
+    pub fn release_delayed_batches(&self) -> Option<Duration> {
+        let mut state = self.state.lock();
+        let mut newest = None;
+        let delay = self.context.get_indexing_delay();
+        while let Some((_, timestamp)) = state
+            .delayed_batches
+            .pop_front_if(|(arrival, _)| arrival.elapsed() >= delay)
+        {
+            newest = Some(timestamp);
+        }
+        if let Some(timestamp) = newest {
+            self.available_timestamp
+                .store(timestamp.0, Ordering::Release);
+            self.context.notify_watermark_change();
+        }
+        let (arrival, _) = state.delayed_batches.front()?;
+        Some(delay.saturating_sub(arrival.elapsed()))
+    }
+
+    /// Returns how many expired rows have not been taken.
+    pub fn get_expired_row_count(&self) -> usize {
+        self.state.lock().expired_row_count
+    }
+
+    /// Takes the rows that expired through `timestamp`.
+    pub fn take_expired_rows(&self, timestamp: Timestamp) -> Vec<ExpiredRows> {
+        let mut state = self.state.lock();
+        let end = state
+            .expired_rows
+            .partition_point(|rows| rows.timestamp <= timestamp);
+        let taken: Vec<_> = state.expired_rows.drain(..end).collect();
+        state.expired_row_count -= taken.iter().map(|rows| rows.slots.len()).sum::<usize>();
+        taken
+    }
+
+    /// Frees the indexes of dropped collections on the calling thread.
+    pub fn free_retired_collections(&self) {
+        let retired_collections = std::mem::take(&mut self.state.lock().retired_collections);
+        drop(retired_collections);
+    }
+
+    /// Lets the replacement vector index of a collection take over, unless it was itself replaced.
+    pub fn promote_replacement(&self, id: CollectionId, current: &Arc<CollectionIndexes>) {
+        let _state = self.state.lock();
+        let mut collections = CollectionMap::clone(&self.collections.load());
+        if let Some(indexes) = collections
+            .get_mut(&id)
+            .filter(|indexes| Arc::ptr_eq(indexes, current))
+        {
+            *indexes = Arc::new(current.promote_replacement());
+            self.collections.store(Arc::new(collections));
+        }
+    }
+
+    fn update_catalog(
+        &self,
+        batch: &ChangeBatch,
+        previous_timestamp: Timestamp,
+        state: &mut FeedState,
+    ) {
+        let mut collections = CollectionMap::clone(&self.collections.load());
+        for collection in &batch.created {
+            let indexes =
+                CollectionIndexes::new(&self.context, collection, previous_timestamp, None);
+            collections.insert(collection.id, Arc::new(indexes));
+        }
+        for collection in &batch.updated {
+            if let Some(indexes) = collections.get_mut(&collection.id) {
+                let updated = Arc::new(indexes.start_replacement(
+                    &self.context,
+                    collection,
+                    previous_timestamp,
+                ));
+                state
+                    .retired_collections
+                    .push(std::mem::replace(indexes, updated));
+            }
+        }
+        state
+            .retired_collections
+            .extend(batch.dropped.iter().filter_map(|id| collections.remove(id)));
+        self.collections.store(Arc::new(collections));
+    }
+}
+
+impl ChangeListener for ChangeFeed {
+    fn on_changes(&self, batch: &ChangeBatch) {
+        let mut state = self.state.lock();
+        let previous_timestamp = self.get_received_timestamp();
+        let mut is_work_due =
+            !(batch.created.is_empty() && batch.updated.is_empty() && batch.dropped.is_empty());
+        if is_work_due {
+            self.update_catalog(batch, previous_timestamp, &mut state);
+        }
+        let collections = self.collections.load();
+        for changes in &batch.tables {
+            if let Some(indexes) = collections
+                .get(&changes.collection)
+                .filter(|_| !changes.inserted.is_empty())
+            {
+                let mut longest_backlog = 0;
+                for index in indexes.iter() {
+                    longest_backlog = longest_backlog
+                        .max(index.backlog.push(&changes.inserted, previous_timestamp));
+                }
+                if longest_backlog >= BATCH_ROWS {
+                    is_work_due = true;
+                    let watermark = indexes.get_watermark(Timestamp::MAX);
+                    self.stalled_watermark
+                        .fetch_min(watermark.0, Ordering::Release);
+                }
+            }
+            if !changes.expired.is_empty() {
+                state.expired_row_count += changes.expired.len();
+                state.expired_rows.push_back(ExpiredRows {
+                    timestamp: batch.timestamp,
+                    collection: changes.collection,
+                    slots: changes.expired.clone(),
+                });
+            }
+        }
+        self.received_timestamp
+            .store(batch.timestamp.0, Ordering::Release);
+        if self.context.get_indexing_delay().is_zero() && state.delayed_batches.is_empty() {
+            self.available_timestamp
+                .store(batch.timestamp.0, Ordering::Release);
+        } else {
+            is_work_due = state.delayed_batches.is_empty();
+            state
+                .delayed_batches
+                .push_back((Instant::now(), batch.timestamp));
+        }
+        drop(state);
+        self.context.notify_watermark_change();
+        if is_work_due {
+            self.context.indexer_signal.wake();
+        } else if !batch.tables.is_empty() {
+            self.context.indexer_signal.wake_if_idle();
+        }
+    }
+
+    fn on_reset(&self) {
+        self.is_reset.store(true, Ordering::Release);
+        self.context.indexer_signal.wake();
+    }
+}

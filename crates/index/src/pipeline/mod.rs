@@ -1,0 +1,60 @@
+//! Keeps the indexes in step with the row store.
+//!
+//! ```text
+//! apply thread ─► ChangeFeed ─► Backlog (tail first) ─► indexer thread ─► main structure
+//!                     └───────► expired rows ─────────► indexer thread ─► removal, slot release
+//! ```
+//!
+//! A slot is removed from the indexes, and then released to the store for reuse, only when its
+//! expiry is at or below the *floor*, under which no view can be opened, and below every open view.
+
+pub(crate) mod backlog;
+pub(crate) mod feed;
+pub(crate) mod indexer;
+mod reclaimer;
+pub(crate) mod tracked_index;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use tidegate_core::Timestamp;
+use tidegate_store::{Store, Subscription};
+
+use self::feed::ChangeFeed;
+use crate::context::EngineContext;
+
+/// One subscription and its indexes. A state transfer replaces the whole pipeline.
+pub(crate) struct Pipeline {
+    pub feed: Arc<ChangeFeed>,
+    pub subscription: Subscription,
+    floor: AtomicU64,
+}
+
+impl Pipeline {
+    pub fn start(store: &Store, context: &Arc<EngineContext>) -> Self {
+        let (feed, subscription) = ChangeFeed::subscribe(store, context);
+        Self {
+            feed,
+            subscription,
+            floor: AtomicU64::new(0),
+        }
+    }
+
+    /// Refuses new views below `target`. Returns it, or the watermark of an older open view.
+    fn raise_floor(&self, target: Timestamp) -> Timestamp {
+        self.floor.fetch_max(target.0, Ordering::Release);
+        self.subscription.raise_floor(target)
+    }
+
+    /// Returns whether an index whose watermark is `watermark` can serve reads.
+    pub fn can_serve(&self, watermark: Timestamp) -> bool {
+        !self.feed.is_reset() && watermark.0 >= self.floor.load(Ordering::Acquire).max(1)
+    }
+
+    /// Returns whether every serving index can serve reads.
+    pub fn is_ready(&self) -> bool {
+        let floor = Timestamp(self.floor.load(Ordering::Acquire).max(1));
+        !self.feed.is_reset()
+            && (!self.feed.is_stalled() || self.feed.get_lowest_watermark() >= floor)
+    }
+}

@@ -1,0 +1,112 @@
+//! Removes expired rows from the indexes and releases their slots to the store.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use rayon::ThreadPool;
+use rustc_hash::FxHashMap;
+use tidegate_core::{CollectionId, Timestamp};
+use tidegate_store::Snapshot;
+
+use super::Pipeline;
+use super::feed::CollectionMap;
+use super::tracked_index::Workload;
+use crate::collection::CollectionIndexes;
+
+/// Works in rounds: each raises the floor, and ends when the rows below it are removed.
+pub(super) struct Reclaimer {
+    /// The least number of expired rows that a lagging index may keep from being reclaimed.
+    min_retained_rows: usize,
+    floor: Timestamp,
+    /// The collections that have rows left to remove in this round.
+    collections: Vec<(CollectionId, Arc<CollectionIndexes>)>,
+}
+
+impl Reclaimer {
+    pub fn new(min_retained_rows: usize) -> Self {
+        Self {
+            min_retained_rows,
+            floor: Timestamp::ZERO,
+            collections: Vec::new(),
+        }
+    }
+
+    /// Reclaims rows until `deadline`. `snapshot` holds every unreleased slot committed through
+    /// `available`.
+    pub fn reclaim(
+        &mut self,
+        pipeline: &Pipeline,
+        snapshot: &Snapshot,
+        available: Timestamp,
+        thread_pool: &ThreadPool,
+        deadline: Instant,
+    ) -> Workload {
+        if self.collections.is_empty() {
+            self.start_round(pipeline, snapshot, available);
+        }
+        let had_rows = !self.collections.is_empty();
+        self.collections.retain(|(id, indexes)| {
+            snapshot.get_table(*id).is_some_and(|table| {
+                !indexes
+                    .iter()
+                    .all(|index| index.remove_expired_rows(table, thread_pool, deadline))
+            })
+        });
+        if !self.collections.is_empty() {
+            return Workload::Due;
+        }
+        pipeline.subscription.release_through(self.floor);
+        if had_rows || pipeline.feed.get_expired_row_count() > 0 {
+            Workload::Deferred
+        } else {
+            Workload::Idle
+        }
+    }
+
+    fn start_round(&mut self, pipeline: &Pipeline, snapshot: &Snapshot, available: Timestamp) {
+        let collections = pipeline.feed.collections.load_full();
+        let target = self.choose_floor(pipeline, &collections, snapshot, available);
+        self.floor = pipeline.raise_floor(target.max(self.floor));
+        let mut expired_slots = FxHashMap::<_, Vec<u32>>::default();
+        for rows in pipeline.feed.take_expired_rows(self.floor) {
+            expired_slots
+                .entry(rows.collection)
+                .or_default()
+                .extend(rows.slots);
+        }
+        for (id, slots) in expired_slots {
+            if let Some(indexes) = collections.get(&id) {
+                indexes.iter().for_each(|index| index.expire_rows(&slots));
+                self.collections.push((id, Arc::clone(indexes)));
+            }
+        }
+    }
+
+    /// Normally the floor stays behind every index that can serve, so a lagging replica still
+    /// answers older tokens. When that retains too many expired rows, the floor passes the index,
+    /// which then serves nothing and skips superseded versions until it has caught up.
+    fn choose_floor(
+        &self,
+        pipeline: &Pipeline,
+        collections: &CollectionMap,
+        snapshot: &Snapshot,
+        available: Timestamp,
+    ) -> Timestamp {
+        let expired_row_count = pipeline.feed.get_expired_row_count();
+        if expired_row_count > self.min_retained_rows {
+            let live_row_count: usize = snapshot
+                .list_tables()
+                .map(|table| table.get_row_count())
+                .sum();
+            if expired_row_count > live_row_count / 4 {
+                return available;
+            }
+        }
+        collections
+            .values()
+            .flat_map(|indexes| indexes.iter())
+            .filter(|index| pipeline.can_serve(index.backlog.get_watermark(available)))
+            .map(|index| index.backlog.get_indexed_timestamp())
+            .fold(available, Timestamp::min)
+    }
+}

@@ -1,0 +1,289 @@
+//! An index together with its position in the change stream.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rayon::ThreadPool;
+use tidegate_core::Timestamp;
+use tidegate_store::TableView;
+
+use super::backlog::Backlog;
+use crate::slot_set::SlotSet;
+
+/// The backlog at which rows move from the tail to the main structure.
+pub(crate) const BATCH_ROWS: usize = 256;
+/// A smaller backlog is indexed after this delay, so that expired rows behind it can be reclaimed.
+const MAX_BATCH_DELAY: Duration = Duration::from_millis(500);
+/// A batch of this size means that one thread is not keeping up.
+const MIN_PARALLEL_ROWS: usize = 3 * BATCH_ROWS;
+const MAX_BATCH_ROWS: usize = 65_536;
+/// Batches are sized to take this long, so that one index does not starve the others.
+const TARGET_BATCH_DURATION: Duration = Duration::from_millis(100);
+
+/// What the pipeline needs of a main structure. Only the indexer thread calls these methods.
+pub(crate) trait DerivedIndex: Send + Sync {
+    /// Returns the name that the status shows.
+    fn get_name(&self) -> &'static str;
+
+    /// Fills the empty structure from a checkpoint if there is one, and returns the slots loaded.
+    /// They must be visible in `table` and committed through `start_timestamp`.
+    fn restore(
+        &self,
+        _table: TableView<'_>,
+        _start_timestamp: Timestamp,
+        _thread_pool: &ThreadPool,
+    ) -> SlotSet {
+        SlotSet::default()
+    }
+
+    /// Adds rows. Those that preceded the change stream come first, by ascending slot. Later ones
+    /// come in commit order, in whole change batches unless `accepts_partial_batches` is true.
+    fn insert(&self, slots: &[u32], table: TableView<'_>, thread_pool: Option<&ThreadPool>);
+
+    fn accepts_partial_batches(&self) -> bool;
+
+    fn remove(&self, slots: &[u32], table: TableView<'_>, thread_pool: Option<&ThreadPool>);
+
+    /// Does or schedules deferred work, and returns whether to call it again.
+    fn maintain(&self, table: TableView<'_>) -> bool;
+
+    fn get_memory_bytes(&self) -> usize;
+}
+
+/// How much an index has left to do after a step.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Workload {
+    /// Nothing, until more changes arrive.
+    Idle,
+    /// Work that becomes due with time.
+    Deferred,
+    /// Work that is due now.
+    Due,
+}
+
+/// What one step of the indexer works with.
+#[derive(Clone, Copy)]
+pub(crate) struct Step<'a> {
+    /// Holds every slot that is not released.
+    pub table: TableView<'a>,
+    /// Changes through this timestamp may be indexed.
+    pub available_timestamp: Timestamp,
+    pub thread_pool: &'a ThreadPool,
+}
+
+/// A main structure, its backlog, and the record of which slots it holds.
+pub(crate) struct TrackedIndex<I: ?Sized = dyn DerivedIndex> {
+    pub backlog: Backlog,
+    /// The backlog receives the rows committed after this timestamp.
+    start_timestamp: Timestamp,
+    /// How many rows from before the start remain to be indexed.
+    initial_row_count: AtomicUsize,
+    progress: Mutex<Progress>,
+    pub structure: I,
+}
+
+/// The state that only the indexer thread uses.
+#[derive(Default)]
+struct Progress {
+    phase: Phase,
+    indexed_slots: SlotSet,
+    /// Slots that are expired and still in the structure.
+    removable_slots: Vec<u32>,
+    batch_limit: usize,
+    waiting_since: Option<Instant>,
+    is_maintenance_due: bool,
+}
+
+#[derive(Default)]
+enum Phase {
+    /// The rows from before the start have not been listed.
+    Unlisted,
+    /// `slots` are the rows from before the start that are not indexed. They were listed at `floor`.
+    Building { slots: SlotSet, floor: Timestamp },
+    #[default]
+    Streaming,
+}
+
+impl<I: DerivedIndex> TrackedIndex<I> {
+    /// Tracks an empty `structure`. `existing_row_count` is `None` for a collection that was created
+    /// after `start_timestamp`.
+    pub fn new(
+        structure: I,
+        tail_limit: usize,
+        start_timestamp: Timestamp,
+        existing_row_count: Option<usize>,
+    ) -> Self {
+        let (phase, floor) = match existing_row_count {
+            Some(_) => (Phase::Unlisted, Timestamp::MAX),
+            None => (Phase::Streaming, Timestamp::ZERO),
+        };
+        Self {
+            backlog: Backlog::new(tail_limit, floor),
+            start_timestamp,
+            initial_row_count: AtomicUsize::new(existing_row_count.unwrap_or(0)),
+            progress: Mutex::new(Progress {
+                phase,
+                batch_limit: MIN_PARALLEL_ROWS,
+                ..Progress::default()
+            }),
+            structure,
+        }
+    }
+}
+
+impl<I: DerivedIndex + ?Sized> TrackedIndex<I> {
+    /// Returns how many rows the main structure lacks.
+    pub fn get_backlog_row_count(&self) -> usize {
+        self.initial_row_count.load(Ordering::Relaxed) + self.backlog.get_row_count()
+    }
+
+    /// Indexes one batch if one is due. Returns the remaining workload and the rows indexed.
+    pub fn advance(&self, step: Step<'_>) -> (Workload, usize) {
+        let progress = &mut *self.progress.lock();
+        if matches!(progress.phase, Phase::Unlisted) {
+            self.list_initial_rows(progress, step);
+        }
+        let row_count = if let Phase::Building { slots, floor } = &mut progress.phase {
+            let batch: Vec<u32> = slots.iter().take(progress.batch_limit).collect();
+            for &slot in &batch {
+                slots.remove(slot);
+            }
+            let (remaining_count, floor) = (slots.count_slots(), *floor);
+            self.insert(&batch, progress, step);
+            self.initial_row_count
+                .store(remaining_count, Ordering::Relaxed);
+            if remaining_count == 0 {
+                progress.phase = Phase::Streaming;
+                self.backlog.set_floor(floor);
+            }
+            batch.len()
+        } else {
+            self.index_backlog(progress, step)
+        };
+        if progress.is_maintenance_due {
+            progress.is_maintenance_due = self.structure.maintain(step.table);
+        }
+        let is_building = !matches!(progress.phase, Phase::Streaming);
+        let workload = match self.backlog.get_row_count() {
+            _ if is_building || progress.is_maintenance_due => Workload::Due,
+            0 => Workload::Idle,
+            BATCH_ROWS.. if row_count > 0 => Workload::Due,
+            _ => Workload::Deferred,
+        };
+        (workload, row_count)
+    }
+
+    fn list_initial_rows(&self, progress: &mut Progress, step: Step<'_>) {
+        let table = step.table;
+        progress.indexed_slots =
+            self.structure
+                .restore(table, self.start_timestamp, step.thread_pool);
+        let is_missing = |&slot: &u32| {
+            !progress.indexed_slots.contains(slot)
+                && table
+                    .get_lifetime(slot)
+                    .is_some_and(|lifetime| lifetime.commit_timestamp <= self.start_timestamp)
+        };
+        progress.phase = Phase::Building {
+            slots: table.scan_slots().filter(is_missing).collect(),
+            floor: table.get_timestamp(),
+        };
+    }
+
+    fn index_backlog(&self, progress: &mut Progress, step: Step<'_>) -> usize {
+        match self.backlog.get_row_count() {
+            0 => return 0,
+            BATCH_ROWS.. => {}
+            _ if progress
+                .waiting_since
+                .get_or_insert_with(Instant::now)
+                .elapsed()
+                < MAX_BATCH_DELAY =>
+            {
+                return 0;
+            }
+            _ => {}
+        }
+        let mut batch = self
+            .backlog
+            .copy_front(step.available_timestamp, progress.batch_limit);
+        if self.structure.accepts_partial_batches() {
+            batch.truncate(progress.batch_limit);
+        }
+        self.insert(&batch, progress, step);
+        self.backlog.pop_front(batch.len());
+        batch.len()
+    }
+
+    fn insert(&self, slots: &[u32], progress: &mut Progress, step: Step<'_>) {
+        if slots.is_empty() {
+            return;
+        }
+        let start_time = Instant::now();
+        let thread_pool = (slots.len() >= MIN_PARALLEL_ROWS).then_some(step.thread_pool);
+        self.structure.insert(slots, step.table, thread_pool);
+        progress.indexed_slots.extend(slots.iter().copied());
+        progress.waiting_since = None;
+        progress.is_maintenance_due = true;
+        if thread_pool.is_some() {
+            let scale = TARGET_BATCH_DURATION
+                .div_duration_f32(start_time.elapsed())
+                .min(4.0);
+            progress.batch_limit =
+                ((slots.len() as f32 * scale) as usize).clamp(MIN_PARALLEL_ROWS, MAX_BATCH_ROWS);
+        }
+    }
+
+    /// Takes note of rows that no reader can see any more. Those that are not yet indexed never
+    /// will be; the others await [`remove_expired_rows`](Self::remove_expired_rows).
+    pub fn expire_rows(&self, slots: &[u32]) {
+        let progress = &mut *self.progress.lock();
+        let mut unindexed_slots = None;
+        for &slot in slots {
+            if progress.indexed_slots.remove(slot) {
+                progress.removable_slots.push(slot);
+            } else if let Phase::Building { slots, .. } = &mut progress.phase
+                && slots.contains(slot)
+            {
+                slots.remove(slot);
+            } else {
+                unindexed_slots
+                    .get_or_insert_with(SlotSet::default)
+                    .insert(slot);
+            }
+        }
+        if let Some(slots) = unindexed_slots {
+            self.backlog.discard(&slots);
+        }
+    }
+
+    /// Removes expired rows from the structure until `deadline`, and returns whether none is left.
+    pub fn remove_expired_rows(
+        &self,
+        table: TableView<'_>,
+        thread_pool: &ThreadPool,
+        deadline: Instant,
+    ) -> bool {
+        let progress = &mut *self.progress.lock();
+        while !progress.removable_slots.is_empty() {
+            if Instant::now() >= deadline {
+                return false;
+            }
+            let start = progress
+                .removable_slots
+                .len()
+                .saturating_sub(progress.batch_limit);
+            let slots = &progress.removable_slots[start..];
+            self.structure.remove(
+                slots,
+                table,
+                (slots.len() >= MIN_PARALLEL_ROWS).then_some(thread_pool),
+            );
+            progress.removable_slots.truncate(start);
+            progress.is_maintenance_due = true;
+        }
+        progress.removable_slots.shrink_to(MIN_PARALLEL_ROWS);
+        true
+    }
+}

@@ -1,0 +1,8 @@
+//! Reads: views at one watermark, and the searches and scans that run on them.
+
+mod exact;
+pub(crate) mod search;
+pub(crate) mod top_hits;
+mod view;
+
+pub use self::view::{CollectionInfo, Hit, Lag, ReadTarget, ReadView, SearchQuery};

@@ -1,0 +1,151 @@
+//! Scores candidates in float32 and keeps the best `k` that are visible and pass the filter.
+
+use std::cmp::Ordering;
+use std::collections::BinaryHeap;
+
+use rustc_hash::{FxBuildHasher, FxHashSet};
+use tidegate_filter::Filter;
+use tidegate_kernels::ExactQuery;
+use tidegate_store::TableView;
+
+use crate::vector_index::Reranker;
+
+/// How many rows ahead to prefetch. A core tracks only a few dozen cache misses.
+const PREFETCH_DISTANCE: usize = 12;
+
+/// A row and its distance from the query. The nearer row is the lesser.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Neighbor {
+    pub distance: f32,
+    pub slot: u32,
+}
+
+impl Eq for Neighbor {}
+
+impl Ord for Neighbor {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.distance
+            .total_cmp(&other.distance)
+            .then(self.slot.cmp(&other.slot))
+    }
+}
+
+impl PartialOrd for Neighbor {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+/// What a search asks for.
+#[derive(Clone, Copy)]
+pub(crate) struct Criteria<'a> {
+    /// A view in which only visible slots are readable.
+    pub table: TableView<'a>,
+    pub query: &'a ExactQuery,
+    pub k: usize,
+    pub filter: Option<&'a Filter>,
+    pub excluded_slot: Option<u32>,
+}
+
+/// The best hits so far. Of rows at equal distance, the first submitted is kept.
+pub(crate) struct TopHits<'a> {
+    pub criteria: Criteria<'a>,
+    /// The worst hit is on top.
+    hits: BinaryHeap<Neighbor>,
+    /// Every slot that has been a hit, and the excluded slot.
+    seen_slots: FxHashSet<u32>,
+    distance_bound: f32,
+}
+
+impl<'a> TopHits<'a> {
+    pub fn new(criteria: Criteria<'a>) -> Self {
+        let mut seen_slots = FxHashSet::with_capacity_and_hasher(5 * criteria.k, FxBuildHasher);
+        seen_slots.extend(criteria.excluded_slot);
+        Self {
+            criteria,
+            hits: BinaryHeap::with_capacity(criteria.k),
+            seen_slots,
+            distance_bound: f32::INFINITY,
+        }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.hits.len() == self.criteria.k
+    }
+
+    /// Scores one row, if it is visible.
+    #[inline]
+    pub fn submit(&mut self, slot: u32) {
+        if let Some(distance) = self.compute_distance(slot)
+            && distance < self.distance_bound
+            && self
+                .criteria
+                .filter
+                .is_none_or(|filter| is_match(self.criteria.table, slot, filter))
+        {
+            self.insert(Neighbor { distance, slot });
+        }
+    }
+
+    /// Adds the hits of another search with the same criteria.
+    pub fn merge(&mut self, other: Self) {
+        for neighbor in other.hits {
+            if neighbor.distance < self.distance_bound {
+                self.insert(neighbor);
+            }
+        }
+    }
+
+    fn insert(&mut self, neighbor: Neighbor) {
+        if !self.seen_slots.insert(neighbor.slot) {
+            return;
+        }
+        if !self.is_full() {
+            self.hits.push(neighbor);
+        } else if let Some(mut worst) = self.hits.peek_mut() {
+            *worst = neighbor;
+        }
+        if let Some(worst) = self.hits.peek().filter(|_| self.is_full()) {
+            self.distance_bound = worst.distance;
+        }
+    }
+
+    /// Returns the hits, nearest first.
+    pub fn into_neighbors(self) -> Vec<Neighbor> {
+        let mut neighbors = self.hits.into_vec();
+        neighbors.sort_unstable();
+        neighbors
+    }
+}
+
+impl Reranker for TopHits<'_> {
+    fn rerank(&mut self, slots: &[u32]) {
+        let table = self.criteria.table;
+        let prefetch = |&slot: &u32| table.prefetch_vector(slot);
+        slots.iter().take(PREFETCH_DISTANCE).for_each(prefetch);
+        for (index, &slot) in slots.iter().enumerate() {
+            slots.get(index + PREFETCH_DISTANCE).map(prefetch);
+            self.submit(slot);
+        }
+    }
+
+    fn get_distance_bound(&self) -> f32 {
+        self.distance_bound
+    }
+
+    #[inline]
+    fn compute_distance(&self, slot: u32) -> Option<f32> {
+        let Criteria { table, query, .. } = self.criteria;
+        table
+            .get_vector(slot)
+            .map(|vector| query.compute_distance(vector))
+    }
+}
+
+/// Returns whether `slot` holds a visible row that passes `filter`.
+#[inline]
+pub(crate) fn is_match(table: TableView<'_>, slot: u32, filter: &Filter) -> bool {
+    table
+        .get_row(slot)
+        .is_some_and(|row| filter.matches(row.attributes))
+}

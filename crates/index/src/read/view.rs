@@ -1,0 +1,450 @@
+//! A consistent view of the rows and indexes at one watermark.
+
+use std::sync::Arc;
+
+use tidegate_core::limits::MAX_K;
+use tidegate_core::validation::{
+    quote, validate_range, validate_vector, validate_vector_for_collection,
+};
+use tidegate_core::{
+    CollectionSettings, Error, ErrorCode, IndexKind, Metric, Result, RowKey, Timestamp, Watermark,
+};
+use tidegate_filter::Filter;
+use tidegate_kernels::ExactQuery;
+use tidegate_store::{Row, Snapshot, TableView};
+
+use super::exact::{ScanInput, count_matches};
+use super::search::{AttributeReader, VectorReader, run_search};
+use super::top_hits::{Criteria, Neighbor, TopHits};
+use crate::collection::CollectionIndexes;
+use crate::engine::EngineState;
+use crate::pipeline::Pipeline;
+
+/// A read that touches more vector bytes than this takes over about 200 µs.
+const MAX_CHEAP_READ_BYTES: usize = 3 << 20;
+/// The largest product of `k`, effort and dimension for which an index search is as cheap.
+const MAX_CHEAP_SEARCH_SIZE: f32 = 32_768.0;
+
+/// Until the search effort is calibrated, a collection may be this many times larger than usual
+/// and still be scanned exactly.
+const UNCALIBRATED_SCAN_RATIO: usize = 64;
+
+/// What a read needs. Its watermark is the lowest among the indexes that it uses.
+#[derive(Clone, Copy, Debug)]
+pub enum ReadTarget<'a> {
+    /// The list of collections.
+    Catalog,
+    /// The rows of the named collection, for a get, count, scan or exact search. It needs no index,
+    /// so it never waits for one.
+    Rows(&'a str),
+    /// An approximate search.
+    Search {
+        /// The collection's name.
+        collection: &'a str,
+        /// Whether the search also needs the attribute index.
+        has_filter: bool,
+    },
+}
+
+/// The reason why a view cannot be opened yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Lag {
+    /// How far the indexes have come. An index that is catching up serves nothing, whatever its
+    /// watermark.
+    pub watermark: Watermark,
+}
+
+/// A collection's name and settings.
+#[derive(Clone, Copy, Debug)]
+pub struct CollectionInfo<'a> {
+    /// The name.
+    pub name: &'a str,
+    /// The dimension and the metric.
+    pub settings: CollectionSettings,
+    /// The kind of vector index that is configured.
+    pub index_kind: IndexKind,
+    /// The number of rows, as of the newest write.
+    pub row_count: usize,
+}
+
+/// A similarity search.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SearchQuery<'a> {
+    /// The query vector. It is ignored if `id` is set.
+    pub vector: &'a [f32],
+    /// Searches near the stored row with this id, and leaves that row out.
+    pub id: Option<&'a str>,
+    /// The number of hits.
+    pub k: usize,
+    /// The condition that hits must satisfy.
+    pub filter: Option<&'a Filter>,
+    /// Requires the true nearest rows.
+    pub is_exact: bool,
+    /// Leaves out hits that score worse: below it, or above it under `l2`.
+    pub score_threshold: Option<f32>,
+    /// Rows to score exactly, whatever the approximate index finds.
+    pub own_rows: &'a [RowKey],
+}
+
+/// One result of a search. All fields come from the same version of the row.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Hit<'a> {
+    /// The row's id.
+    pub id: &'a str,
+    /// The cosine similarity, the dot product or the Euclidean distance.
+    pub score: f32,
+    /// When this version was written.
+    pub commit_timestamp: Timestamp,
+    /// The row's attributes, as a JSON object.
+    pub attributes: &'a str,
+}
+
+/// The state of the database at exactly one watermark.
+///
+/// An open view keeps expired rows from being reclaimed, so it should live for one request.
+pub struct ReadView {
+    snapshot: Snapshot,
+    collection_name: Box<str>,
+    /// Absent if the view was opened without the pipeline.
+    indexes: Option<Arc<CollectionIndexes>>,
+    has_vector_index: bool,
+    has_attribute_index: bool,
+    exact_scan_bytes: usize,
+}
+
+impl ReadView {
+    pub(crate) fn open(
+        engine: &EngineState,
+        target: ReadTarget<'_>,
+        minimum: Timestamp,
+    ) -> Result<Self, Lag> {
+        let (name, is_search, has_filter) = match target {
+            ReadTarget::Catalog => ("", false, false),
+            ReadTarget::Rows(name) => (name, false, false),
+            ReadTarget::Search {
+                collection,
+                has_filter,
+            } => (collection, true, has_filter),
+        };
+        let pipeline = engine.pipeline.load();
+        let (snapshot, indexes) = match pin_indexes(&pipeline, name, is_search, has_filter) {
+            Ok(pinned) => pinned,
+            Err(watermark) if is_search => {
+                return Err(Lag {
+                    watermark: Watermark(watermark),
+                });
+            }
+            Err(_) => (engine.store.pin_latest(), None),
+        };
+        let watermark = snapshot.get_timestamp();
+        if watermark < minimum {
+            return Err(Lag {
+                watermark: Watermark(watermark),
+            });
+        }
+        let covers_attributes = |indexes: &Arc<CollectionIndexes>| {
+            indexes.attributes.backlog.get_watermark(watermark) == watermark
+        };
+        Ok(Self {
+            collection_name: name.into(),
+            has_vector_index: is_search,
+            has_attribute_index: has_filter || indexes.as_ref().is_some_and(covers_attributes),
+            indexes,
+            snapshot,
+            exact_scan_bytes: engine.context.options.exact_scan_bytes,
+        })
+    }
+
+    /// Returns the timestamp of the view.
+    pub fn get_watermark(&self) -> Watermark {
+        Watermark(self.snapshot.get_timestamp())
+    }
+
+    /// Returns every collection, in no particular order.
+    pub fn list_collections(&self) -> Vec<CollectionInfo<'_>> {
+        self.snapshot
+            .list_tables()
+            .map(describe_collection)
+            .collect()
+    }
+
+    /// Returns the collection that the view was opened for.
+    ///
+    /// # Errors
+    ///
+    /// `NOT_FOUND` if it does not exist at the watermark. All other reads of it fail likewise.
+    pub fn get_collection(&self) -> Result<CollectionInfo<'_>> {
+        self.get_table().map(describe_collection)
+    }
+
+    /// Returns the row called `id`, if there is one.
+    pub fn get_row(&self, id: &str) -> Result<Option<Row<'_>>> {
+        let table = self.get_table()?;
+        Ok(table.find_by_id(id).and_then(|slot| table.get_row(slot)))
+    }
+
+    /// Counts the rows that pass `filter`.
+    pub fn count_rows(&self, filter: Option<&Filter>) -> Result<usize> {
+        let table = self.get_table()?;
+        let Some(filter) = filter.filter(|filter| !filter.is_empty()) else {
+            return Ok(table.scan_slots().count());
+        };
+        Ok(
+            match self
+                .read_attributes()
+                .and_then(|reader| reader.select(filter).to_slot_set())
+            {
+                Some(slots) => count_matches(
+                    ScanInput::Slots(&slots.iter().collect::<Vec<_>>()),
+                    table,
+                    filter,
+                ),
+                None => count_matches(ScanInput::AllSlots, table, filter),
+            },
+        )
+    }
+
+    /// Returns whether `query` would take too long for a thread that also serves other requests.
+    pub fn is_expensive(&self, query: &SearchQuery<'_>) -> bool {
+        let Ok(table) = self.get_table() else {
+            return false;
+        };
+        let dimension = table.get_collection().settings.dimension;
+        let is_long_scan = |row_count: usize| {
+            row_count.saturating_mul(dimension.max(64) * size_of::<f32>()) > MAX_CHEAP_READ_BYTES
+        };
+        if !is_long_scan(table.get_slot_count() as usize) {
+            return false;
+        }
+        if let Some(filter) = query.filter.filter(|filter| !filter.is_empty()) {
+            // Rows that are scattered cost about three times as much as consecutive ones.
+            return self.read_attributes().is_none_or(|reader| {
+                is_long_scan(reader.select(filter).get_max_count().saturating_mul(3))
+            });
+        }
+        self.read_vectors(query, table).is_none_or(|reader| {
+            (query.k.max(10) * dimension) as f32 * reader.effort > MAX_CHEAP_SEARCH_SIZE
+        })
+    }
+
+    /// Returns the min(`k`, matching rows) hits of `query`, best first.
+    ///
+    /// # Errors
+    ///
+    /// `INVALID_ARGUMENT` if `k`, the vector or the threshold is invalid for the collection, and
+    /// `NOT_FOUND` if the collection or the row called `query.id` does not exist.
+    pub fn search<'a>(
+        &'a self,
+        query: &SearchQuery<'_>,
+    ) -> Result<impl ExactSizeIterator<Item = Hit<'a>> + use<'a>> {
+        let table = self.get_table()?;
+        let metric = table.get_collection().settings.metric;
+        let (vector, excluded_slot) = validate_query(query, table)?;
+        let filter = query.filter.filter(|filter| !filter.is_empty());
+        let exact_query = ExactQuery::new(metric, vector);
+        let mut hits = TopHits::new(Criteria {
+            table,
+            query: &exact_query,
+            k: query.k,
+            filter,
+            excluded_slot,
+        });
+        let vectors = self.read_vectors(query, table);
+        if let Some(indexes) = self.indexes.as_ref().filter(|_| self.has_vector_index) {
+            indexes
+                .vectors
+                .structure
+                .calibration
+                .offer_query(exact_query.get_vector());
+        }
+        for slot in query
+            .own_rows
+            .iter()
+            .filter_map(|&key| table.find_by_key(key))
+        {
+            hits.submit(slot);
+        }
+        let attributes = filter.and_then(|_| self.read_attributes());
+        let candidates = attributes
+            .as_ref()
+            .zip(filter)
+            .map(|(reader, filter)| reader.select(filter));
+        run_search(vectors, candidates, &mut hits);
+
+        let mut neighbors = hits.into_neighbors();
+        if let Some(threshold) = query.score_threshold {
+            neighbors.retain(
+                |neighbor| match (metric, get_score(metric, neighbor.distance)) {
+                    (Metric::L2, score) => score <= threshold,
+                    (_, score) => score >= threshold,
+                },
+            );
+        }
+        neighbors
+            .iter()
+            .for_each(|neighbor| table.prefetch_row(neighbor.slot));
+        let get_row =
+            move |neighbor: &Neighbor| table.get_row(neighbor.slot).expect("a hit is visible");
+        // Slot numbers differ between replicas, so ties are ordered by id.
+        for ties in neighbors.chunk_by_mut(|left, right| left.distance == right.distance) {
+            ties.sort_unstable_by_key(|neighbor| get_row(neighbor).id);
+        }
+        Ok(neighbors.into_iter().map(move |neighbor| {
+            let row = get_row(&neighbor);
+            Hit {
+                id: row.id,
+                score: get_score(metric, neighbor.distance),
+                commit_timestamp: row.commit_timestamp,
+                attributes: row.attributes,
+            }
+        }))
+    }
+
+    pub(crate) fn get_table(&self) -> Result<TableView<'_>> {
+        let name = &self.collection_name;
+        self.snapshot
+            .find_table(name)
+            .ok_or_else(|| Error::collection_not_found(name))
+    }
+
+    pub(crate) fn get_indexes(&self) -> Option<&CollectionIndexes> {
+        self.indexes.as_deref()
+    }
+
+    pub(super) fn read_attributes(&self) -> Option<AttributeReader> {
+        let indexes = self.indexes.as_ref().filter(|_| self.has_attribute_index)?;
+        Some(AttributeReader::new(
+            &indexes.attributes,
+            self.snapshot.get_timestamp(),
+        ))
+    }
+
+    /// Returns the vector index, unless an exact scan is required or is the better method.
+    fn read_vectors(
+        &self,
+        query: &SearchQuery<'_>,
+        table: TableView<'_>,
+    ) -> Option<VectorReader<'_>> {
+        let index = &*self
+            .indexes
+            .as_ref()
+            .filter(|_| self.has_vector_index && !query.is_exact)?
+            .vectors;
+        let row_bytes = table.get_collection().settings.dimension * size_of::<f32>();
+        let table_bytes = table.get_slot_count() as usize * row_bytes;
+        if table_bytes <= self.exact_scan_bytes {
+            return None;
+        }
+        Some(VectorReader {
+            index,
+            watermark: self.snapshot.get_timestamp(),
+            effort: index.structure.calibration.get_effort(
+                table.get_row_count(),
+                table_bytes / UNCALIBRATED_SCAN_RATIO < self.exact_scan_bytes,
+            )?,
+        })
+    }
+}
+
+/// Pins the newest timestamp that the needed indexes of the collection `name` cover, or returns
+/// their watermark if they cannot serve.
+fn pin_indexes(
+    pipeline: &Pipeline,
+    name: &str,
+    needs_vectors: bool,
+    needs_attributes: bool,
+) -> Result<(Snapshot, Option<Arc<CollectionIndexes>>), Timestamp> {
+    /// A pin can lose a race with the floor, which only rises past timestamps that are outdated.
+    const ATTEMPT_COUNT: usize = 3;
+    let feed = &pipeline.feed;
+    let mut watermark = Timestamp::ZERO;
+    for _ in 0..ATTEMPT_COUNT {
+        let available = feed.get_available_timestamp();
+        let received = feed.get_received_timestamp();
+        let Some(latest) = pipeline.subscription.pin(received) else {
+            continue;
+        };
+        let Some(id) = latest
+            .find_table(name)
+            .map(|table| table.get_collection().id)
+        else {
+            return Ok((latest, None));
+        };
+        let Some(indexes) = feed.collections.load().get(&id).cloned() else {
+            continue;
+        };
+        watermark = received;
+        if needs_vectors {
+            watermark = indexes.vectors.backlog.get_watermark(available);
+        }
+        if needs_attributes {
+            watermark = watermark.min(indexes.attributes.backlog.get_watermark(available));
+        }
+        if watermark < id.0 {
+            break;
+        }
+        if watermark == received {
+            return Ok((latest, Some(indexes)));
+        }
+        if let Some(snapshot) = pipeline.subscription.pin(watermark) {
+            return Ok((snapshot, Some(indexes)));
+        }
+    }
+    Err(watermark)
+}
+
+/// Returns the vector to search for, and the slot to leave out.
+fn validate_query<'a>(
+    query: &SearchQuery<'a>,
+    table: TableView<'a>,
+) -> Result<(&'a [f32], Option<u32>)> {
+    validate_range("k", query.k, 1, MAX_K)?;
+    if let Some(threshold) = query
+        .score_threshold
+        .filter(|threshold| !threshold.is_finite())
+    {
+        return Err(Error::invalid_argument(format!(
+            "score_threshold must be finite, got {threshold}"
+        )));
+    }
+    let collection = table.get_collection();
+    let Some(id) = query.id else {
+        validate_vector("vector", query.vector)?;
+        validate_vector_for_collection(
+            "vector",
+            query.vector.iter().copied(),
+            collection.settings,
+        )?;
+        return Ok((query.vector, None));
+    };
+    let slot = table.find_by_id(id);
+    let vector = slot
+        .and_then(|slot| table.get_vector(slot))
+        .ok_or_else(|| {
+            let message = format!(
+                "id {} does not exist in collection {}",
+                quote(id),
+                quote(&collection.name)
+            );
+            Error::new(ErrorCode::NotFound, message)
+        })?;
+    Ok((vector, slot))
+}
+
+fn get_score(metric: Metric, distance: f32) -> f32 {
+    match metric {
+        // Subtracting from zero never gives negative zero.
+        Metric::Cosine | Metric::Dot => 0.0 - distance,
+        Metric::L2 => distance.sqrt(),
+    }
+}
+
+fn describe_collection(table: TableView<'_>) -> CollectionInfo<'_> {
+    let collection = table.get_collection();
+    CollectionInfo {
+        name: &collection.name,
+        settings: collection.settings,
+        index_kind: collection.index_kind.unwrap_or_default(),
+        row_count: table.get_row_count(),
+    }
+}

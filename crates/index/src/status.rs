@@ -1,0 +1,139 @@
+//! What the engine reports about itself.
+
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tidegate_core::Watermark;
+
+use crate::engine::EngineState;
+use crate::pipeline::tracked_index::TrackedIndex;
+
+/// The state of all indexes of a node.
+#[derive(Clone, Debug)]
+pub struct EngineStatus {
+    /// Whether every index can serve searches.
+    pub is_ready: bool,
+    /// The indexes, ordered by collection name.
+    pub indexes: Vec<IndexStatus>,
+    /// The rows that the serving indexes have yet to take into their main structures.
+    pub backlog_rows: u64,
+    /// The rows inserted into vector indexes since the start. Rows loaded from a file do not count.
+    pub inserted_rows: u64,
+    /// Present while an index is catching up.
+    pub catch_up: Option<CatchUpProgress>,
+}
+
+/// The state of one index.
+#[derive(Clone, Debug)]
+pub struct IndexStatus {
+    /// The name of the collection.
+    pub collection: String,
+    /// `attributes`, or the kind of vector index. A vector index that is being built to replace
+    /// another has the suffix `-rebuild`.
+    pub name: String,
+    /// The timestamp through which the index covers every row. It is zero during a build.
+    pub watermark: Watermark,
+    /// The rows that are not in the main structure, the tail included.
+    pub backlog_rows: u64,
+    /// The size of the main structure.
+    pub memory_bytes: u64,
+    /// The recall@10 that the last calibration measured at the effort that it chose.
+    pub sampled_recall: Option<f32>,
+    /// That effort, where 1 suits typical embeddings. Infinity means that searches are exact.
+    pub search_effort: Option<f32>,
+}
+
+/// How far the indexes have come since they stopped serving.
+#[derive(Clone, Copy, Debug)]
+pub struct CatchUpProgress {
+    /// The rows taken into vector indexes.
+    pub indexed_rows: u64,
+    /// Those and the backlog, which can still grow.
+    pub total_rows: u64,
+    /// The time left at the rate so far, once there is one.
+    pub remaining: Option<Duration>,
+}
+
+/// Measures the indexing rate during a catch-up.
+#[derive(Default)]
+pub(crate) struct CatchUpTracker {
+    /// The start of the current catch-up, and the rows indexed since.
+    progress: Mutex<Option<(Instant, u64)>>,
+}
+
+impl CatchUpTracker {
+    pub fn set_ready(&self, is_ready: bool) {
+        let mut progress = self.progress.lock();
+        match (is_ready, *progress) {
+            (false, None) => *progress = Some((Instant::now(), 0)),
+            (true, Some((start_time, indexed_rows))) => {
+                tracing::info!(indexed_rows, duration = ?start_time.elapsed(), "the indexes have caught up");
+                *progress = None;
+            }
+            _ => {}
+        }
+    }
+
+    pub fn add_indexed_rows(&self, row_count: usize) {
+        if let Some((_, indexed_rows)) = &mut *self.progress.lock() {
+            *indexed_rows += row_count as u64;
+        }
+    }
+
+    fn get_progress(&self, backlog_rows: u64) -> CatchUpProgress {
+        let (start_time, indexed_rows) = self.progress.lock().unwrap_or((Instant::now(), 0));
+        CatchUpProgress {
+            indexed_rows,
+            total_rows: indexed_rows + backlog_rows,
+            remaining: (indexed_rows > 0).then(|| {
+                start_time
+                    .elapsed()
+                    .mul_f64(backlog_rows as f64 / indexed_rows as f64)
+            }),
+        }
+    }
+}
+
+pub(crate) fn get_status(engine: &EngineState) -> EngineStatus {
+    let pipeline = engine.pipeline.load_full();
+    let available = pipeline.feed.get_available_timestamp();
+    let mut indexes = Vec::new();
+    let mut backlog_rows = 0;
+    for collection in pipeline.feed.collections.load().values() {
+        let describe = |index: &TrackedIndex, suffix: &str| IndexStatus {
+            collection: collection.name.to_string(),
+            name: format!("{}{suffix}", index.structure.get_name()),
+            watermark: Watermark(index.backlog.get_watermark(available)),
+            backlog_rows: index.get_backlog_row_count() as u64,
+            memory_bytes: index.structure.get_memory_bytes() as u64,
+            sampled_recall: None,
+            search_effort: None,
+        };
+        let calibration = Some(collection.vectors.structure.calibration.get_result())
+            .filter(|result| result.row_count > 0);
+        let vectors = IndexStatus {
+            sampled_recall: calibration.map(|result| result.recall),
+            search_effort: calibration.map(|result| result.effort),
+            ..describe(&*collection.vectors, "")
+        };
+        let attributes = describe(&*collection.attributes, "");
+        backlog_rows += vectors.backlog_rows.max(attributes.backlog_rows);
+        indexes.extend([vectors, attributes]);
+        indexes.extend(
+            collection
+                .replacement
+                .as_deref()
+                .map(|index| describe(index, "-rebuild")),
+        );
+    }
+    indexes.sort_by(|left, right| left.collection.cmp(&right.collection));
+    let is_ready = pipeline.is_ready();
+    EngineStatus {
+        is_ready,
+        indexes,
+        backlog_rows,
+        inserted_rows: engine.context.inserted_row_count.load(Ordering::Relaxed),
+        catch_up: (!is_ready).then(|| engine.catch_up.get_progress(backlog_rows)),
+    }
+}
