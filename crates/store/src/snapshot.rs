@@ -7,7 +7,7 @@ use xxhash_rust::xxh3::{xxh3_128, xxh3_128_with_seed};
 
 use crate::catalog::CatalogEntry;
 use crate::pins::Pin;
-use crate::table::{Slots, Table};
+use crate::table::{Slots, Table, Tag};
 use crate::{Collection, Lifetime, Row};
 
 /// The collections and rows that were live at one timestamp.
@@ -130,18 +130,32 @@ impl<'a> TableView<'a> {
     /// Returns the visible slot of the row `id`.
     pub fn find_by_id(self, id: &str) -> Option<u32> {
         self.table
-            .find_visible(RowKey::from_id(id), self.pin, |other| other == id)
+            .find_visible(Tag::from_id(id), self.pin, |_, other| other == id)
     }
 
     /// Returns the visible slot of a row whose id has `key`.
     pub fn find_by_key(self, key: RowKey) -> Option<u32> {
         self.table
-            .find_visible(key, self.pin, |id| RowKey::from_id(id) == key)
+            .find_visible(Tag::from_key(key), self.pin, |_, id| {
+                RowKey::from_id(id) == key
+            })
     }
 
     /// Returns the visible slots in ascending order.
     pub fn scan_slots(self) -> impl Iterator<Item = u32> + 'a {
         (0..self.get_slot_count()).filter(move |&slot| self.is_visible(slot))
+    }
+
+    /// Returns the visible rows whose keys are at least `first_key`, in key order, which is the same
+    /// on all replicas. The cost is proportional to the rows consumed. Distinct ids can share a key.
+    pub fn scan_by_key(self, first_key: RowKey) -> impl Iterator<Item = (RowKey, u32)> + 'a {
+        let mut next_key = Some(first_key);
+        let list_next_range = move || {
+            let rows;
+            (rows, next_key) = self.table.list_range(next_key?, self.pin);
+            Some(rows)
+        };
+        std::iter::from_fn(list_next_range).flatten()
     }
 
     /// Returns each readable slot of `slots` with its row, prefetching ahead.

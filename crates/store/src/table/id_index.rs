@@ -3,6 +3,9 @@
 //! Readers take no lock, because entries never move. A bucket is one cache line: seven entries and a
 //! count of the entries that were displaced past it, which replaces tombstones.
 //!
+//! The bucket index is the key's top bits in reverse. So rows can be listed in key order, and yet
+//! neighboring keys lie far apart: inserting or deleting rows in that order forms no long runs.
+//!
 //! Growth has no pause. The writer copies a few buckets into a larger table at each insertion,
 //! mirrors changes to the copied part, and publishes the new table when it is complete. A reader
 //! that still uses the old table sees every version that existed when its snapshot was taken.
@@ -26,6 +29,18 @@ const VACANT: u64 = 0;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Tag(u32);
 
+impl Tag {
+    #[inline]
+    pub fn from_key(key: RowKey) -> Self {
+        Self(((key.0 >> 32) as u32).reverse_bits())
+    }
+
+    #[inline]
+    pub fn from_id(id: &str) -> Self {
+        Self::from_key(RowKey::from_id(id))
+    }
+}
+
 fn encode_entry(tag: Tag, slot: u32) -> u64 {
     u64::from(tag.0) << 32 | u64::from(slot + 1)
 }
@@ -34,11 +49,17 @@ fn get_entry_tag(entry: u64) -> Tag {
     Tag((entry >> 32) as u32)
 }
 
+fn get_entry_slot(entry: u64) -> u32 {
+    entry as u32 - 1
+}
+
 struct Buckets(AlignedBuffer<AtomicU64>);
 
 impl Buckets {
     fn new(bucket_count: usize) -> Self {
-        Self(AlignedBuffer::new(bucket_count * BUCKET_WORDS))
+        Self(AlignedBuffer::new(
+            bucket_count.next_power_of_two() * BUCKET_WORDS,
+        ))
     }
 
     #[inline]
@@ -48,7 +69,7 @@ impl Buckets {
 
     #[inline]
     fn get_home_index(&self, tag: Tag) -> usize {
-        ((u64::from(tag.0) * self.get_buckets().len() as u64) >> 32) as usize
+        tag.0 as usize & (self.get_buckets().len() - 1)
     }
 
     #[inline]
@@ -64,15 +85,16 @@ impl Buckets {
         prefetch(&self.get_buckets()[self.get_home_index(tag)]);
     }
 
+    /// Tests every entry that can have the home bucket of `tag`.
     #[inline]
-    fn find_map<T>(&self, tag: Tag, mut test_slot: impl FnMut(u32) -> Option<T>) -> Option<T> {
+    fn find_map_entry<T>(
+        &self,
+        tag: Tag,
+        mut test_entry: impl FnMut(u64) -> Option<T>,
+    ) -> Option<T> {
         for (_, bucket) in self.probe(tag) {
             for word in &bucket[..BUCKET_ENTRIES] {
-                let entry = word.load(Ordering::Acquire);
-                if get_entry_tag(entry) == tag
-                    && entry != VACANT
-                    && let Some(result) = test_slot(entry as u32 - 1)
-                {
+                if let Some(result) = test_entry(word.load(Ordering::Acquire)) {
                     return Some(result);
                 }
             }
@@ -81,6 +103,14 @@ impl Buckets {
             }
         }
         None
+    }
+
+    #[inline]
+    fn find_map<T>(&self, tag: Tag, mut test_slot: impl FnMut(u32) -> Option<T>) -> Option<T> {
+        self.find_map_entry(tag, |entry| {
+            (get_entry_tag(entry) == tag && entry != VACANT)
+                .then(|| test_slot(get_entry_slot(entry)))?
+        })
     }
 
     /// Replaces the word `old` by `new` and returns the index of its bucket. One of them may be
@@ -109,15 +139,37 @@ impl Buckets {
 
 /// The readers' side.
 pub(crate) struct IdIndex {
-    /// Random and odd, so that chosen ids do not collide in one bucket.
-    multiplier: u64,
     buckets: ArcSwap<Buckets>,
 }
 
 impl IdIndex {
-    #[inline]
-    pub fn compute_tag(&self, key: RowKey) -> Tag {
-        Tag((key.0.wrapping_mul(self.multiplier) >> 32) as u32)
+    /// Returns the tags and slots of a short range of keys that contains `first_key`, and the first
+    /// key after that range, if there is one.
+    pub fn list_range(&self, first_key: RowKey) -> (Vec<(Tag, u32)>, Option<RowKey>) {
+        const RANGE_BUCKET_COUNT: usize = 8;
+        let buckets = self.buckets.load();
+        let bucket_mask = u64::MAX >> buckets.get_buckets().len().ilog2();
+        let mut keys = std::iter::successors(Some(first_key), |key| {
+            (key.0 | bucket_mask).checked_add(1).map(RowKey)
+        });
+        let tags: Vec<Tag> = keys
+            .by_ref()
+            .take(RANGE_BUCKET_COUNT)
+            .map(Tag::from_key)
+            .collect();
+        tags.iter().for_each(|&tag| buckets.prefetch(tag));
+        let mut entries = Vec::new();
+        for tag in tags {
+            buckets.find_map_entry(tag, |entry| {
+                if entry != VACANT
+                    && buckets.get_home_index(get_entry_tag(entry)) == buckets.get_home_index(tag)
+                {
+                    entries.push((get_entry_tag(entry), get_entry_slot(entry)));
+                }
+                None::<()>
+            });
+        }
+        (entries, keys.next())
     }
 
     pub fn prefetch(&self, tag: Tag) {
@@ -145,9 +197,8 @@ pub(crate) struct IdIndexWriter {
 
 impl IdIndexWriter {
     pub fn with_capacity(entry_count: usize) -> Self {
-        let buckets = Arc::new(Buckets::new(entry_count / (MAX_MEAN_ENTRIES - 1) + 1));
+        let buckets = Arc::new(Buckets::new(entry_count.div_ceil(MAX_MEAN_ENTRIES)));
         let shared = Arc::new(IdIndex {
-            multiplier: rand::random::<u64>() | 1,
             buckets: ArcSwap::new(Arc::clone(&buckets)),
         });
         Self {
@@ -200,7 +251,7 @@ impl IdIndexWriter {
     fn advance_growth(&mut self) {
         let buckets = self.buckets.get_buckets();
         let mut growth = self.growth.take().unwrap_or_else(|| Growth {
-            buckets: Buckets::new(buckets.len() + buckets.len() / 2 + 1),
+            buckets: Buckets::new(2 * buckets.len()),
             copied_bucket_count: 0,
         });
         let end = buckets

@@ -63,17 +63,17 @@ impl Table {
     }
 
     pub fn prefetch_key(&self, key: RowKey) {
-        self.id_index.prefetch(self.id_index.compute_tag(key));
+        self.id_index.prefetch(Tag::from_key(key));
     }
 
-    /// Returns the slot that is visible to `pin` and whose id has `key` and passes `is_match`.
+    /// Passes slots that are visible to `pin`, with their ids, to `is_match` until it accepts one.
+    /// They include all whose id has `tag`.
     pub fn find_visible(
         &self,
-        key: RowKey,
+        tag: Tag,
         pin: &Pin,
-        is_match: impl Fn(&str) -> bool,
+        mut is_match: impl FnMut(u32, &str) -> bool,
     ) -> Option<u32> {
-        let tag = self.id_index.compute_tag(key);
         loop {
             let reclamation_count = self.reclamation_count.load(Ordering::Acquire);
             let mut is_stable = true;
@@ -83,7 +83,7 @@ impl Table {
                 slot.filter(|&slot| {
                     self.slots
                         .get_row(slot, pin)
-                        .is_some_and(|row| is_match(row.id))
+                        .is_some_and(|row| is_match(slot, row.id))
                 })
             });
             // A version that the pin does not cover can be reused while the list is followed, which
@@ -92,6 +92,29 @@ impl Table {
                 return result;
             }
         }
+    }
+
+    /// Returns the visible rows of a short range of keys from `first_key` on, in key order, and the
+    /// first key after that range, if there is one.
+    pub fn list_range(&self, first_key: RowKey, pin: &Pin) -> (Vec<(RowKey, u32)>, Option<RowKey>) {
+        let (entries, end_key) = self.id_index.list_range(first_key);
+        entries
+            .iter()
+            .for_each(|&(_, slot)| self.slots.prefetch_version(slot));
+        entries
+            .iter()
+            .for_each(|&(_, slot)| self.slots.prefetch_text(slot));
+        let mut rows = Vec::with_capacity(entries.len());
+        for (tag, _) in entries {
+            self.find_visible(tag, pin, |slot, id| {
+                let key = RowKey::from_id(id);
+                rows.extend((key >= first_key && Tag::from_key(key) == tag).then_some((key, slot)));
+                false
+            });
+        }
+        rows.sort_unstable();
+        rows.dedup();
+        (rows, end_key)
     }
 
     fn find_version_at(&self, mut slot: u32, timestamp: Timestamp) -> Option<u32> {

@@ -26,7 +26,7 @@ const GROWTH_SLOT_COUNT: u32 = 16;
 #[inline]
 pub(crate) fn prefetch_rows<'a>(rows: impl Iterator<Item = (&'a TableWriter, &'a str)>) {
     let tags: SmallVec<[(&TableWriter, Tag); PREFETCH_GROUP_SIZE]> = rows
-        .map(|(table, id)| (table, table.compute_tag(id)))
+        .map(|(table, id)| (table, Tag::from_id(id)))
         .inspect(|&(table, tag)| table.id_index.prefetch(tag))
         .collect();
     let slots: SmallVec<[_; PREFETCH_GROUP_SIZE]> = tags
@@ -76,18 +76,17 @@ impl TableWriter {
     pub fn from_loader(collection: Collection, loader: SlotLoader, keys: &[RowKey]) -> Self {
         let slots = loader.finish();
         let mut id_index = IdIndexWriter::with_capacity(keys.len());
-        let shared_index = Arc::clone(id_index.get_shared());
         for (slot, &key) in keys.iter().enumerate() {
             if let Some(&key) = keys.get(slot + PREFETCH_GROUP_SIZE) {
-                id_index.prefetch(shared_index.compute_tag(key));
+                id_index.prefetch(Tag::from_key(key));
             }
-            id_index.replace(shared_index.compute_tag(key), None, Some(slot as u32));
+            id_index.replace(Tag::from_key(key), None, Some(slot as u32));
         }
         Self {
             collection: Arc::new(collection),
             shared: Arc::new(Table {
                 slots: Arc::clone(slots.get_shared()),
-                id_index: shared_index,
+                id_index: Arc::clone(id_index.get_shared()),
                 row_count: keys.len().into(),
                 reclamation_count: 0.into(),
             }),
@@ -107,11 +106,6 @@ impl TableWriter {
     }
 
     #[inline]
-    fn compute_tag(&self, id: &str) -> Tag {
-        self.id_index.get_shared().compute_tag(RowKey::from_id(id))
-    }
-
-    #[inline]
     fn find_newest_slot(&self, tag: Tag, id: &str) -> Option<u32> {
         self.id_index.find(tag, |slot| {
             self.slots.get_row(slot).is_some_and(|row| row.id == id)
@@ -125,14 +119,14 @@ impl TableWriter {
 
     /// Returns the live version of the row `id`, including changes of the current batch.
     pub fn find_live_row(&self, id: &str) -> Option<Row<'_>> {
-        let slot = self.find_newest_slot(self.compute_tag(id), id)?;
+        let slot = self.find_newest_slot(Tag::from_id(id), id)?;
         self.slots.get_row(slot).filter(|_| self.is_live(slot))
     }
 
     /// Inserts or replaces a row. Its id must not have changed at `timestamp` already.
     #[inline]
     pub fn upsert(&mut self, row: Upsert<'_>, timestamp: Timestamp) {
-        let tag = self.compute_tag(row.id);
+        let tag = Tag::from_id(row.id);
         let older_slot = self.find_newest_slot(tag, row.id);
         let slot = self.allocate_slot();
         self.slots.write(slot, row, timestamp);
@@ -155,7 +149,7 @@ impl TableWriter {
     /// Deletes the row `id` if it exists.
     #[inline]
     pub fn delete(&mut self, id: &str, timestamp: Timestamp) {
-        let tag = self.compute_tag(id);
+        let tag = Tag::from_id(id);
         if let Some(slot) = self.find_newest_slot(tag, id) {
             self.expire_if_live(slot, tag, timestamp);
         }
@@ -183,7 +177,7 @@ impl TableWriter {
                     .filter(|row| self.is_live(slot) && is_match(row.attributes))?;
                 Some(ExpiredVersion {
                     slot,
-                    tag: self.compute_tag(row.id),
+                    tag: Tag::from_id(row.id),
                 })
             };
             (start..slot_count)

@@ -1,0 +1,8 @@
+//! Tests of the row store through its public API.
+
+mod checkpoints;
+mod commands;
+mod concurrency;
+mod model;
+mod retention;
+mod support;
