@@ -32,5 +32,5 @@ pub mod vector_index;
 
 pub use context::EngineOptions;
 pub use engine::IndexEngine;
-pub use read::{CollectionInfo, Hit, Lag, ReadTarget, ReadView, SearchQuery};
+pub use read::{CollectionInfo, Hit, Lag, ReadTarget, ReadView, ScanCursor, ScanPage, SearchQuery};
 pub use status::{CatchUpProgress, EngineStatus, IndexStatus};

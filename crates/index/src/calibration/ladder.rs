@@ -12,7 +12,7 @@ const MARGIN_STANDARD_ERRORS: f64 = 3.0;
 const DECAY: f64 = 0.9;
 
 const LEVELS_PER_DOUBLING: i32 = 8;
-const MIN_LEVEL: i32 = -2 * LEVELS_PER_DOUBLING;
+const MIN_LEVEL: i32 = -LEVELS_PER_DOUBLING;
 const MAX_LEVEL: i32 = 6 * LEVELS_PER_DOUBLING;
 pub(super) const MAX_EFFORT: f32 = 64.0;
 
@@ -158,7 +158,7 @@ mod tests {
     fn chosen_effort_keeps_the_promise_and_follows_the_harder_kind_of_query() {
         let rng = &mut StdRng::seed_from_u64(1);
         let mut ladder = EffortLadder::default();
-        for difficulty in [0.5, 10.0, 1.0] {
+        for difficulty in [0.8, 10.0, 1.0] {
             let mut recall = 0.0;
             for _ in 0..40 {
                 let (effort, _) = ladder.choose_effort(|effort| {

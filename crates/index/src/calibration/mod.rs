@@ -96,8 +96,11 @@ impl Calibration {
     /// `can_scan` tells whether a scan is affordable while the effort is unknown.
     pub fn get_effort(&self, row_count: usize, can_scan: bool) -> Option<f32> {
         let result = self.get_result();
-        // On the hardest data, the work for a given recall is proportional to the row count.
-        let growth = (row_count as f32 / result.row_count as f32).max(1.0);
+        // On the hardest data, the work for a given recall is proportional to the row count. The
+        // square allows for indexes whose work has a part that the effort does not scale.
+        let growth = (row_count as f32 / result.row_count as f32)
+            .max(1.0)
+            .powi(2);
         if result.row_count > 0 && growth <= UNCALIBRATED_EFFORT {
             return result
                 .effort
@@ -157,6 +160,7 @@ fn is_round_due(
     let history = calibration.history.lock();
     let change_count = index.structure.get_change_count() - history.change_count;
     let has_news = change_count > row_count as u64 / 8
+        || row_count > calibration.get_result().row_count * 33 / 32
         || calibration.query_count.load(Ordering::Relaxed) >= MIN_QUERY_COUNT;
     calibration.is_outgrown(row_count)
         || has_news

@@ -37,8 +37,14 @@ pub(super) fn run_round(engine: &EngineState, name: &str) -> Option<()> {
     let change_count = index.structure.get_change_count();
     let metric = table.get_collection().settings.metric;
 
-    let (row_count, sampled_slots) =
+    let (visible_count, sampled_slots) =
         sample_slots(table, &mut calibration.history.lock().round_count)?;
+    // Rows in the tail are always found, and say nothing about the main structure.
+    let tail = index.backlog.copy_tail(watermark);
+    let row_count = visible_count - tail.iter().filter(|&&slot| table.is_visible(slot)).count();
+    if row_count < MIN_ROW_COUNT.max(visible_count / 2) {
+        return None;
+    }
     let stored_queries = sampled_slots
         .into_iter()
         .filter_map(|slot| Some((ExactQuery::new(metric, table.get_vector(slot)?), Some(slot))));
@@ -64,6 +70,7 @@ pub(super) fn run_round(engine: &EngineState, name: &str) -> Option<()> {
     find_true_neighbors(table, &mut exact_searches, || engine.context.is_stopping())
         .then_some(())?;
 
+    let miss_weight = visible_count as f64 / (row_count * K) as f64;
     let measure = |effort| {
         let mut samples = [RecallSample::default(); 2];
         for exact in exact_searches
@@ -82,7 +89,8 @@ pub(super) fn run_round(engine: &EngineState, name: &str) -> Option<()> {
                 .into_neighbors()
                 .partition_point(|hit| hit.distance <= exact.get_distance_bound());
             let is_real_query = exact.criteria.excluded_slot.is_none();
-            samples[usize::from(is_real_query)].add_recall(found_count as f64 / K as f64);
+            samples[usize::from(is_real_query)]
+                .add_recall(1.0 - (K - found_count) as f64 * miss_weight);
         }
         samples
     };

@@ -1,0 +1,162 @@
+//! Recall on data that is hard for an approximate index.
+
+use rand::prelude::*;
+use tidegate_core::{IndexKind, Metric};
+use tidegate_filter::Filter;
+use tidegate_index::SearchQuery;
+
+use crate::fixture::*;
+
+test_each_kind!(
+    holds_right_after_a_bulk_load_and_finds_rows_by_their_own_vector,
+    holds_on_unclustered_rows_far_from_the_origin,
+    holds_with_widely_varying_norms_under_dot,
+    holds_beside_a_mass_of_identical_vectors,
+    holds_after_the_nearest_thousand_rows_are_deleted,
+    calibration_adapts_to_queries_from_another_distribution,
+);
+
+fn generate_uniform_vector(rng: &mut StdRng, offset: f32) -> Vec<f32> {
+    (0..DIMENSION)
+        .map(|_| offset + rng.random_range(-1.0..1.0))
+        .collect()
+}
+
+fn wait_for_calibration(fixture: &Fixture) {
+    fixture.wait_until_indexed();
+    wait_until("the effort is calibrated", || {
+        fixture.engine.get_status().indexes[0].sampled_recall
+    });
+}
+
+fn holds_right_after_a_bulk_load_and_finds_rows_by_their_own_vector(kind: IndexKind) {
+    let mut fixture = Fixture::new(kind, Metric::Cosine);
+    let rows = generate_rows(0..15_000);
+    fixture.load(&rows);
+    fixture.assert_recall(&generate_queries(200), build_query(&[], 10));
+    wait_for_calibration(&fixture);
+    fixture.assert_recall(&generate_queries(500), build_query(&[], 10));
+    fixture.assert_recall(&generate_queries(200), build_query(&[], 1));
+    fixture.assert_recall(&generate_queries(20), build_query(&[], 1_000));
+    fixture.assert_rows_are_found(&rows);
+}
+
+fn holds_on_unclustered_rows_far_from_the_origin(kind: IndexKind) {
+    let rng = &mut StdRng::seed_from_u64(1);
+    let mut fixture = Fixture::new(kind, Metric::L2);
+    let rows: Vec<_> = (0..10_000)
+        .map(|number| TestRow::new(number, generate_uniform_vector(rng, 1_000.0)))
+        .collect();
+    fixture.load(&rows);
+    wait_for_calibration(&fixture);
+    let queries: Vec<_> = (0..500)
+        .map(|_| generate_uniform_vector(rng, 1_000.0))
+        .collect();
+    fixture.assert_recall(&queries, build_query(&[], 10));
+    fixture.assert_rows_are_found(&rows[..3_000]);
+}
+
+fn holds_with_widely_varying_norms_under_dot(kind: IndexKind) {
+    let rng = &mut StdRng::seed_from_u64(2);
+    let mut fixture = Fixture::new(kind, Metric::Dot);
+    let mut rows = generate_rows(0..10_000);
+    for row in &mut rows {
+        let scale = 10f32.powf(rng.random_range(-3.0..3.0));
+        row.vector.iter_mut().for_each(|value| *value *= scale);
+    }
+    rows[0].vector.fill(0.0);
+    fixture.load(&rows);
+    wait_for_calibration(&fixture);
+    fixture.assert_recall(&generate_queries(500), build_query(&[], 10));
+}
+
+fn holds_beside_a_mass_of_identical_vectors(kind: IndexKind) {
+    let mut fixture = Fixture::new(kind, Metric::Cosine);
+    let repeated_vector = generate_vector(0);
+    fixture.load(&Vec::from_iter(
+        (0..1_000).map(|number| TestRow::new(number, repeated_vector.clone())),
+    ));
+    let other_rows = generate_rows(1_000..6_000);
+    fixture.load(&other_rows);
+    fixture.write(&[], &[0]);
+    wait_for_calibration(&fixture);
+    fixture.assert_recall(&generate_queries(500), build_query(&[], 10));
+    fixture.assert_rows_are_found(&other_rows);
+
+    let view = fixture.open_view();
+    let copies = search_numbers(&view, &build_query(&repeated_vector, 500));
+    assert!(copies.len() == 500 && copies.iter().all(|number| (1..1_000).contains(number)));
+    for number in [1, 500, 999] {
+        let filter = Filter::parse(&format!(r#"{{"number": {number}}}"#)).unwrap();
+        let query = SearchQuery {
+            filter: Some(&filter),
+            ..build_query(&repeated_vector, 10)
+        };
+        assert_eq!(search_numbers(&view, &query), [number]);
+    }
+}
+
+fn holds_after_the_nearest_thousand_rows_are_deleted(kind: IndexKind) {
+    let mut fixture = Fixture::new(kind, Metric::Cosine);
+    fixture.load(&generate_rows(0..10_000));
+    wait_for_calibration(&fixture);
+    let queries = generate_queries(5);
+    let mut recall_sum = 0.0;
+    for vector in &queries {
+        // The open view keeps the deleted rows in the index during the first search.
+        let old_view = fixture.open_view();
+        let nearest = search_numbers(
+            &old_view,
+            &SearchQuery {
+                is_exact: true,
+                ..build_query(vector, 1_000)
+            },
+        );
+        fixture.write(&[], &nearest);
+        let view = fixture.open_view();
+        assert!(
+            search_numbers(&view, &build_query(vector, 10))
+                .iter()
+                .all(|number| !nearest.contains(number))
+        );
+        recall_sum += measure_recall(&view, &build_query(vector, 10));
+    }
+    assert!(
+        recall_sum / queries.len() as f64 >= 0.95,
+        "total recall {recall_sum}"
+    );
+    fixture.assert_recall(&generate_queries(500), build_query(&[], 10));
+}
+
+fn calibration_adapts_to_queries_from_another_distribution(kind: IndexKind) {
+    let rng = &mut StdRng::seed_from_u64(3);
+    let mut fixture = Fixture::new(kind, Metric::Cosine);
+    // Rows in tight clusters are trivial queries, unlike vectors between the clusters.
+    let centers: Vec<_> = (0..800)
+        .map(|_| generate_uniform_vector(rng, 0.0))
+        .collect();
+    let build_row = |number| {
+        let noise = generate_uniform_vector(rng, 0.0);
+        let center = &centers[number as usize % centers.len()];
+        TestRow::new(
+            number,
+            center
+                .iter()
+                .zip(noise)
+                .map(|(value, noise)| value + 0.2 * noise)
+                .collect(),
+        )
+    };
+    fixture.load(&Vec::from_iter((0..12_000).map(build_row)));
+    wait_for_calibration(&fixture);
+    let queries: Vec<_> = (0..500)
+        .map(|_| generate_uniform_vector(rng, 0.0))
+        .collect();
+    wait_until("recall on the new queries is 0.95", || {
+        let view = fixture.open_view();
+        let recalls = queries
+            .iter()
+            .map(|vector| measure_recall(&view, &build_query(vector, 10)));
+        (recalls.sum::<f64>() >= 0.95 * queries.len() as f64).then_some(())
+    });
+}

@@ -1,0 +1,118 @@
+//! Restarts, damaged index files and state transfer.
+
+use tidegate_core::{IndexKind, Metric, Timestamp};
+use tidegate_filter::Filter;
+
+use crate::fixture::*;
+
+test_each_kind!(
+    a_restart_inserts_only_the_changed_rows,
+    a_damaged_index_file_is_rebuilt,
+    a_state_transfer_replaces_the_indexes
+);
+
+fn create_loaded_fixture(kind: IndexKind, rows: &[TestRow]) -> Fixture {
+    let mut fixture = Fixture::new(kind, Metric::Cosine);
+    fixture.load(rows);
+    fixture.wait_until_indexed();
+    fixture
+}
+
+/// Searches for a deleted row from the start on, then checks that exactly `rows` are served.
+fn assert_recovery(fixture: &Fixture, rows: &[TestRow], deleted_row: &TestRow) {
+    wait_until("the engine is ready", || {
+        let view = fixture.engine.open_view(SEARCH, Timestamp::ZERO).ok()?;
+        assert!(
+            !search_numbers(&view, &build_query(&deleted_row.vector, 10))
+                .contains(&deleted_row.number)
+        );
+        assert_eq!(
+            search_numbers(&view, &build_query(&rows[0].vector, 1)),
+            [rows[0].number]
+        );
+        fixture.engine.is_ready().then_some(())
+    });
+    fixture.wait_until_indexed();
+    fixture.assert_rows_are_found(rows);
+    let filter = Filter::parse(r#"{"group": 3}"#).unwrap();
+    let match_count = rows
+        .iter()
+        .filter(|row| filter.matches(&row.attributes))
+        .count();
+    assert_eq!(
+        fixture.open_view().count_rows(Some(&filter)),
+        Ok(match_count)
+    );
+}
+
+fn a_restart_inserts_only_the_changed_rows(kind: IndexKind) {
+    let mut rows = generate_rows(0..5_000);
+    let mut fixture = create_loaded_fixture(kind, &rows);
+    fixture.engine.shutdown();
+    rows[1_000..1_200]
+        .iter_mut()
+        .for_each(|row| row.vector = generate_vector(100_000 + row.number));
+    fixture.write(&rows[1_000..1_200], &Vec::from_iter(0..1_000));
+
+    let mut fixture = Fixture::open(fixture.close());
+    assert_recovery(&fixture, &rows[1_000..], &rows[0]);
+    let inserted_rows = fixture.engine.get_status().inserted_rows;
+    // A file that was saved during the load may lack up to 1,024 rows.
+    assert!(
+        (200..1_300).contains(&inserted_rows),
+        "{inserted_rows} rows were inserted"
+    );
+
+    // Loaded rows can be removed, and their slots reused.
+    fixture.write(&[], &Vec::from_iter(3_000..5_000));
+    fixture.load(&rows[1..1_000]);
+    assert_recovery(&fixture, &rows[1..3_000], &rows[4_000]);
+}
+
+fn a_damaged_index_file_is_rebuilt(kind: IndexKind) {
+    let rows = generate_rows(0..2_000);
+    let mut fixture = create_loaded_fixture(kind, &rows);
+    fixture.write(&[], &[0]);
+    let damages: [fn(&mut Vec<u8>); 3] = [
+        |bytes| bytes.truncate(bytes.len() - 1),
+        |bytes| *bytes.iter_mut().nth_back(1_000).unwrap() ^= 1,
+        Vec::clear,
+    ];
+    for damage in damages {
+        fixture.engine.shutdown();
+        let path = fixture.list_index_files().pop().unwrap();
+        let mut bytes = std::fs::read(&path).unwrap();
+        damage(&mut bytes);
+        std::fs::write(&path, bytes).unwrap();
+        fixture = Fixture::open(fixture.close());
+        assert_recovery(&fixture, &rows[1..], &rows[0]);
+        assert_eq!(fixture.engine.get_status().inserted_rows, 1_999);
+    }
+}
+
+fn a_state_transfer_replaces_the_indexes(kind: IndexKind) {
+    let rows = generate_rows(0..5_000);
+    let mut follower = create_loaded_fixture(kind, &rows[..3_000]);
+    let old_view = follower.open_view();
+    let mut source = Fixture::new(kind, Metric::Cosine);
+    source.engine.shutdown();
+    source.load(&rows);
+    source.write(&[], &Vec::from_iter(0..500));
+
+    let staging_directory = follower.directory.path().join("staging");
+    std::fs::create_dir(&staging_directory).unwrap();
+    for file in &source.writer.write_checkpoint(Vec::new()).unwrap().files {
+        std::fs::copy(&file.path, staging_directory.join(&file.name)).unwrap();
+    }
+    follower
+        .writer
+        .install_checkpoint(&staging_directory)
+        .unwrap();
+    assert_recovery(&follower, &rows[500..], &rows[0]);
+    assert_eq!(
+        search_numbers(&old_view, &build_query(&rows[0].vector, 1)),
+        [0]
+    );
+    follower.write(&rows[..1], &[]);
+    follower.assert_rows_are_found(&rows[..1]);
+}

@@ -1,0 +1,175 @@
+//! What a watermark promises, also while indexing lags.
+
+use std::time::Duration;
+
+use tidegate_core::command::Operation;
+use tidegate_core::{IndexKind, Metric, Timestamp, Watermark};
+use tidegate_index::{Lag, ReadTarget};
+
+use crate::fixture::*;
+
+test_each_kind!(
+    a_covered_row_is_found_throughout_its_handover,
+    a_replacement_takes_over_without_an_outage
+);
+
+fn a_covered_row_is_found_throughout_its_handover(kind: IndexKind) {
+    let mut fixture = Fixture::new(kind, Metric::Cosine);
+    fixture.engine.set_indexing_delay(ENDLESS_DELAY);
+    let rows = generate_rows(0..10_000);
+    let timestamps: Vec<_> = rows
+        .chunks(100)
+        .map(|chunk| fixture.write(chunk, &[]))
+        .collect();
+    fixture.engine.set_indexing_delay(Duration::ZERO);
+    let mut previous_watermark = Watermark::default();
+    wait_until("all rows are indexed", || {
+        let is_indexed = fixture.engine.get_status().backlog_rows == 0;
+        let view = fixture.engine.open_view(SEARCH, Timestamp::ZERO).unwrap();
+        assert!(view.get_watermark() >= previous_watermark);
+        previous_watermark = view.get_watermark();
+        let covered_count =
+            100 * timestamps.partition_point(|&timestamp| previous_watermark.covers(timestamp));
+        for row in rows.iter().step_by(211) {
+            let is_found = search_numbers(&view, &build_query(&row.vector, 1)) == [row.number];
+            assert_eq!(
+                is_found,
+                row.number < covered_count as u64,
+                "row {} of {covered_count}",
+                row.number
+            );
+        }
+        is_indexed.then_some(())
+    });
+}
+
+#[test]
+fn a_write_is_searchable_when_apply_returns_and_ticks_advance_idle_collections() {
+    let mut fixture = Fixture::new(IndexKind::default(), Metric::Cosine);
+    let mut receiver = fixture.engine.subscribe_watermarks();
+    let rows = generate_rows(0..1);
+    let timestamp = fixture.write(&rows, &[]);
+    let view = fixture.engine.open_view(SEARCH, timestamp).unwrap();
+    assert_eq!(search_numbers(&view, &build_query(&rows[0].vector, 1)), [0]);
+
+    receiver.mark_unchanged();
+    let tick = Timestamp::from_unix_millis(5_000);
+    fixture.writer.apply_tick(tick);
+    assert!(receiver.has_changed().unwrap());
+    assert_eq!(fixture.engine.get_watermark(), Watermark(tick));
+    assert!(
+        fixture
+            .engine
+            .get_status()
+            .indexes
+            .iter()
+            .all(|index| index.watermark == Watermark(tick))
+    );
+}
+
+#[test]
+fn a_lagging_index_serves_only_older_tokens_while_rows_stay_readable() {
+    let mut fixture = Fixture::new(IndexKind::default(), Metric::Cosine);
+    let rows = generate_rows(0..2);
+    let old_timestamp = fixture.write(&rows, &[]);
+    fixture.engine.set_indexing_delay(ENDLESS_DELAY);
+    let new_timestamp = fixture.write(&[], &[0]);
+
+    let lag = Lag {
+        watermark: Watermark(old_timestamp),
+    };
+    assert_eq!(
+        fixture.engine.open_view(SEARCH, new_timestamp).err(),
+        Some(lag)
+    );
+    assert_eq!(fixture.engine.get_watermark(), lag.watermark);
+    let query = build_query(&rows[0].vector, 1);
+    assert_eq!(
+        search_numbers(
+            &fixture.engine.open_view(SEARCH, old_timestamp).unwrap(),
+            &query
+        ),
+        [0]
+    );
+    let row_view = fixture
+        .engine
+        .open_view(ReadTarget::Rows(COLLECTION), new_timestamp)
+        .unwrap();
+    assert!(row_view.get_row("0").unwrap().is_none());
+
+    fixture.engine.set_indexing_delay(Duration::ZERO);
+    assert_eq!(search_numbers(&fixture.open_view(), &query), [1]);
+}
+
+#[test]
+fn a_long_backlog_indexes_only_the_last_version_of_each_row() {
+    let mut fixture = Fixture::new(IndexKind::default(), Metric::Cosine);
+    fixture.engine.set_indexing_delay(ENDLESS_DELAY);
+    let mut rows = generate_rows(0..3_000);
+    for round in 0..20 {
+        rows.iter_mut()
+            .for_each(|row| row.vector = generate_vector(round * 3_000 + row.number));
+        fixture.write(&rows, &[]);
+    }
+    fixture.engine.set_indexing_delay(Duration::ZERO);
+    fixture.wait_until_indexed();
+    let inserted_rows = fixture.engine.get_status().inserted_rows;
+    assert!(
+        inserted_rows < 2 * 3_000,
+        "{inserted_rows} rows were inserted"
+    );
+    fixture.assert_rows_are_found(&rows);
+}
+
+#[test]
+fn expired_slots_are_reused_under_churn() {
+    let mut fixture = Fixture::new(IndexKind::default(), Metric::Cosine);
+    let rows = generate_rows(0..500);
+    for _ in 0..40 {
+        fixture.write(&rows, &[]);
+        fixture.wait_until_indexed();
+    }
+    let slot_count = fixture
+        .store
+        .pin_latest()
+        .find_table(COLLECTION)
+        .unwrap()
+        .get_slot_count();
+    assert!(slot_count < 5_000, "{slot_count} slots hold 500 rows");
+}
+
+fn a_replacement_takes_over_without_an_outage(kind: IndexKind) {
+    let old_kind = match kind {
+        IndexKind::Graph => IndexKind::Partitioned,
+        IndexKind::Partitioned => IndexKind::Graph,
+    };
+    let mut fixture = Fixture::new(old_kind, Metric::Cosine);
+    let mut rows = generate_rows(0..6_000);
+    fixture.load(&rows);
+    fixture.wait_until_indexed();
+    let old_view = fixture.open_view();
+    let old_vector = rows[0].vector.clone();
+    fixture.apply(Operation::SetIndexKind(Some(kind)));
+    let mut overwritten_rows = rows.iter_mut().take(1_000);
+    wait_until("the replacement serves", || {
+        if let Some(row) = overwritten_rows.next() {
+            row.vector = generate_vector(100_000 + row.number);
+            let timestamp = fixture.write(std::slice::from_ref(row), &[]);
+            let view = fixture.engine.open_view(SEARCH, timestamp).unwrap();
+            assert_eq!(
+                search_numbers(&view, &build_query(&row.vector, 1)),
+                [row.number]
+            );
+        }
+        let status = fixture.engine.get_status();
+        assert!(status.is_ready);
+        (status.indexes.len() == 2).then_some(())
+    });
+    let status = fixture.engine.get_status();
+    assert!(
+        status.indexes[0].name == kind.as_str() && status.inserted_rows > 11_000,
+        "{status:?}"
+    );
+    fixture.assert_rows_are_found(&rows);
+    assert_eq!(search_numbers(&old_view, &build_query(&old_vector, 1)), [0]);
+}
