@@ -30,7 +30,7 @@ pub enum Operation<'a> {
     /// Changes rows.
     #[serde(borrow)]
     Write(Write<'a>),
-    /// Selects the structure of the vector index. `None` selects the default.
+    /// Rebuilds the vector index with the given structure. `None` selects the default.
     SetIndexKind(Option<IndexKind>),
     /// Changes rows depending on their current state.
     #[serde(borrow)]

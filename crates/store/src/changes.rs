@@ -14,7 +14,7 @@ pub struct ChangeBatch {
     pub timestamp: Timestamp,
     /// New collections.
     pub created: Vec<Arc<Collection>>,
-    /// Older collections whose index kind changed.
+    /// Older collections whose index kind was set, even to the same value.
     pub updated: Vec<Arc<Collection>>,
     /// Collections that no longer exist. They are not in `tables`.
     pub dropped: Vec<CollectionId>,

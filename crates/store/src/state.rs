@@ -268,9 +268,6 @@ impl State {
 
     fn set_index_kind(&mut self, key: usize, index_kind: Option<IndexKind>) {
         let table = &mut self.tables[key];
-        if table.collection.index_kind == index_kind {
-            return;
-        }
         Arc::make_mut(&mut table.collection).index_kind = index_kind;
         self.catalog.insert(create_catalog_entry(table));
         let ChangeBatch {

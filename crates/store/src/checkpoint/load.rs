@@ -26,10 +26,14 @@ pub(super) fn read_frames(
     path: &Path,
     format: FileFormat,
     expected: FileSummary,
+    is_mapped: bool,
     mut read_frame: impl FnMut(usize, &[u8]) -> Option<()>,
 ) -> io::Result<()> {
     let create_error = || create_corruption_error(path, "it does not match the manifest");
     let mut reader = FileReader::open(path, format)?;
+    if is_mapped {
+        reader.retain_cache();
+    }
     while let Some((offset, payload)) = reader.read_frame()? {
         read_frame(offset as usize, payload).ok_or_else(create_error)?;
     }
@@ -145,6 +149,7 @@ fn load_segment(
         &path,
         SEGMENT_FORMAT,
         record.file.summary,
+        is_mapped,
         |offset, payload| {
             let (block, first_slot) = (record.blocks.get(blocks.len())?, first_slots[blocks.len()]);
             let mut slots = vec![DEAD_ROW; block.row_count as usize];
@@ -191,11 +196,17 @@ fn load_requests(directory: &Path, manifest: &Manifest) -> io::Result<Deduplicat
     let mut window = DeduplicationWindow::default();
     for record in &manifest.request_files {
         let path = record.file.id.get_path(FileKind::Requests, directory);
-        read_frames(&path, REQUESTS_FORMAT, record.file.summary, |_, payload| {
-            bytemuck::try_cast_slice(payload)
-                .ok()
-                .map(|records| window.load(records))
-        })?;
+        read_frames(
+            &path,
+            REQUESTS_FORMAT,
+            record.file.summary,
+            false,
+            |_, payload| {
+                bytemuck::try_cast_slice(payload)
+                    .ok()
+                    .map(|records| window.load(records))
+            },
+        )?;
     }
     window.finish_loading(manifest.timestamp);
     Ok(window)

@@ -211,7 +211,9 @@ fn collect_live_rows(
     if segment.is_mapped && segment.estimate_live_bytes() > 0 {
         // These vectors are copied from the file, so damage would get a valid checksum.
         let path = segment.file.id.get_path(FileKind::Rows, directory);
-        read_frames(&path, SEGMENT_FORMAT, segment.file.summary, |_, _| Some(()))?;
+        read_frames(&path, SEGMENT_FORMAT, segment.file.summary, true, |_, _| {
+            Some(())
+        })?;
     }
     for block in &segment.blocks {
         slots

@@ -9,6 +9,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use tidegate_core::command::Upsert;
+use tidegate_core::limits::{MAX_ATTRIBUTES_BYTES, MAX_ID_BYTES};
 use tidegate_core::{CollectionId, Timestamp};
 
 use super::manifest::{BlockRecord, FileId, FileKind, SegmentRecord, StoredFile};
@@ -119,6 +120,9 @@ pub(super) fn decode_block(
         let timestamp = Timestamp(bytemuck::pod_read_unaligned(records.split_off(..8)?));
         let [id_bytes, attribute_bytes]: [u32; 2] =
             bytemuck::pod_read_unaligned(records.split_off(..8)?);
+        if id_bytes as usize > MAX_ID_BYTES || attribute_bytes as usize > MAX_ATTRIBUTES_BYTES {
+            return None;
+        }
         let id = str::from_utf8(records.split_off(..id_bytes as usize)?).ok()?;
         let attributes = str::from_utf8(records.split_off(..attribute_bytes as usize)?).ok()?;
         let vector = &block[row_index * vector_bytes..][..vector_bytes];

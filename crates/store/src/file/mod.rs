@@ -74,6 +74,20 @@ fn compute_frame_checksum(previous_checksum: u32, payload: &[u8], padding: &[u8]
     hasher.finalize()
 }
 
+/// Evicts the clean pages among the first `size_bytes` of `file` from the page cache.
+fn evict_cached_pages(file: &File, size_bytes: u64) {
+    // Eviction is only advice, so a refusal is ignored.
+    #[cfg(target_os = "linux")]
+    let _ = rustix::fs::fadvise(
+        file,
+        0,
+        size_bytes.try_into().ok(),
+        rustix::fs::Advice::DontNeed,
+    );
+    #[cfg(not(target_os = "linux"))]
+    let _ = (file, size_bytes);
+}
+
 /// Returns a function that prefixes an error's message with `path`.
 pub(crate) fn add_path(path: &Path) -> impl FnOnce(io::Error) -> io::Error {
     move |error| io::Error::new(error.kind(), format!("{}: {error}", path.display()))

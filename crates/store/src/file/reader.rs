@@ -6,8 +6,10 @@ use std::path::{Path, PathBuf};
 
 use super::{
     FRAME_HEADER_BYTES, FileFormat, FileSummary, HEADER_BYTES, MAX_FRAME_BYTES, add_path,
-    compute_frame_checksum, create_corruption_error, get_padding_bytes,
+    compute_frame_checksum, create_corruption_error, evict_cached_pages, get_padding_bytes,
 };
+
+const EVICTION_INTERVAL_BYTES: u64 = 4 << 20;
 
 /// Reads one file, as a byte stream ([`Read`], [`BufRead`]) or as frames.
 ///
@@ -23,6 +25,7 @@ pub struct FileReader {
     payload_bytes: usize,
     consumed_bytes: usize,
     is_at_end: bool,
+    is_cache_retained: bool,
 }
 
 impl FileReader {
@@ -55,7 +58,13 @@ impl FileReader {
             payload_bytes: 0,
             consumed_bytes: 0,
             is_at_end: false,
+            is_cache_retained: false,
         })
+    }
+
+    /// Leaves the pages that were read in the page cache. By default they are evicted.
+    pub fn retain_cache(&mut self) {
+        self.is_cache_retained = true;
     }
 
     /// Returns the file offset and payload of the next frame, or `None` at the end of the file.
@@ -111,6 +120,11 @@ impl FileReader {
             size_bytes,
             checksum,
         };
+        let is_eviction_due =
+            length == 0 || size_bytes / EVICTION_INTERVAL_BYTES > offset / EVICTION_INTERVAL_BYTES;
+        if is_eviction_due && !self.is_cache_retained {
+            evict_cached_pages(&self.file, size_bytes);
+        }
         self.payload_bytes = length;
         self.is_at_end = length == 0;
         Ok(())

@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     FRAME_ALIGNMENT, FRAME_HEADER_BYTES, FileFormat, MAX_FRAME_BYTES, TEMPORARY_SUFFIX, add_path,
-    check_disk_space, compute_frame_checksum, get_padding_bytes, sync_directory,
+    check_disk_space, compute_frame_checksum, evict_cached_pages, get_padding_bytes,
+    sync_directory,
 };
 
 /// Size of the frames that [`Write`] produces.
@@ -130,9 +131,7 @@ impl FileWriter {
         self.file.sync_data()?;
         self.synced_bytes = self.summary.size_bytes;
         if !self.is_cache_retained {
-            // Eviction is only advice, so a refusal is ignored.
-            #[cfg(target_os = "linux")]
-            let _ = rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed);
+            evict_cached_pages(&self.file, self.synced_bytes);
         }
         Ok(())
     }

@@ -15,25 +15,27 @@
 
 #![allow(unsafe_code)]
 
-use std::alloc::{self, Layout};
-use std::collections::BTreeMap;
-use std::fs::File;
-use std::path::Path;
+mod allocation;
+mod external;
+mod text;
+
 use std::ptr::{self, NonNull};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicPtr, AtomicU32, AtomicU64, Ordering};
-use std::{io, slice, str, thread};
+use std::{slice, thread};
 
+use allocation::Allocation;
 use bytemuck::Zeroable;
-use memmap2::Mmap;
+use external::{ExternalMemory, Garbage, MAPPED_FLAG};
+pub(crate) use external::{MappedFile, MappedVector};
 use parking_lot::Mutex;
+use text::{TextPool, read_text, take_text};
 use tidegate_core::Timestamp;
 use tidegate_core::command::Upsert;
 use tidegate_kernels::{CACHE_LINE_BYTES, SegmentedArray, prefetch};
 
 use super::{Lifetime, Row};
-use crate::file::add_path;
-use crate::pins::{Holder, Pin, PinId, PinRegistry, Protection};
+use crate::pins::{Holder, Pin, PinRegistry, Protection};
 
 /// Vectors up to this dimension stay in memory, addressed by slot. Longer ones are read from
 /// checkpoint files, so the kernel decides how many of them are resident.
@@ -41,12 +43,6 @@ const MAX_INLINE_DIMENSION: usize = 256;
 
 /// A table with more slots is freed on its own thread, so that no reader or writer pauses.
 const MAX_SLOTS_FREED_INLINE: usize = 1 << 16;
-
-/// A text block starts with the lengths of the id and the attributes.
-const TEXT_HEADER_BYTES: usize = size_of::<[u32; 2]>();
-
-/// Set in the address of an external vector that lies in a [`MappedFile`] instead of the heap.
-const MAPPED_FLAG: usize = 1;
 
 /// Returns whether vectors of `dimension` are served from checkpoint files.
 pub(crate) fn has_external_vectors(dimension: usize) -> bool {
@@ -100,88 +96,6 @@ impl Version {
     }
 }
 
-/// A read-only mapping of a checkpoint file.
-pub(crate) struct MappedFile(Mmap);
-
-impl MappedFile {
-    pub fn open(path: &Path) -> io::Result<Arc<Self>> {
-        let file = File::open(path).map_err(add_path(path))?;
-        // SAFETY: a committed checkpoint file is never modified, only unlinked.
-        let mapping = unsafe { Mmap::map(&file) }.map_err(add_path(path))?;
-        // Read-ahead would evict useful pages. It is only advice, so a refusal is ignored.
-        let _ = mapping.advise(memmap2::Advice::Random);
-        Ok(Arc::new(Self(mapping)))
-    }
-
-    /// Returns the flagged address of the vector at `offset`.
-    fn locate_vector(&self, offset: usize, dimension: usize) -> *mut f32 {
-        let vector: &[f32] =
-            bytemuck::cast_slice(&self.0[offset..][..dimension * size_of::<f32>()]);
-        vector
-            .as_ptr()
-            .cast_mut()
-            .map_addr(|address| address | MAPPED_FLAG)
-    }
-}
-
-/// A heap block that no slot refers to any more.
-struct Allocation(NonNull<u8>, Layout);
-
-// SAFETY: the block holds plain bytes and has one owner.
-unsafe impl Send for Allocation {}
-
-impl Drop for Allocation {
-    fn drop(&mut self) {
-        // SAFETY: the block was allocated with this layout, and `self` is its only owner.
-        unsafe { alloc::dealloc(self.0.as_ptr(), self.1) }
-    }
-}
-
-#[inline]
-fn get_layout(size_bytes: usize) -> Layout {
-    Layout::from_size_align(size_bytes, align_of::<u32>())
-        .expect("a row is smaller than the address space")
-}
-
-/// Returns a heap block with the concatenation of `parts`, which must not be empty.
-#[inline]
-fn allocate_copy<const N: usize>(parts: [&[u8]; N]) -> *mut u8 {
-    let layout = get_layout(parts.iter().map(|part| part.len()).sum());
-    assert!(layout.size() > 0, "parts must not be empty");
-    // SAFETY: the size is not zero, and the block has room for all parts.
-    unsafe {
-        let block = alloc::alloc(layout);
-        if block.is_null() {
-            alloc::handle_alloc_error(layout);
-        }
-        parts.iter().fold(block, |destination, part| {
-            destination.copy_from_nonoverlapping(part.as_ptr(), part.len());
-            destination.add(part.len())
-        });
-        block
-    }
-}
-
-/// Returns the id and the attributes.
-///
-/// # Safety
-///
-/// `text` must be a block from [`SlotMemory::write`] that stays allocated for `'a`.
-#[inline]
-unsafe fn read_text<'a>(text: *const u8) -> (&'a str, &'a str) {
-    // SAFETY: the block is aligned and holds both lengths, followed by both strings.
-    unsafe {
-        let [id_bytes, attribute_bytes] =
-            text.cast::<[u32; 2]>().read().map(|length| length as usize);
-        let bytes = slice::from_raw_parts(text.add(TEXT_HEADER_BYTES), id_bytes + attribute_bytes);
-        let (id, attributes) = bytes.split_at(id_bytes);
-        (
-            str::from_utf8_unchecked(id),
-            str::from_utf8_unchecked(attributes),
-        )
-    }
-}
-
 #[inline]
 fn prefetch_address(address: *const u8, size_bytes: usize) {
     let end = address.addr() + size_bytes;
@@ -195,43 +109,6 @@ enum Vectors {
     Inline(SegmentedArray<u8>),
     /// A vector is on the heap until a checkpoint has written it.
     External(SegmentedArray<AtomicPtr<f32>>),
-}
-
-/// Memory that pins older than `pin_id` may still read.
-struct Garbage {
-    pin_id: PinId,
-    min_commit_timestamp: Timestamp,
-    _vectors: Vec<Allocation>,
-    _files: Vec<Arc<MappedFile>>,
-}
-
-/// The owners of external vectors. Only the writer uses them.
-#[derive(Default)]
-struct ExternalMemory {
-    /// Each file by its address, with the number of slots that refer to it.
-    files: BTreeMap<usize, (Arc<MappedFile>, usize)>,
-    garbage: Vec<Garbage>,
-}
-
-impl ExternalMemory {
-    fn add_reference(&mut self, file: &Arc<MappedFile>) {
-        let address = file.0.as_ptr().addr();
-        self.files
-            .entry(address)
-            .or_insert_with(|| (Arc::clone(file), 0))
-            .1 += 1;
-    }
-
-    /// Removes the reference of `vector` to its file, and returns the file.
-    fn remove_reference(&mut self, vector: *mut f32) -> Option<Arc<MappedFile>> {
-        let (&address, (file, count)) = self.files.range_mut(..vector.addr()).next_back()?;
-        let file = Arc::clone(file);
-        *count -= 1;
-        if *count == 0 {
-            self.files.remove(&address);
-        }
-        Some(file)
-    }
 }
 
 struct SlotMemory {
@@ -277,36 +154,30 @@ impl SlotMemory {
         &self.versions.get_row(slot as usize)[0]
     }
 
-    /// Fills the vacant `slot`. An external vector is copied unless `mapped_vector` has its address.
+    /// Fills `slot` with `text` and `vector`. An external vector is copied unless `mapped_vector`
+    /// has its address.
+    ///
+    /// # Safety
+    ///
+    /// `slot` must be vacant, no other thread may write it, and `text` must be a new block.
     #[inline]
-    fn write(
+    unsafe fn write(
         &self,
         slot: u32,
-        row: Upsert<'_>,
-        timestamp: Timestamp,
+        text: *mut u8,
+        vector: &[u8],
         mapped_vector: Option<*mut f32>,
+        timestamp: Timestamp,
     ) {
-        assert_eq!(row.vector.len(), self.dimension * size_of::<f32>());
-        let lengths = [row.id, row.attributes]
-            .map(|text| u32::try_from(text.len()).expect("the length was validated"));
-        let text = allocate_copy([
-            bytemuck::bytes_of(&lengths),
-            row.id.as_bytes(),
-            row.attributes.as_bytes(),
-        ]);
+        assert_eq!(vector.len(), self.dimension * size_of::<f32>());
         let version = self.get_version(slot);
-        let claim = version.text.compare_exchange(
-            ptr::null_mut(),
-            text,
-            Ordering::AcqRel,
-            Ordering::Relaxed,
-        );
-        assert!(claim.is_ok(), "slot {slot} is not vacant");
+        version.text.store(text, Ordering::Release);
         match &self.vectors {
-            // SAFETY: this call claimed the slot, and no pin covers it.
-            Vectors::Inline(vectors) => unsafe { vectors.write_row(slot as usize, row.vector) },
+            // SAFETY: no pin covers a vacant slot, and no other thread writes it.
+            Vectors::Inline(vectors) => unsafe { vectors.write_row(slot as usize, vector) },
             Vectors::External(vectors) => {
-                let vector = mapped_vector.unwrap_or_else(|| allocate_copy([row.vector]).cast());
+                let vector = mapped_vector
+                    .unwrap_or_else(|| Allocation::new(vector.len()).fill([vector]).cast());
                 vectors.get_row(slot as usize)[0].store(vector, Ordering::Release);
             }
         }
@@ -350,35 +221,39 @@ impl SlotMemory {
     }
 
     /// Takes ownership of an external vector that was removed from its slot, if it is on the heap.
-    fn take_heap_vector(&self, vector: *mut f32) -> Option<Allocation> {
-        let block = NonNull::new(vector.cast()).filter(|_| vector.addr() & MAPPED_FLAG == 0)?;
-        Some(Allocation(
-            block,
-            get_layout(self.dimension * size_of::<f32>()),
-        ))
+    ///
+    /// # Safety
+    ///
+    /// `vector` must have no other owner.
+    unsafe fn take_heap_vector(&self, vector: *mut f32) -> Option<Allocation> {
+        let address = NonNull::new(vector.cast()).filter(|_| vector.addr() & MAPPED_FLAG == 0)?;
+        // SAFETY: `write` allocated the block with this size.
+        Some(unsafe { Allocation::from_raw(address, self.dimension * size_of::<f32>()) })
     }
 
-    /// Frees the heap blocks of `slot`, and returns the address of its vector if that is mapped.
+    /// Makes `slot` vacant. Returns its text block, and the address of its vector if that is mapped.
     ///
     /// # Safety
     ///
     /// No other thread may use the data of `slot`.
     #[inline]
-    unsafe fn free(&self, slot: u32) -> Option<*mut f32> {
+    unsafe fn free(&self, slot: u32) -> Option<(Allocation, Option<*mut f32>)> {
         let version = self.get_version(slot);
         let text = NonNull::new(version.text.load(Ordering::Acquire))?;
         version.text.store(ptr::null_mut(), Ordering::Release);
-        // SAFETY: the block came from `write` and is freed only below.
-        let (id, attributes) = unsafe { read_text(text.as_ptr()) };
-        drop(Allocation(
-            text,
-            get_layout(TEXT_HEADER_BYTES + id.len() + attributes.len()),
-        ));
-        let Vectors::External(vectors) = &self.vectors else {
-            return None;
+        let mapped_vector = match &self.vectors {
+            Vectors::Inline(_) => None,
+            Vectors::External(vectors) => {
+                let vector =
+                    vectors.get_row(slot as usize)[0].swap(ptr::null_mut(), Ordering::AcqRel);
+                // SAFETY: the slot was the only owner.
+                unsafe { self.take_heap_vector(vector) }
+                    .is_none()
+                    .then_some(vector)
+            }
         };
-        let vector = vectors.get_row(slot as usize)[0].swap(ptr::null_mut(), Ordering::AcqRel);
-        self.take_heap_vector(vector).is_none().then_some(vector)
+        // SAFETY: as above.
+        Some((unsafe { take_text(text) }, mapped_vector))
     }
 }
 
@@ -478,13 +353,6 @@ impl Drop for Slots {
     }
 }
 
-/// The location of a vector in a checkpoint file.
-#[derive(Clone, Copy)]
-pub(crate) struct MappedVector<'a> {
-    pub file: &'a Arc<MappedFile>,
-    pub offset: usize,
-}
-
 /// Fills a table from several threads before any reader exists.
 pub(crate) struct SlotLoader(Slots);
 
@@ -513,40 +381,66 @@ impl SlotLoader {
                 file.locate_vector(offset, dimension)
             },
         );
-        self.0.memory.write(slot, row, timestamp, vector);
+        let text = TextPool::default().create(row.id, row.attributes);
+        let previous_text = self
+            .0
+            .memory
+            .get_version(slot)
+            .text
+            .swap(text, Ordering::AcqRel);
+        assert!(previous_text.is_null(), "slot {slot} is not vacant");
+        // SAFETY: the swap claimed the slot for this thread.
+        unsafe {
+            self.0
+                .memory
+                .write(slot, text, row.vector, vector, timestamp)
+        };
     }
 
     pub(super) fn finish(self) -> SlotWriter {
-        SlotWriter(Arc::new(self.0))
+        SlotWriter {
+            slots: Arc::new(self.0),
+            text_pool: TextPool::default(),
+        }
     }
 }
 
 /// The only handle that changes a published table.
-pub(super) struct SlotWriter(Arc<Slots>);
+pub(super) struct SlotWriter {
+    slots: Arc<Slots>,
+    text_pool: TextPool,
+}
 
 impl SlotWriter {
     #[inline]
     pub fn get_shared(&self) -> &Arc<Slots> {
-        &self.0
+        &self.slots
     }
 
     /// Adds `count` vacant slots at the end.
     pub fn grow(&mut self, count: u32) {
-        self.0
+        self.slots
             .memory
-            .reserve(self.0.get_slot_count() as usize + count as usize);
+            .reserve(self.slots.get_slot_count() as usize + count as usize);
     }
 
     /// Fills the vacant `slot`. `timestamp` must be above the applied timestamp.
     #[inline]
     pub fn write(&mut self, slot: u32, row: Upsert<'_>, timestamp: Timestamp) {
-        self.0.memory.write(slot, row, timestamp, None);
+        assert!(self.get_row(slot).is_none(), "slot {slot} is not vacant");
+        let text = self.text_pool.create(row.id, row.attributes);
+        // SAFETY: the slot is vacant, and `&mut self` is the only writer.
+        unsafe {
+            self.slots
+                .memory
+                .write(slot, text, row.vector, None, timestamp)
+        };
     }
 
     /// Ends the lifetime of `slot`. `timestamp` must be above the applied timestamp.
     #[inline]
     pub fn expire(&mut self, slot: u32, timestamp: Timestamp) {
-        self.0
+        self.slots
             .memory
             .get_version(slot)
             .expiry_timestamp
@@ -556,21 +450,24 @@ impl SlotWriter {
     /// Returns the version in `slot`, expired or not, unless the slot is vacant.
     #[inline]
     pub fn get_row(&self, slot: u32) -> Option<Row<'_>> {
-        let version = self.0.memory.get_version(slot);
+        let version = self.slots.memory.get_version(slot);
         // SAFETY: the slot is filled, and every method that frees memory needs `&mut self`.
         (!version.text.load(Ordering::Relaxed).is_null())
-            .then(|| unsafe { self.0.memory.read_row(slot, version) })
+            .then(|| unsafe { self.slots.memory.read_row(slot, version) })
     }
 
     /// Makes `slot` vacant, unless `protection` covers its version.
     #[inline]
     pub fn clear(&mut self, slot: u32, protection: &Protection) -> Result<(), Holder> {
-        if let Some(holder) = protection.find_holder(self.0.get_lifetime(slot)) {
+        if let Some(holder) = protection.find_holder(self.slots.get_lifetime(slot)) {
             return Err(holder);
         }
         // SAFETY: no pin covers the version.
-        if let Some(vector) = unsafe { self.0.memory.free(slot) } {
-            self.0.external.lock().remove_reference(vector);
+        if let Some((text, mapped_vector)) = unsafe { self.slots.memory.free(slot) } {
+            self.text_pool.recycle(text);
+            if let Some(vector) = mapped_vector {
+                self.slots.external.lock().remove_reference(vector);
+            }
         }
         Ok(())
     }
@@ -583,16 +480,16 @@ impl SlotWriter {
         timestamp: Timestamp,
         registry: &PinRegistry,
     ) {
-        let memory = &self.0.memory;
+        let memory = &self.slots.memory;
         let Vectors::External(addresses) = &memory.vectors else {
             return;
         };
-        let mut external = self.0.external.lock();
+        let mut external = self.slots.external.lock();
         let (mut vectors, mut files, mut min_commit_timestamp) =
             (Vec::new(), Vec::new(), Timestamp::MAX);
         for (slot, MappedVector { file, offset }) in moves {
             let address = &addresses.get_row(slot as usize)[0];
-            let commit_timestamp = self.0.get_lifetime(slot).commit_timestamp;
+            let commit_timestamp = self.slots.get_lifetime(slot).commit_timestamp;
             if commit_timestamp > timestamp || address.load(Ordering::Relaxed).is_null() {
                 continue;
             }
@@ -602,7 +499,8 @@ impl SlotWriter {
                 Ordering::AcqRel,
             );
             min_commit_timestamp = min_commit_timestamp.min(commit_timestamp);
-            match memory.take_heap_vector(old_vector) {
+            // SAFETY: the slot was the only owner, and the garbage list outlives all readers of it.
+            match unsafe { memory.take_heap_vector(old_vector) } {
                 Some(allocation) => vectors.push(allocation),
                 None => files.extend(external.remove_reference(old_vector)),
             }
@@ -618,10 +516,10 @@ impl SlotWriter {
 
     /// Frees moved vectors that no reader can reach, and returns whether any are left.
     pub fn collect_garbage(&mut self, protection: &Protection) -> bool {
-        if matches!(self.0.memory.vectors, Vectors::Inline(_)) {
+        if matches!(self.slots.memory.vectors, Vectors::Inline(_)) {
             return false;
         }
-        let garbage = &mut self.0.external.lock().garbage;
+        let garbage = &mut self.slots.external.lock().garbage;
         garbage.retain(|garbage| {
             protection.has_older_pin(garbage.pin_id, garbage.min_commit_timestamp)
         });
