@@ -53,6 +53,35 @@ impl FromStr for Part {
     }
 }
 
+/// An interval of the measurement in which both rates are multiplied.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Burst {
+    /// Seconds since the start of the measurement.
+    pub start_seconds: f64,
+    /// Length of the interval.
+    pub duration_seconds: f64,
+    /// Positive multiplier of the rates.
+    pub factor: f64,
+}
+
+impl FromStr for Burst {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let values: Result<Vec<_>, _> = text.split(',').map(parse_non_negative).collect();
+        match values?[..] {
+            [start_seconds, duration_seconds, factor] if factor > 0.0 => Ok(Self {
+                start_seconds,
+                duration_seconds,
+                factor,
+            }),
+            _ => Err(
+                "expected START,SECONDS,FACTOR with a positive FACTOR, such as 10,20,2".to_owned(),
+            ),
+        }
+    }
+}
+
 fn parse_non_negative(text: &str) -> Result<f64, String> {
     (text.parse().ok())
         .filter(|value| (0.0..=1e10).contains(value))
@@ -89,6 +118,9 @@ pub struct BenchArgs {
     /// Seconds of load before the measurement.
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u32).range(..=86_400))]
     pub warmup: u32,
+    /// Multiply both rates by FACTOR for SECONDS, from second START of the measurement.
+    #[arg(long, value_name = "START,SECONDS,FACTOR")]
+    pub burst: Option<Burst>,
     /// Number of rows [default: all of --base, or 3,000,000].
     #[arg(long, value_parser = clap::value_parser!(u32).range(1000..=1_000_000_000))]
     pub rows: Option<u32>,

@@ -24,5 +24,5 @@ mod transport;
 mod vectors;
 mod verify;
 
-pub use args::{BenchArgs, Part, Protocol};
+pub use args::{BenchArgs, Burst, Part, Protocol};
 pub use run::run;

@@ -10,7 +10,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use crate::args::{Part, Protocol};
+use crate::args::{Burst, Part, Protocol};
 use crate::resources::ResourceUse;
 use crate::statistics::Interval;
 use crate::vectors::DataSettings;
@@ -29,12 +29,24 @@ pub(crate) struct RunSettings {
     pub session_count: u32,
     pub warmup_seconds: u32,
     pub duration_seconds: u32,
+    pub burst: Option<Burst>,
     pub start_at: Option<f64>,
 }
 
 impl RunSettings {
     pub fn get_session_count(&self, part: Part) -> usize {
         self.session_count.div_ceil(part.count) as usize
+    }
+
+    /// Returns the multiplier of the rates at `seconds` after the start of the warmup.
+    pub fn get_rate_factor(&self, seconds: f64) -> f64 {
+        let seconds = seconds - f64::from(self.warmup_seconds);
+        let is_active = |burst: &Burst| {
+            (0.0..burst.duration_seconds).contains(&(seconds - burst.start_seconds))
+        };
+        self.burst
+            .filter(is_active)
+            .map_or(1.0, |burst| burst.factor)
     }
 
     /// Returns the seconds of each window. The last window includes any remainder.
@@ -125,6 +137,7 @@ pub(crate) mod tests {
             session_count: 100,
             warmup_seconds: 0,
             duration_seconds: 25,
+            burst: None,
             start_at: None,
         }
     }

@@ -81,7 +81,8 @@ fn create_runtime(args: &BenchArgs, part: Part) -> Result<Runtime> {
         Protocol::Grpc => GRPC_RATE_PER_THREAD,
         Protocol::Http => HTTP_RATE_PER_THREAD,
     };
-    let rate = (args.search_rate + args.write_rate) / f64::from(part.count);
+    let factor = args.burst.map_or(1.0, |burst| burst.factor.max(1.0));
+    let rate = factor * (args.search_rate + args.write_rate) / f64::from(part.count);
     let default_count = ((rate / rate_per_thread).ceil() as usize)
         .max(2)
         .min(thread::available_parallelism()?.get());
@@ -210,6 +211,7 @@ fn run_workload(
         session_count: args.sessions,
         warmup_seconds: args.warmup,
         duration_seconds: args.duration,
+        burst: args.burst,
         start_at: args.start_at,
     };
     let live_versions = state.rows.iter().filter_map(|row| row.get_version());

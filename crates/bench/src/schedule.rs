@@ -50,8 +50,8 @@ pub(crate) struct Event {
 
 pub(crate) struct Schedule {
     rng: Xoshiro256PlusPlus,
+    settings: RunSettings,
     part: Part,
-    session_count: usize,
     time_seconds: f64,
     event_rate: f64,
     write_probability: f64,
@@ -88,7 +88,7 @@ impl Schedule {
         Self {
             rng: Xoshiro256PlusPlus::seed_from_u64(seed),
             part,
-            session_count: settings.get_session_count(part),
+            settings: *settings,
             time_seconds: 0.0,
             event_rate: total_rate / f64::from(part.count),
             write_probability: settings.write_rate / total_rate,
@@ -134,7 +134,8 @@ impl Iterator for Schedule {
 
     /// Returns `None` only if both rates are zero.
     fn next(&mut self) -> Option<Event> {
-        self.time_seconds += self.rng.sample::<f64, _>(Exp1) / self.event_rate;
+        let rate = self.event_rate * self.settings.get_rate_factor(self.time_seconds);
+        self.time_seconds += self.rng.sample::<f64, _>(Exp1) / rate;
         let time = Duration::try_from_secs_f64(self.time_seconds).ok()?;
         let action = if self.rng.random_bool(self.write_probability) {
             Action::Write {
@@ -147,7 +148,9 @@ impl Iterator for Schedule {
         };
         Some(Event {
             time,
-            session: self.rng.random_range(0..self.session_count),
+            session: self
+                .rng
+                .random_range(0..self.settings.get_session_count(self.part)),
             query_draw: self.rng.random(),
             action,
         })
@@ -206,6 +209,21 @@ mod tests {
         }
         // Zipf 0.99 over 33,333 rows gives the first row 8.7% of its 7,500 draws.
         assert!((550.0..750.0).contains(&overwrite_counts[&1]));
+    }
+
+    #[test]
+    fn burst_multiplies_the_rate_in_its_interval() {
+        let mut settings = create_settings(1000);
+        (settings.warmup_seconds, settings.burst) = (1, "1,1,2".parse().ok());
+        let mut counts = [0.0_f64; 4];
+        let events = create_schedule(&settings, Part { index: 0, count: 5 });
+        for event in events.take_while(|event| event.time.as_secs() < 4) {
+            counts[event.time.as_secs() as usize] += 1.0;
+        }
+        assert_eq!(
+            counts.map(|count| (count / 30_000.0).round()),
+            [1.0, 1.0, 2.0, 1.0]
+        );
     }
 
     #[test]
