@@ -1,0 +1,244 @@
+//! Operator commands that the receiving node coordinates.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::future::{join_all, try_join_all};
+use openraft::Membership;
+use openraft::async_runtime::WatchReceiver;
+use tidegate_core::{Error, ErrorCode, Result, Timestamp};
+use tokio::time::{sleep, timeout};
+
+use crate::config::{Member, ReplicaId, format_node_id, parse_socket_address};
+use crate::consensus::Consensus;
+use crate::context::Context;
+use crate::raft_types::{StoredMembership, make_log_id};
+use crate::rejoin::{Waiver, get_epoch};
+use crate::status::{RecoveryCause, format_node_ids};
+use crate::transport::{NodeDescription, Peer, Request};
+
+/// How long a command waits for nodes to start, and then for a leader.
+const COMMAND_TIMEOUT: Duration = Duration::from_secs(30);
+const DESCRIBE_TIMEOUT: Duration = Duration::from_secs(5);
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub(crate) fn make_precondition_error(message: impl Into<String>) -> Error {
+    Error::new(ErrorCode::FailedPrecondition, message)
+}
+
+/// Asks the node at `url` to describe itself, waiting briefly for it to start.
+pub(crate) async fn describe_node(context: &Arc<Context>, url: &str) -> Result<NodeDescription> {
+    parse_socket_address(url)?;
+    let deadline = Instant::now() + DESCRIBE_TIMEOUT;
+    loop {
+        match Peer::at_url(context, url).describe().await {
+            Ok(description) => return Ok(description),
+            Err(_) if Instant::now() < deadline => sleep(RETRY_INTERVAL).await,
+            Err(error) => {
+                return Err(Error::unavailable(format!(
+                    "the node at {url} does not answer: {error}"
+                )));
+            }
+        }
+    }
+}
+
+pub(crate) async fn found_cluster(context: Arc<Context>, member_urls: Vec<String>) -> Result<()> {
+    let nodes = try_join_all(member_urls.iter().map(|url| describe_node(&context, url))).await?;
+    let mut members: Vec<Member> = nodes.iter().map(|node| node.member.clone()).collect();
+    members.sort_by_key(|member| member.replica);
+    if let Some([first, second]) = members
+        .array_windows()
+        .find(|[a, b]| a.replica == b.replica)
+    {
+        return Err(Error::invalid_argument(format!(
+            "the nodes at {} and {} are both replica {}",
+            first.url, second.url, first.replica
+        )));
+    }
+    if !members.contains(&context.config.member) {
+        return Err(Error::invalid_argument(format!(
+            "the members must include the node that gets the request, {}",
+            context.config.member.url
+        )));
+    }
+    let cluster_ids: BTreeSet<u64> = nodes.iter().filter_map(|node| node.cluster_id).collect();
+    let has_members = |node: &NodeDescription| node.membership.nodes().map(|n| n.1).eq(&members);
+    let is_repeat = cluster_ids.len() == 1 && nodes.iter().any(has_members);
+    if !is_repeat {
+        for node in &nodes {
+            check_is_unused(node, node.member == context.config.member)?;
+        }
+        initialize_cluster(&context, &*get_consensus(&context)?, members).await?;
+    }
+    wait_until_writable(&context).await
+}
+
+/// Fails unless `node` can become a member of a cluster to which it does not belong yet.
+pub(crate) fn check_is_unused(node: &NodeDescription, is_founder: bool) -> Result<()> {
+    let url = &node.member.url;
+    if let Some(cluster_id) = node.cluster_id {
+        let message = format!("the node at {url} already belongs to cluster {cluster_id:016x}");
+        return Err(Error::new(ErrorCode::AlreadyExists, message));
+    }
+    if node.has_data && !is_founder {
+        return Err(make_precondition_error(format!(
+            "the node at {url} holds a restored backup; restore into one node only, and send the \
+             founding request to that node"
+        )));
+    }
+    Ok(())
+}
+
+/// Makes this node, which belongs to no cluster, the first that knows of a new one.
+pub(crate) async fn initialize_cluster(
+    context: &Context,
+    consensus: &Consensus,
+    members: Vec<Member>,
+) -> Result<()> {
+    let cluster_id = context
+        .identity
+        .get_cluster_id()
+        .unwrap_or_else(rand::random);
+    consensus.adopt_cluster_id(context, cluster_id);
+    let nodes: BTreeMap<_, _> = members.into_iter().map(|m| (m.replica, m)).collect();
+    let membership = Membership::from(nodes);
+    let failure = if context.store.get_applied_timestamp() == Timestamp::ZERO {
+        let result = consensus.raft.initialize(membership).await;
+        result.err().map(|error| error.to_string())
+    } else {
+        let membership = StoredMembership::new(Some(make_log_id(1, 0)), membership);
+        let result = consensus
+            .applier
+            .run_blocking(|a| a.found_from_rows(membership))
+            .await;
+        consensus.restart_requested.notify_one();
+        result.err().map(|error| error.to_string())
+    };
+    if let Some(cause) = failure {
+        return Err(Error::outcome_unknown(format!(
+            "cannot found the cluster: {cause}"
+        )));
+    }
+    tracing::info!(
+        cluster_id = format!("{cluster_id:016x}"),
+        "founded the cluster"
+    );
+    context.admission_wakeup.notify_one();
+    Ok(())
+}
+
+pub(crate) async fn proceed_without(
+    context: Arc<Context>,
+    replicas: BTreeSet<ReplicaId>,
+) -> Result<u32> {
+    let nodes = describe_members(&context).await?;
+    if let Some(leader) = nodes.iter().find_map(|node| node.leader) {
+        let leader = format_node_id(leader);
+        return Err(make_precondition_error(format!(
+            "the cluster has a leader, {leader}, and needs no recovery"
+        )));
+    }
+    let newest = nodes.iter().max_by_key(|node| node.report.last_log);
+    let voters = newest
+        .map(|node| node.report.voters.clone())
+        .unwrap_or_default();
+    let answering = nodes.iter().map(|node| node.member.replica).collect();
+    let missing = &voters - &answering;
+    if missing != replicas || missing.is_empty() {
+        return Err(make_precondition_error(format!(
+            "the members that do not answer are [{}], not [{}]",
+            format_node_ids(&missing),
+            format_node_ids(&replicas)
+        )));
+    }
+    if missing.len() * 2 >= voters.len() {
+        return Err(make_precondition_error(format!(
+            "{} of {} members do not answer, so the rest are not a quorum; start more members, or \
+             restore a backup",
+            missing.len(),
+            voters.len()
+        )));
+    }
+    let highest_term = nodes.iter().map(|node| node.report.term).max();
+    let waiver = Waiver {
+        members: missing,
+        epoch: get_epoch(highest_term.unwrap_or(0)) + 1,
+    };
+    for node in &nodes {
+        let peer = Peer::from_member(&context, &node.member);
+        if let Err(error) = peer.call_control(Request::Waive(waiver.clone())).await {
+            let node_id = format_node_id(node.member.replica);
+            return Err(Error::outcome_unknown(format!(
+                "{node_id} did not accept the command ({error}); repeat it"
+            )));
+        }
+    }
+    wait_until_writable(&context).await?;
+    Ok(context.identity.get_applied_epoch())
+}
+
+/// Returns the descriptions of the members that answer, this node included.
+async fn describe_members(context: &Arc<Context>) -> Result<Vec<NodeDescription>> {
+    let cluster_id = context.identity.get_cluster_id();
+    if let Some(cause @ (RecoveryCause::AwaitingFounding | RecoveryCause::NotMember)) =
+        context.get_recovery_cause()
+    {
+        return Err(make_precondition_error(format!(
+            "the node is not a member: {cause}"
+        )));
+    }
+    let members = context.view.borrow().list_members();
+    let describe = async |member: &Member| Peer::from_member(context, member).describe().await;
+    let answers = join_all(members.iter().map(describe))
+        .await
+        .into_iter()
+        .flatten();
+    let is_same_cluster = |node: &NodeDescription| node.cluster_id.or(cluster_id) == cluster_id;
+    Ok(answers.filter(is_same_cluster).collect())
+}
+
+pub(crate) async fn hand_over_leadership(context: Arc<Context>) -> Result<()> {
+    let consensus = get_consensus(&context)?;
+    let replica = context.get_replica();
+    let matched = consensus
+        .raft
+        .metrics()
+        .borrow_watched()
+        .replication
+        .clone();
+    let Some(matched) = matched else {
+        return Ok(());
+    };
+    let candidates = context.gossip.list_live_voters().into_iter();
+    if let Some(successor) = candidates.max_by_key(|voter| matched.get(voter).copied()) {
+        tracing::info!(
+            successor = format_node_id(successor),
+            "handing over leadership"
+        );
+        let transfer = consensus.raft.trigger().transfer_leader(successor).await;
+        transfer.map_err(|error| Error::unavailable(error.to_string()))?;
+        let handed_over = context.wait_for_view(|view| view.leader.is_some_and(|l| l != replica));
+        // After a timeout the followers elect a leader by themselves.
+        let _ = timeout(HANDOVER_TIMEOUT, handed_over).await;
+    }
+    Ok(())
+}
+
+fn get_consensus(context: &Context) -> Result<Arc<Consensus>> {
+    (context.consensus.load_full()).ok_or_else(|| Error::unavailable("the node is starting"))
+}
+
+async fn wait_until_writable(context: &Context) -> Result<()> {
+    let confirmed = context
+        .freshness
+        .confirm(Instant::now() + COMMAND_TIMEOUT)
+        .await;
+    confirmed.map(drop).map_err(|_| {
+        Error::outcome_unknown(format!(
+            "the cluster has no leader after {COMMAND_TIMEOUT:?}; see each node's status"
+        ))
+    })
+}

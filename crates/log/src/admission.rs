@@ -1,0 +1,251 @@
+//! Gathers what [`crate::rejoin`] needs to admit this node after a start.
+//!
+//! It asks the seeds and members for their reports and, at the same time, the leader for a rejoin
+//! entry. A node with an empty directory also learns its cluster from these answers.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+
+use crate::admin;
+use crate::config::{Member, ReplicaId};
+use crate::consensus::Consensus;
+use crate::context::Context;
+use crate::raft_types::to_position;
+use crate::rejoin::LogPosition;
+use crate::status::RecoveryCause;
+use crate::transport::{CONTROL_TIMEOUT, Lane, NodeDescription, Peer, Request, Response};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+enum Answer {
+    Description {
+        round: u64,
+        url: String,
+        description: Option<Box<NodeDescription>>,
+    },
+    RejoinEntry(Option<LogPosition>),
+}
+
+struct Admission<'a> {
+    context: &'a Arc<Context>,
+    consensus: &'a Consensus,
+    /// The description with the newest log so far, whose members are taken to be current.
+    newest: Option<NodeDescription>,
+    /// Every member that this node's log or `newest` has named.
+    members: BTreeMap<ReplicaId, Member>,
+    requests: FuturesUnordered<BoxFuture<'a, Answer>>,
+    pending_urls: BTreeSet<String>,
+    is_rejoin_entry_pending: bool,
+    /// Seeds that have neither answered nor failed yet.
+    untried_seeds: BTreeSet<String>,
+}
+
+/// Returns once this node is admitted and has caught up with its fence.
+pub(crate) async fn run_admission(context: &Arc<Context>, consensus: &Consensus) {
+    if context.config.seed_urls.is_empty() && consensus.wal.get_last_log_id().is_none() {
+        let members = vec![context.config.member.clone()];
+        if let Err(error) = admin::initialize_cluster(context, consensus, members).await {
+            tracing::error!(%error, "cannot found a one-replica cluster");
+        }
+    }
+    let mut admission = Admission {
+        context,
+        consensus,
+        newest: None,
+        members: BTreeMap::new(),
+        requests: FuturesUnordered::new(),
+        pending_urls: BTreeSet::new(),
+        is_rejoin_entry_pending: false,
+        untried_seeds: context.iter_peer_seeds().cloned().collect(),
+    };
+    let mut poll_timer = tokio::time::interval(POLL_INTERVAL);
+    poll_timer.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    let mut view = context.view.subscribe();
+    let mut stored_term = None;
+    loop {
+        tokio::select! {
+            _ = poll_timer.tick() => admission.send_requests().await,
+            () = context.admission_wakeup.notified() => admission.send_requests().await,
+            _ = view.changed() => admission.send_requests().await,
+            Some(answer) = admission.requests.next() => admission.record_answer(answer),
+        }
+        let fence = consensus.rejoin.lock().get_fence();
+        if let Some(fence) = fence.filter(|fence| Some(fence.term) > stored_term) {
+            stored_term = Some(fence.term);
+            consensus.wal.raise_fence_term(fence.term);
+            if let Err(error) = consensus.wal.flush().await {
+                tracing::error!(%error, "cannot store the fence");
+                return consensus.restart_requested.notify_one();
+            }
+            consensus.raft.runtime_config().elect(true);
+        }
+        let cause = admission.find_recovery_cause();
+        context.set_recovery_cause(cause.clone());
+        if cause.is_none() {
+            break;
+        }
+    }
+    if admission.is_sole_voter() {
+        // A failure stops Raft, which the view's task reports.
+        let _ = consensus.raft.trigger().elect(false).await;
+    }
+}
+
+impl Admission<'_> {
+    async fn send_requests(&mut self) {
+        let context = self.context;
+        let is_fenced = self.consensus.rejoin.lock().get_fence().is_some();
+        let has_leader = context.view.borrow().leader.is_some();
+        // With a fence, new reports help only if no leader has the log that the fence requires.
+        if is_fenced && has_leader {
+            return;
+        }
+        if let Ok(own) = self.consensus.describe(context).await {
+            self.record_description(self.get_round(), own);
+        }
+        let round = self.get_round();
+        let member_urls = self.members.values().map(|member| &member.url);
+        for url in member_urls.chain(context.iter_peer_seeds()) {
+            let is_own = self
+                .members
+                .get(&context.get_replica())
+                .is_some_and(|m| m.url == *url);
+            if !is_own && self.pending_urls.insert(url.clone()) {
+                let url = url.clone();
+                let request = async move {
+                    let description = Peer::at_url(context, &url)
+                        .describe()
+                        .await
+                        .ok()
+                        .map(Box::new);
+                    Answer::Description {
+                        round,
+                        url,
+                        description,
+                    }
+                };
+                self.requests.push(request.boxed());
+            }
+        }
+        if has_leader && self.is_listed() && !self.is_rejoin_entry_pending {
+            self.is_rejoin_entry_pending = true;
+            self.requests.push(request_rejoin_entry(context).boxed());
+        }
+    }
+
+    fn record_answer(&mut self, answer: Answer) {
+        match answer {
+            Answer::Description {
+                round,
+                url,
+                description,
+            } => {
+                self.pending_urls.remove(&url);
+                self.untried_seeds.remove(&url);
+                if let Some(description) = description {
+                    self.record_description(round, *description);
+                }
+            }
+            Answer::RejoinEntry(position) => {
+                self.is_rejoin_entry_pending = false;
+                if let Some(position) = position {
+                    self.consensus.rejoin.lock().record_rejoin_entry(position);
+                }
+            }
+        }
+    }
+
+    fn get_round(&self) -> u64 {
+        self.consensus.rejoin.lock().get_round()
+    }
+
+    fn record_description(&mut self, round: u64, description: NodeDescription) {
+        let own_cluster_id = self.context.identity.get_cluster_id();
+        if let Some(cluster_id) = description.cluster_id {
+            if own_cluster_id.is_some_and(|own| own != cluster_id) {
+                return;
+            }
+            self.learn_members(&description);
+            if own_cluster_id.is_none() && self.is_listed() && !self.has_restored_rows() {
+                self.consensus.adopt_cluster_id(self.context, cluster_id);
+                self.context.admission_wakeup.notify_one();
+            }
+        }
+        // Reports count only between the listed addresses, so that a second process with a
+        // member's replica number can neither vote nor vouch for that member.
+        let Member { replica, url, .. } = &description.member;
+        let is_own = *url == self.context.config.member.url;
+        let is_member = is_own || self.members.get(replica).is_some_and(|m| m.url == *url);
+        // A directory from before the cluster grew names no other voter, but the seeds may.
+        let may_have_grown = self.is_sole_voter() && !self.untried_seeds.is_empty();
+        if own_cluster_id.is_some() && is_member && self.is_listed() && !may_have_grown {
+            let mut rejoin = self.consensus.rejoin.lock();
+            rejoin.record_report(round, *replica, description.report);
+            if rejoin.get_round() > round && rejoin.get_fence().is_none() {
+                self.context.admission_wakeup.notify_one();
+            }
+        }
+    }
+
+    fn learn_members(&mut self, description: &NodeDescription) {
+        let newest_log = self.newest.as_ref().and_then(|n| n.report.last_log);
+        if description.report.last_log > newest_log {
+            let membership = &description.membership;
+            (self.members).extend(membership.nodes().map(|(&replica, m)| (replica, m.clone())));
+            self.newest = Some(description.clone());
+            // A node with an old or empty log needs the addresses of the leader and of sources.
+            self.context.view.send_if_modified(|view| {
+                let is_newer = membership.log_id() > view.membership.log_id();
+                if is_newer {
+                    view.membership = Arc::new(membership.clone());
+                }
+                is_newer
+            });
+        }
+    }
+
+    /// Rows that belong to no cluster can only found one: entries must not be applied over them.
+    fn has_restored_rows(&self) -> bool {
+        self.context.store.get_applied_timestamp() > tidegate_core::Timestamp::ZERO
+    }
+
+    fn is_sole_voter(&self) -> bool {
+        let replica = self.context.get_replica();
+        (self.newest.as_ref()).is_some_and(|newest| newest.report.voters.iter().eq([&replica]))
+    }
+
+    /// Returns whether the newest membership has this replica at its current URL.
+    fn is_listed(&self) -> bool {
+        let own = &self.context.config.member;
+        let listed = (self.newest.as_ref()).and_then(|n| n.membership.get_node(&own.replica));
+        self.is_sole_voter() || listed.is_some_and(|listed| listed.url == own.url)
+    }
+
+    fn find_recovery_cause(&self) -> Option<RecoveryCause> {
+        let rejoin = self.consensus.rejoin.lock();
+        if let Some(fence) = rejoin.get_fence() {
+            let last_log = self.consensus.wal.get_last_log_id().map(to_position);
+            return (last_log < fence.last_log).then_some(RecoveryCause::CatchingUp);
+        }
+        Some(match rejoin.get_missing_members() {
+            _ if self.newest.is_some() && !self.is_listed() => RecoveryCause::NotMember,
+            Some(missing) => RecoveryCause::AwaitingMembers(missing.into_iter().collect()),
+            None if self.context.identity.get_cluster_id().is_some() => RecoveryCause::Starting,
+            None => RecoveryCause::AwaitingFounding,
+        })
+    }
+}
+
+async fn request_rejoin_entry(context: &Arc<Context>) -> Answer {
+    let replica = context.get_replica();
+    let response = context.call_leader(Lane::Control, Request::Rejoin { replica }, CONTROL_TIMEOUT);
+    Answer::RejoinEntry(match response.await {
+        Ok(Response::Rejoined(position)) => Some(position),
+        _ => None,
+    })
+}

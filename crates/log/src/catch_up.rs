@@ -1,0 +1,174 @@
+//! Brings a follower forward when the leader has purged the entries that it needs.
+//!
+//! The follower fetches from another follower, in its own zone if it can, so the leader's disk and
+//! network carry nothing extra. It takes committed entries if the source retains them, and
+//! otherwise a checkpoint first. Committed entries are in every later leader's log, so Raft can
+//! treat them as if the source's leader had sent them.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use openraft::LogIdOptionExt;
+
+use crate::config::{Member, format_node_id};
+use crate::consensus::{Consensus, make_heartbeat};
+use crate::context::Context;
+use crate::raft_types::{AppendRequest, LogId, Vote};
+use crate::transfer;
+use crate::transport::{Lane, Peer, Request, RequestError, Response};
+use crate::wal::MAX_READ_BYTES;
+
+/// The timeout of each request to the source.
+pub(crate) const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+
+/// The position that a leader has told this node to reach.
+#[derive(Clone, Copy)]
+pub(crate) struct CatchUpTarget {
+    vote: Vote,
+    log_id: Option<LogId>,
+}
+
+/// Tells the leader whether this node has reached `target`, and starts catching up if it has not.
+pub(crate) async fn handle_catch_up(
+    context: &Context,
+    consensus: &Consensus,
+    vote: Vote,
+    target: Option<LogId>,
+) -> Result<Response, RequestError> {
+    let heartbeat = make_heartbeat(vote, target);
+    let response = consensus.handle_append(context, heartbeat).await?;
+    if matches!(response, Response::Conflict { .. }) {
+        let log_id = target;
+        (consensus.catch_up_target).send_replace(Some(CatchUpTarget { vote, log_id }));
+    }
+    Ok(response)
+}
+
+/// Returns the vote under which a peer may accept this node's committed state. Call it after
+/// reading that state, so that the vote's leader is known to have it.
+pub(crate) fn get_leader_vote(consensus: &Consensus) -> Result<Vote, RequestError> {
+    let vote = consensus.wal.get_vote().filter(|vote| vote.committed);
+    vote.ok_or(RequestError::Recovering)
+}
+
+/// Returns the committed entries that follow `after`, or `None` if the log does not reach back to it.
+pub(crate) async fn read_committed_entries(
+    consensus: &Consensus,
+    after: Option<LogId>,
+) -> Result<Option<AppendRequest>, RequestError> {
+    let committed = consensus.get_committed();
+    if committed <= after {
+        return Err(RequestError::Recovering);
+    }
+    let range = after.next_index()..committed.next_index();
+    let entries = consensus.wal.read(range, 4 * MAX_READ_BYTES).await;
+    let entries = entries.map_err(|_| RequestError::Recovering)?;
+    if !consensus.wal.contains(after) {
+        return Ok(None);
+    }
+    Ok(Some(AppendRequest {
+        vote: get_leader_vote(consensus)?,
+        prev_log_id: after,
+        leader_commit: entries.last().map(|entry| entry.log_id),
+        entries,
+    }))
+}
+
+/// Catches up whenever a leader asks for it.
+pub(crate) async fn run_catch_up(context: &Arc<Context>, consensus: &Consensus) {
+    let mut targets = consensus.catch_up_target.subscribe();
+    // The leader repeats its request until this node has caught up.
+    while targets.changed().await.is_ok() {
+        for source in list_sources(context) {
+            let result = catch_up_from(context, consensus, &source).await;
+            *context.transfer_progress.lock() = None;
+            match result {
+                Ok(()) => break,
+                Err(error) => {
+                    let source = format_node_id(source.replica);
+                    tracing::warn!(%error, source, "cannot catch up from a peer");
+                    tokio::time::sleep(RETRY_INTERVAL).await;
+                }
+            }
+        }
+    }
+}
+
+/// Returns the other members, best source first. The order is stable, so that a download that was
+/// interrupted resumes from the same source, and differs between nodes, which spreads the load.
+fn list_sources(context: &Context) -> Vec<Member> {
+    let own = &context.config.member;
+    let live_voters = context.gossip.list_live_voters();
+    let view = context.view.borrow();
+    let mut sources = view.list_members();
+    sources.retain(|member| member.replica != own.replica);
+    sources.sort_by_key(|member| {
+        (
+            !live_voters.contains(&member.replica),
+            view.leader == Some(member.replica),
+            member.zone != own.zone,
+            member.replica.wrapping_sub(own.replica),
+        )
+    });
+    sources
+}
+
+async fn catch_up_from(
+    context: &Arc<Context>,
+    consensus: &Consensus,
+    source: &Member,
+) -> io::Result<()> {
+    let peer = Peer::from_member(context, source);
+    let get_target = || *consensus.catch_up_target.borrow();
+    let mut after = consensus.get_committed();
+    while get_target().is_some_and(|target| after < target.log_id) {
+        let response = peer.call(
+            Lane::CatchUp,
+            Request::FetchEntries { after },
+            FETCH_TIMEOUT,
+        );
+        after = match response.await.map_err(io::Error::other)? {
+            Response::Entries(Some(request)) => {
+                let response = consensus.handle_append(context, request).await;
+                let Ok(Response::Matched(matched)) = response else {
+                    return Err(io::Error::other("the source has an outdated leader"));
+                };
+                // Fetching stays one message ahead of applying, which bounds memory.
+                let wait = consensus.raft.wait(None);
+                let applied = wait.applied_index_at_least(after.index(), "catch-up").await;
+                applied.map_err(io::Error::other)?;
+                matched
+            }
+            _ => install_checkpoint(context, consensus, source).await?,
+        };
+    }
+    Ok(())
+}
+
+/// Replaces this node's state with the checkpoint of `source`, and returns its position.
+async fn install_checkpoint(
+    context: &Arc<Context>,
+    consensus: &Consensus,
+    source: &Member,
+) -> io::Result<Option<LogId>> {
+    let committed = consensus.get_committed();
+    let (offer_vote, snapshot) = transfer::download_checkpoint(context, source, committed).await?;
+    let log_id = snapshot.meta.last_log_id;
+    // The leader may have changed during the download.
+    let vote = match *consensus.catch_up_target.borrow() {
+        Some(target) if target.vote > offer_vote => target.vote,
+        _ => offer_vote,
+    };
+    (consensus.check_history(context, vote, log_id.into_iter())).map_err(io::Error::other)?;
+    let response = consensus.raft.install_full_snapshot(vote, snapshot).await;
+    if response.map_err(io::Error::other)?.vote != vote {
+        return Err(io::Error::other("the leader changed during the download"));
+    }
+    tracing::info!(
+        source = format_node_id(source.replica),
+        "installed a checkpoint"
+    );
+    Ok(log_id)
+}

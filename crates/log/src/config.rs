@@ -1,0 +1,159 @@
+//! Settings of one node's log, and the description of a member.
+
+use std::fmt;
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+use tidegate_core::{Error, Result};
+
+/// The number of a replica, unique within its cluster.
+pub type ReplicaId = u32;
+
+/// Returns the node id that the public API uses for `replica`, such as `r3`.
+pub fn format_node_id(replica: ReplicaId) -> String {
+    format!("r{replica}")
+}
+
+/// Returns the replica that a node id such as `r3` names.
+pub fn parse_node_id(node_id: &str) -> Result<ReplicaId> {
+    node_id
+        .strip_prefix('r')
+        .and_then(|number| number.parse().ok())
+        .ok_or_else(|| {
+            Error::invalid_argument(format!(
+                "node id {node_id:?} is not the letter r followed by a replica number"
+            ))
+        })
+}
+
+/// A replica and the address at which its peers reach it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// The replica's number.
+    pub replica: ReplicaId,
+    /// The advertised URL, such as `http://10.0.0.5:7420`.
+    pub url: String,
+    /// The failure domain.
+    pub zone: String,
+}
+
+/// The secret that all members of a cluster share. `Debug` does not print it.
+#[derive(Clone)]
+pub struct ClusterSecret(String);
+
+impl ClusterSecret {
+    /// The shortest accepted secret, in bytes.
+    pub const MIN_LENGTH: usize = 16;
+
+    /// Wraps `secret`, which must be random and at least [`Self::MIN_LENGTH`] bytes long.
+    pub fn new(secret: impl Into<String>) -> Result<Self> {
+        let secret = secret.into();
+        if secret.len() < Self::MIN_LENGTH {
+            return Err(Error::invalid_argument(format!(
+                "the cluster secret has {} bytes; the minimum is {}",
+                secret.len(),
+                Self::MIN_LENGTH
+            )));
+        }
+        Ok(Self(secret))
+    }
+
+    pub(crate) fn as_bytes(&self) -> &[u8] {
+        self.0.as_bytes()
+    }
+}
+
+impl fmt::Debug for ClusterSecret {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("ClusterSecret(..)")
+    }
+}
+
+/// Settings of one node's log.
+#[derive(Clone, Debug)]
+pub struct LogConfig {
+    /// The directory that the log owns. It is created if it is missing.
+    pub directory: PathBuf,
+    /// This node.
+    pub member: Member,
+    /// URLs of members to ask for the cluster; this node's own URL may be among them.
+    ///
+    /// A node with no seeds and no stored cluster founds a one-replica cluster. A node with
+    /// seeds never founds one by itself.
+    pub seed_urls: Vec<String>,
+    /// Authenticates and encrypts peer traffic. Without it, peer traffic is plain TCP.
+    pub cluster_secret: Option<ClusterSecret>,
+    /// Bytes of log to keep for replicas that are behind. Entries after the newest row
+    /// checkpoint are kept regardless.
+    pub retention_bytes: u64,
+    /// The highest rate at which this node downloads a peer's checkpoint.
+    pub transfer_bytes_per_second: u64,
+}
+
+impl LogConfig {
+    /// The default of [`Self::retention_bytes`].
+    pub const DEFAULT_RETENTION_BYTES: u64 = 512 << 20;
+    /// The default of [`Self::transfer_bytes_per_second`].
+    pub const DEFAULT_TRANSFER_BYTES_PER_SECOND: u64 = 256 << 20;
+
+    /// Returns the default settings for `member`, with no seeds and no secret.
+    pub fn new(directory: impl Into<PathBuf>, member: Member) -> Self {
+        Self {
+            directory: directory.into(),
+            member,
+            seed_urls: Vec::new(),
+            cluster_secret: None,
+            retention_bytes: Self::DEFAULT_RETENTION_BYTES,
+            transfer_bytes_per_second: Self::DEFAULT_TRANSFER_BYTES_PER_SECOND,
+        }
+    }
+
+    pub(crate) fn validate(&self) -> Result<()> {
+        for url in self.seed_urls.iter().chain([&self.member.url]) {
+            parse_socket_address(url)?;
+        }
+        if self.transfer_bytes_per_second == 0 {
+            return Err(Error::invalid_argument(
+                "transfer_bytes_per_second is 0; it must be positive",
+            ));
+        }
+        Ok(())
+    }
+}
+
+/// Returns the `host:port` part of a node's URL.
+pub(crate) fn parse_socket_address(url: &str) -> Result<&str> {
+    url.strip_prefix("http://")
+        .or_else(|| url.strip_prefix("https://"))
+        .map(|rest| rest.trim_end_matches('/'))
+        .filter(|address| {
+            address
+                .rsplit_once(':')
+                .is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok())
+        })
+        .ok_or_else(|| {
+            Error::invalid_argument(format!(
+                "url {url:?} is not of the form http://HOST:PORT or https://HOST:PORT"
+            ))
+        })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parses_only_urls_with_a_scheme_and_a_port() {
+        assert_eq!(parse_socket_address("http://a.b:1/"), Ok("a.b:1"));
+        assert_eq!(parse_socket_address("https://[::1]:80"), Ok("[::1]:80"));
+        for url in ["a:1", "http://a", "http://:1", "http://a:1/path"] {
+            assert!(parse_socket_address(url).is_err(), "{url}");
+        }
+    }
+
+    #[test]
+    fn node_ids_round_trip() {
+        assert_eq!(parse_node_id(&format_node_id(11)), Ok(11));
+        assert!(parse_node_id("11").is_err());
+    }
+}

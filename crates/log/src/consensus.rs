@@ -1,0 +1,289 @@
+//! One running instance of Raft, behind the rejoin rule.
+//!
+//! Every vote and every append passes through this module, including this node's votes for
+//! itself, so Raft sees a recovering replica as one that is down.
+
+use std::io;
+use std::sync::Arc;
+
+use openraft::SnapshotPolicy;
+use openraft::async_runtime::WatchReceiver;
+use openraft::errors::RaftError;
+use openraft::raft::AppendError;
+use parking_lot::Mutex;
+use tidegate_core::Timestamp;
+use tokio::sync::{Notify, watch};
+
+use crate::catch_up::CatchUpTarget;
+use crate::context::Context;
+use crate::raft_network::NetworkFactory;
+use crate::raft_types::{
+    AppendRequest, LogId, Raft, StoredMembership, Types, Vote, VoteRequest, VoteResponse, get_term,
+    to_position,
+};
+use crate::rejoin::{MemberReport, Refusal, Rejoin, get_epoch};
+use crate::state_machine::{Applier, StateMachine, get_checkpoint_state};
+use crate::status::RecoveryCause;
+use crate::transport::{NodeDescription, RequestError, Response};
+use crate::wal::{Wal, WalGuard, WalOptions};
+
+const HEARTBEAT_INTERVAL_MS: u64 = 100;
+/// A follower campaigns after the leader's lease, which lasts the maximum, plus a random time in
+/// this range: 600 to 800 ms after the last message.
+const ELECTION_TIMEOUT_MS: std::ops::Range<u64> = 200..400;
+const SEGMENTS_PER_RETENTION: u64 = 8;
+const SEGMENT_BYTES: std::ops::RangeInclusive<u64> = 64 << 10..=64 << 20;
+
+/// The log files, opened and consistent with the row store.
+pub(crate) struct OpenLog {
+    pub(crate) wal: Wal,
+    pub(crate) guard: WalGuard,
+}
+
+impl OpenLog {
+    /// Blocks on the disk.
+    pub(crate) fn open(
+        context: &Context,
+        applier: &Applier,
+        is_verifying_all: bool,
+    ) -> io::Result<Self> {
+        let segment_bytes = context.config.retention_bytes / SEGMENTS_PER_RETENTION;
+        let open_wal = || {
+            Wal::open(WalOptions {
+                directory: context.config.directory.clone(),
+                segment_bytes: segment_bytes.clamp(*SEGMENT_BYTES.start(), *SEGMENT_BYTES.end()),
+                checkpoint: get_checkpoint_state(&context.store)?.last_applied,
+                is_verifying_all,
+                can_discard_entries: context.iter_peer_seeds().next().is_some(),
+                faults: context.faults.subscribe(),
+            })
+        };
+        let (mut wal, mut guard) = open_wal()?;
+        // The store may have applied committed entries that the failed disk never took.
+        if !wal.contains(applier.get_last_applied()) {
+            drop(guard);
+            applier.write_checkpoint()?;
+            (wal, guard) = open_wal()?;
+        }
+        match (wal.get_cluster_id(), context.identity.get_cluster_id()) {
+            (Some(cluster_id), _) if !context.identity.adopt_cluster_id(cluster_id) => {
+                let message = "the log and the row checkpoint belong to different clusters";
+                return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+            }
+            (None, Some(cluster_id)) => wal.set_cluster_id(cluster_id),
+            _ => {}
+        }
+        // Raft requires a vote as new as the log, but a checkpoint can outlive the log files.
+        let last_term = wal.get_last_log_id().as_ref().map(get_term);
+        if last_term > wal.get_vote().map(|vote| vote.leader_id.term) {
+            wal.set_vote(Vote::new(last_term.unwrap_or(0), context.get_replica()));
+        }
+        Ok(Self { wal, guard })
+    }
+
+    /// Opens the log after a failure, verifying every entry.
+    pub(crate) async fn reopen(context: &Arc<Context>, applier: &Arc<Applier>) -> io::Result<Self> {
+        let (context, applier) = (context.clone(), applier.clone());
+        tokio::task::spawn_blocking(move || Self::open(&context, &applier, true)).await?
+    }
+}
+
+pub(crate) struct Consensus {
+    pub(crate) raft: Raft,
+    pub(crate) wal: Wal,
+    pub(crate) applier: Arc<Applier>,
+    pub(crate) rejoin: Arc<Mutex<Rejoin>>,
+    pub(crate) catch_up_target: watch::Sender<Option<CatchUpTarget>>,
+    pub(crate) restart_requested: Notify,
+}
+
+impl Consensus {
+    /// Applies the entries that are known to be committed, and starts Raft as a recovering node.
+    pub(crate) async fn start(
+        context: &Arc<Context>,
+        applier: Arc<Applier>,
+        wal: Wal,
+    ) -> io::Result<Self> {
+        let config = openraft::Config {
+            heartbeat_interval: HEARTBEAT_INTERVAL_MS,
+            election_timeout_min: ELECTION_TIMEOUT_MS.start,
+            election_timeout_max: ELECTION_TIMEOUT_MS.end,
+            enable_pre_vote: Some(true),
+            // Admission enables elections.
+            enable_elect: false,
+            enable_leader_restore: Some(false),
+            // The rejoin rule makes it safe for a follower to come back with a shorter log.
+            allow_log_reversion: Some(true),
+            // The retention task decides when to checkpoint and to purge.
+            snapshot_policy: SnapshotPolicy::Never,
+            max_in_snapshot_log_to_keep: u64::MAX,
+            broadcast_submitted_on_append: Some(true),
+            ..Default::default()
+        };
+        let rejoin = Arc::new(Mutex::new(Rejoin::new(context.get_replica())));
+        let raft = Raft::new(
+            context.get_replica(),
+            Arc::new(config.validate().map_err(io::Error::other)?),
+            NetworkFactory::new(context.clone(), rejoin.clone()),
+            wal.clone(),
+            StateMachine::new(applier.clone()),
+        );
+        Ok(Self {
+            raft: raft.await.map_err(io::Error::other)?,
+            wal,
+            applier,
+            rejoin,
+            catch_up_target: watch::Sender::new(None),
+            restart_requested: Notify::new(),
+        })
+    }
+
+    /// Returns the last entry that this node has and knows to be committed.
+    pub(crate) fn get_committed(&self) -> Option<LogId> {
+        self.raft.metrics().borrow_watched().local_committed
+    }
+
+    /// Joins `cluster_id` unless the node has a cluster. Returns whether it now belongs to it.
+    pub(crate) fn adopt_cluster_id(&self, context: &Context, cluster_id: u64) -> bool {
+        let is_member = context.identity.adopt_cluster_id(cluster_id);
+        if is_member {
+            self.wal.set_cluster_id(cluster_id);
+        }
+        is_member
+    }
+
+    pub(crate) async fn describe(
+        &self,
+        context: &Context,
+    ) -> Result<NodeDescription, RequestError> {
+        let fence_term = self.wal.get_fence_term();
+        let state = self.raft.with_raft_state(move |state| {
+            let membership = state.membership_state.effective();
+            let report = MemberReport {
+                term: state.vote_ref().leader_id.term.max(fence_term),
+                last_log: state.log_ids.last().copied().map(to_position),
+                voters: membership.voter_ids().collect(),
+            };
+            (report, StoredMembership::clone(membership))
+        });
+        let (report, membership) = state.await.map_err(|_| RequestError::Recovering)?;
+        Ok(NodeDescription {
+            member: context.config.member.clone(),
+            cluster_id: context.identity.get_cluster_id(),
+            report,
+            membership,
+            leader: context.view.borrow().leader,
+            has_data: context.store.get_applied_timestamp() > Timestamp::ZERO,
+        })
+    }
+
+    pub(crate) async fn handle_append(
+        &self,
+        context: &Context,
+        request: AppendRequest,
+    ) -> Result<Response, RequestError> {
+        let entry_ids = request.entries.iter().map(|entry| entry.log_id);
+        let log_ids = request.prev_log_id.into_iter().chain(entry_ids);
+        self.check_history(context, request.vote, log_ids)?;
+        let decision = self.rejoin.lock().check_append(request.vote.leader_id.term);
+        let result = match decision {
+            Ok(()) => self.raft.append_entries(request).await,
+            Err(Refusal::Fenced { term }) => {
+                return Ok(Response::HigherVote(Vote::new(term, context.get_replica())));
+            }
+            // The node acknowledges nothing, but learns the leader, which it asks to rejoin.
+            Err(Refusal::Recovering) => {
+                let heartbeat = make_heartbeat(request.vote, None);
+                match self.raft.append_entries(heartbeat).await {
+                    result @ Ok(Err(AppendError::HigherVote(_))) => result,
+                    _ => return Err(RequestError::Recovering),
+                }
+            }
+        };
+        Ok(Response::from_append_result(
+            result.map_err(refuse_when_stopped)?,
+        ))
+    }
+
+    pub(crate) async fn handle_vote(
+        &self,
+        context: &Context,
+        request: VoteRequest,
+        is_pre_vote: bool,
+    ) -> Result<VoteResponse, RequestError> {
+        if let Some(rejection) = check_vote(context, &self.rejoin, &request)? {
+            return Ok(rejection);
+        }
+        let response = match is_pre_vote {
+            true => self.raft.pre_vote(request).await,
+            false => self.raft.vote(request).await,
+        };
+        response.map_err(refuse_when_stopped)
+    }
+
+    /// Fails, now and forever, if `log_ids` from the leader `vote` contradict entries that this
+    /// node has committed. That happens only in an epoch that began without this node.
+    pub(crate) fn check_history(
+        &self,
+        context: &Context,
+        vote: Vote,
+        mut log_ids: impl Iterator<Item = LogId>,
+    ) -> Result<(), RequestError> {
+        if get_epoch(vote.leader_id.term) > context.identity.get_applied_epoch()
+            && let Some(committed) = self.get_committed()
+        {
+            let is_contradiction = |log_id: LogId| {
+                let own_log_id = self.wal.get_log_id(log_id.index);
+                log_id.index <= committed.index
+                    && (log_id > committed || own_log_id.is_some_and(|own| own != log_id))
+            };
+            if log_ids.any(is_contradiction) {
+                context.set_recovery_cause(Some(RecoveryCause::Diverged));
+            }
+        }
+        check_not_diverged(context)
+    }
+}
+
+/// Applies the rejoin rule to a vote of this node, for itself or for another candidate. Returns
+/// the rejection to give the candidate, if any, which makes it advance past the fence's term.
+pub(crate) fn check_vote(
+    context: &Context,
+    rejoin: &Mutex<Rejoin>,
+    request: &VoteRequest,
+) -> Result<Option<VoteResponse>, RequestError> {
+    check_not_diverged(context)?;
+    let last_log = request.last_log_id.map(to_position);
+    match rejoin
+        .lock()
+        .check_vote(request.vote.leader_id.term, last_log)
+    {
+        Ok(()) => Ok(None),
+        Err(Refusal::Recovering) => Err(RequestError::Recovering),
+        Err(Refusal::Fenced { term }) => {
+            let vote = Vote::new(term, context.get_replica());
+            Ok(Some(VoteResponse::new(vote, None, false)))
+        }
+    }
+}
+
+/// Returns a request with no entries, which asks whether the follower has `committed`.
+pub(crate) fn make_heartbeat(vote: Vote, committed: Option<LogId>) -> AppendRequest {
+    AppendRequest {
+        vote,
+        prev_log_id: committed,
+        entries: Vec::new(),
+        leader_commit: committed,
+    }
+}
+
+fn check_not_diverged(context: &Context) -> Result<(), RequestError> {
+    match context.get_recovery_cause() {
+        Some(RecoveryCause::Diverged) => Err(RequestError::Recovering),
+        _ => Ok(()),
+    }
+}
+
+fn refuse_when_stopped(_error: RaftError<Types>) -> RequestError {
+    RequestError::Recovering
+}

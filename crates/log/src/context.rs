@@ -1,0 +1,197 @@
+//! The state that the log's tasks and its public handle share for the life of the node.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
+
+use arc_swap::ArcSwapOption;
+use openraft::LogIdOptionExt;
+use openraft::async_runtime::WatchReceiver;
+use parking_lot::Mutex;
+use tidegate_store::Store;
+use tokio::sync::{Notify, watch};
+
+use crate::clock::ClusterClock;
+use crate::config::{LogConfig, ReplicaId};
+use crate::consensus::Consensus;
+use crate::faults::LogFaults;
+use crate::freshness::Freshness;
+use crate::gossip::Gossip;
+use crate::identity::Identity;
+use crate::queue::CommandQueue;
+use crate::rejoin::{get_epoch, get_first_term};
+use crate::service;
+use crate::status::{LogStatus, RecoveryCause, TransferProgress};
+use crate::transfer::CheckpointLeases;
+use crate::transport::{Lane, Peer, PeerError, PeerPool, PeerTls, Request, RequestError, Response};
+use crate::view::ClusterView;
+
+/// How long a replaced leader may still deliver the results of what it has committed.
+const LEADER_LOSS_GRACE: Duration = Duration::from_millis(100);
+
+pub(crate) struct Context {
+    pub(crate) config: LogConfig,
+    pub(crate) store: Arc<Store>,
+    pub(crate) tls: Option<PeerTls>,
+    pub(crate) faults: watch::Sender<LogFaults>,
+    pub(crate) identity: Identity,
+    pub(crate) clock: ClusterClock,
+    pub(crate) view: watch::Sender<ClusterView>,
+    pub(crate) gossip: Gossip,
+    pub(crate) freshness: Freshness,
+    pub(crate) queue: CommandQueue,
+    pub(crate) peers: PeerPool,
+    /// `None` while the log files are being opened.
+    pub(crate) consensus: ArcSwapOption<Consensus>,
+    /// Makes a recovering node ask its peers now.
+    pub(crate) admission_wakeup: Notify,
+    pub(crate) applied_command_count: AtomicU64,
+    pub(crate) checkpoint_leases: CheckpointLeases,
+    pub(crate) transfer_progress: Mutex<Option<TransferProgress>>,
+    recovery_cause: Mutex<Option<RecoveryCause>>,
+}
+
+impl Context {
+    pub(crate) fn new(config: LogConfig, store: Arc<Store>) -> io::Result<Self> {
+        (config.validate()).map_err(|e| io::Error::new(io::ErrorKind::InvalidInput, e.message))?;
+        let tls = config.cluster_secret.as_ref().map(PeerTls::new).transpose();
+        let faults = watch::Sender::default();
+        let view = watch::Sender::default();
+        Ok(Self {
+            store,
+            tls: tls.map_err(io::Error::other)?,
+            identity: Identity::default(),
+            clock: ClusterClock::new(faults.subscribe()),
+            gossip: Gossip::new(config.member.replica, view.subscribe()),
+            freshness: Freshness::default(),
+            queue: CommandQueue::default(),
+            peers: PeerPool::default(),
+            consensus: ArcSwapOption::empty(),
+            admission_wakeup: Notify::new(),
+            applied_command_count: AtomicU64::new(0),
+            checkpoint_leases: CheckpointLeases::default(),
+            transfer_progress: Mutex::new(None),
+            recovery_cause: Mutex::new(Some(RecoveryCause::Starting)),
+            config,
+            faults,
+            view,
+        })
+    }
+
+    pub(crate) fn get_replica(&self) -> ReplicaId {
+        self.config.member.replica
+    }
+
+    /// Returns the seeds other than this node.
+    pub(crate) fn iter_peer_seeds(&self) -> impl Iterator<Item = &String> {
+        (self.config.seed_urls.iter()).filter(|url| **url != self.config.member.url)
+    }
+
+    pub(crate) fn get_peer(self: &Arc<Self>, replica: ReplicaId) -> Option<Peer> {
+        let view = self.view.borrow();
+        Some(Peer::from_member(self, view.get_member(replica)?))
+    }
+
+    pub(crate) fn get_recovery_cause(&self) -> Option<RecoveryCause> {
+        self.recovery_cause.lock().clone()
+    }
+
+    /// Sets the cause, unless the node has diverged, which is permanent.
+    pub(crate) fn set_recovery_cause(&self, cause: Option<RecoveryCause>) {
+        let mut current = self.recovery_cause.lock();
+        if *current == cause || *current == Some(RecoveryCause::Diverged) {
+            return;
+        }
+        match &cause {
+            None => tracing::info!("rejoined the cluster"),
+            Some(cause @ (RecoveryCause::StorageFailure(_) | RecoveryCause::Diverged)) => {
+                tracing::error!(%cause, "not voting");
+            }
+            Some(cause) => tracing::debug!(%cause, "not voting"),
+        }
+        self.gossip.set_is_voter(cause.is_none());
+        *current = cause;
+    }
+
+    pub(crate) async fn wait_for_leader(&self) -> ReplicaId {
+        let view = self.wait_for_view(|view| view.leader.is_some()).await;
+        view.leader.expect("the view was awaited for its leader")
+    }
+
+    /// Waits until a request to `leader` should be given up.
+    pub(crate) async fn wait_for_leader_loss(&self, leader: ReplicaId) {
+        loop {
+            self.wait_for_view(|view| view.leader != Some(leader)).await;
+            tokio::time::sleep(LEADER_LOSS_GRACE).await;
+            if self.view.borrow().leader != Some(leader) {
+                return;
+            }
+        }
+    }
+
+    pub(crate) async fn wait_for_view(&self, is_met: impl Fn(&ClusterView) -> bool) -> ClusterView {
+        let mut view = self.view.subscribe();
+        let view = view.wait_for(is_met).await;
+        view.expect("the context holds the sender").clone()
+    }
+
+    /// Sends `request` to the leader, which may be this node.
+    pub(crate) async fn call_leader(
+        self: &Arc<Self>,
+        lane: Lane,
+        request: Request,
+        timeout: Duration,
+    ) -> Result<Response, PeerError> {
+        let leader = self.view.borrow().leader.ok_or(RequestError::NotLeader)?;
+        let call = async {
+            if leader == self.get_replica() {
+                return Ok(service::handle_request(self, request).await?);
+            }
+            let peer = self.get_peer(leader).ok_or(RequestError::NotLeader)?;
+            peer.call(lane, request, timeout).await
+        };
+        tokio::select! {
+            biased;
+            response = call => response,
+            () = self.wait_for_leader_loss(leader) => Err(PeerError::NoResponse),
+        }
+    }
+
+    pub(crate) fn get_status(&self) -> LogStatus {
+        let view = self.view.borrow().clone();
+        let replica = self.get_replica();
+        let recovery_cause = self
+            .get_recovery_cause()
+            .or(match view.get_member(replica) {
+                None => Some(RecoveryCause::NotMember),
+                Some(_) if !view.is_voter(replica) => Some(RecoveryCause::CatchingUp),
+                Some(_) => None,
+            });
+        let mut members = view.list_members();
+        // A one-replica database may have been restarted at another address.
+        members.retain(|member| member.replica != replica);
+        members.push(self.config.member.clone());
+        members.sort_by_key(|member| member.replica);
+        let mut status = LogStatus {
+            members,
+            leader: view.leader,
+            term: 0,
+            is_voter: recovery_cause.is_none(),
+            recovery_cause,
+            transfer: self.transfer_progress.lock().clone(),
+            unapplied_entry_count: 0,
+            log_bytes: 0,
+            pending_write_bytes: self.queue.get_size() as u64,
+        };
+        if let Some(consensus) = self.consensus.load_full() {
+            status.log_bytes = consensus.wal.count_bytes_after(None);
+            let metrics = consensus.raft.metrics();
+            let metrics = metrics.borrow_watched();
+            status.term = metrics.current_term - get_first_term(get_epoch(metrics.current_term));
+            status.unapplied_entry_count = (metrics.cluster_committed.next_index())
+                .saturating_sub(metrics.last_applied.next_index());
+        }
+        status
+    }
+}

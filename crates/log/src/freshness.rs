@@ -1,0 +1,155 @@
+//! Proves how fresh a watermark is without comparing clocks.
+//!
+//! The leader answers a confirmation request with its commit timestamp, after a quorum has shown
+//! that it still leads. The answer covers every write acknowledged before the request was sent. A
+//! watermark that covers it is therefore no older than the request, on this node's boot clock.
+
+use std::mem;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use arc_swap::ArcSwap;
+use parking_lot::Mutex;
+use tidegate_core::{Error, ErrorCode, Result, Timestamp};
+use tokio::sync::{Notify, oneshot};
+
+use crate::clock::read_boot_time;
+use crate::context::Context;
+use crate::transport::{Lane, Request, Response};
+
+const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
+const RETRY_INTERVAL: Duration = Duration::from_millis(20);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// Of proofs closer together than this, only the newest is kept.
+const MIN_PROOF_SPACING: Duration = Duration::from_millis(100);
+const MAX_PROOF_COUNT: usize = 256;
+
+#[derive(Clone, Copy)]
+struct Proof {
+    /// When the request was sent, on the boot clock.
+    requested_at: Duration,
+    timestamp: Timestamp,
+}
+
+#[derive(Default)]
+pub(crate) struct Freshness {
+    /// Oldest first.
+    proofs: ArcSwap<Vec<Proof>>,
+    waiters: Mutex<Vec<oneshot::Sender<Timestamp>>>,
+    waiter_added: Notify,
+}
+
+impl Freshness {
+    pub(crate) fn get_floor(&self, max_staleness: Duration) -> Option<Timestamp> {
+        self.find_proof_since(read_boot_time().saturating_sub(max_staleness))
+    }
+
+    pub(crate) async fn confirm(&self, deadline: Instant) -> Result<Timestamp> {
+        let (sender, receiver) = oneshot::channel();
+        self.waiters.lock().push(sender);
+        self.waiter_added.notify_one();
+        match tokio::time::timeout_at(deadline.into(), receiver).await {
+            Ok(Ok(timestamp)) => Ok(timestamp),
+            _ => Err(Error::new(
+                ErrorCode::NotReady,
+                "no leader confirmed the commit position within the timeout",
+            )),
+        }
+    }
+
+    fn find_proof_since(&self, earliest: Duration) -> Option<Timestamp> {
+        let proofs = self.proofs.load();
+        let index = proofs.partition_point(|proof| proof.requested_at < earliest);
+        proofs.get(index).map(|proof| proof.timestamp)
+    }
+
+    /// Only the log's thread calls this, so the update does not race.
+    fn record_proof(&self, proof: Proof) {
+        let mut proofs = Vec::clone(&self.proofs.load());
+        match proofs[..] {
+            [.., last] if last.requested_at >= proof.requested_at => return,
+            [.., earlier, last] if last.requested_at - earlier.requested_at < MIN_PROOF_SPACING => {
+                proofs.pop();
+            }
+            _ => {}
+        }
+        proofs.push(proof);
+        proofs.drain(..proofs.len().saturating_sub(MAX_PROOF_COUNT));
+        self.proofs.store(Arc::new(proofs));
+    }
+}
+
+/// Renews the proof periodically.
+pub(crate) async fn renew_proofs(context: Arc<Context>) {
+    let mut is_urgent = true;
+    loop {
+        context.wait_for_leader().await;
+        is_urgent = request_proof(&context, is_urgent).await.is_none();
+        let interval = if is_urgent {
+            RETRY_INTERVAL * 5
+        } else {
+            RENEWAL_INTERVAL
+        };
+        tokio::time::sleep(interval).await;
+    }
+}
+
+/// Answers each waiter with a request that is sent after the waiter arrived.
+pub(crate) async fn answer_waiters(context: Arc<Context>) {
+    let freshness = &context.freshness;
+    let mut waiters = Vec::new();
+    loop {
+        waiters.append(&mut freshness.waiters.lock());
+        waiters.retain(|waiter| !waiter.is_closed());
+        if waiters.is_empty() {
+            freshness.waiter_added.notified().await;
+        } else if let Some(timestamp) = request_proof(&context, true).await {
+            for waiter in mem::take(&mut waiters) {
+                // The waiter may have timed out.
+                let _ = waiter.send(timestamp);
+            }
+        } else {
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        }
+    }
+}
+
+async fn request_proof(context: &Arc<Context>, is_urgent: bool) -> Option<Timestamp> {
+    let requested_at = read_boot_time();
+    let request = Request::Confirm { is_urgent };
+    let response = context.call_leader(Lane::Control, request, REQUEST_TIMEOUT);
+    let Ok(Response::Confirmed(confirmation)) = response.await else {
+        return None;
+    };
+    // Until this node has applied the leader's epoch, its rows may be from a lost history.
+    if confirmation.epoch != context.identity.get_applied_epoch() {
+        return None;
+    }
+    context.freshness.record_proof(Proof {
+        requested_at,
+        timestamp: confirmation.timestamp,
+    });
+    Some(confirmation.timestamp)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_floor_is_the_oldest_proof_within_the_bound() {
+        let freshness = Freshness::default();
+        let find = |ms| freshness.find_proof_since(Duration::from_millis(ms));
+        assert_eq!(find(0), None);
+        for ms in (1_000..3_000).chain([1_500]) {
+            freshness.record_proof(Proof {
+                requested_at: Duration::from_millis(ms),
+                timestamp: Timestamp(ms),
+            });
+        }
+        assert_eq!(find(0), Some(Timestamp(1_000)));
+        assert_eq!(find(1_450), Some(Timestamp(1_500)));
+        assert_eq!(find(2_950), Some(Timestamp(2_999)));
+        assert_eq!(find(3_000), None);
+    }
+}

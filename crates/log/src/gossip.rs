@@ -1,0 +1,146 @@
+//! Spreads node reports on control messages, at no cost in messages.
+//!
+//! Every node attaches its own report. The leader, which exchanges heartbeats with all, attaches
+//! everyone's. Reports carry an age instead of a time, so clocks need not agree.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use crate::clock::read_boot_time;
+use crate::config::ReplicaId;
+use crate::status::{NodeReport, PeerReport};
+use crate::view::ClusterView;
+
+/// A member with no younger report is presumed to be down.
+pub(crate) const MAX_LIVE_REPORT_AGE: Duration = Duration::from_secs(2);
+
+/// A report on the wire.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GossipItem {
+    replica: ReplicaId,
+    is_voter: bool,
+    report: NodeReport,
+    age: Duration,
+}
+
+#[derive(Clone, Copy, Default)]
+struct StoredReport {
+    is_voter: bool,
+    report: NodeReport,
+    /// On the local boot clock.
+    sent_at: Duration,
+}
+
+pub(crate) struct Gossip {
+    replica: ReplicaId,
+    view: watch::Receiver<ClusterView>,
+    reports: Mutex<BTreeMap<ReplicaId, StoredReport>>,
+    are_most_indexes_behind: AtomicBool,
+}
+
+impl Gossip {
+    pub(crate) fn new(replica: ReplicaId, view: watch::Receiver<ClusterView>) -> Self {
+        Self {
+            replica,
+            view,
+            reports: Mutex::new(BTreeMap::from([(replica, StoredReport::default())])),
+            are_most_indexes_behind: AtomicBool::new(false),
+        }
+    }
+
+    pub(crate) fn set_local_report(&self, report: NodeReport) {
+        self.reports.lock().entry(self.replica).or_default().report = report;
+        self.update_overload();
+    }
+
+    pub(crate) fn set_is_voter(&self, is_voter: bool) {
+        self.reports
+            .lock()
+            .entry(self.replica)
+            .or_default()
+            .is_voter = is_voter;
+    }
+
+    /// Returns whether more than half of the members are up and report a lagging index.
+    pub(crate) fn are_most_indexes_behind(&self) -> bool {
+        self.are_most_indexes_behind.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn get_peer_reports(&self) -> Vec<PeerReport> {
+        let items = self.collect_items(|replica| replica != self.replica);
+        let view = self.view.borrow();
+        let convert = |item: GossipItem| {
+            Some(PeerReport {
+                member: view.get_member(item.replica)?.clone(),
+                is_voter: item.is_voter && view.is_voter(item.replica),
+                report: item.report,
+                age: item.age,
+            })
+        };
+        items.into_iter().filter_map(convert).collect()
+    }
+
+    /// Returns the other voters that are up and not recovering.
+    pub(crate) fn list_live_voters(&self) -> Vec<ReplicaId> {
+        let reports = self.get_peer_reports().into_iter();
+        let live = reports.filter(|peer| peer.is_voter && peer.age < MAX_LIVE_REPORT_AGE);
+        live.map(|peer| peer.member.replica).collect()
+    }
+
+    /// Returns the reports to attach to an outgoing message.
+    pub(crate) fn export(&self) -> Vec<GossipItem> {
+        let is_leader = self.view.borrow().leader == Some(self.replica);
+        self.collect_items(|replica| is_leader || replica == self.replica)
+    }
+
+    /// Keeps those of `items` that are newer than the stored reports.
+    pub(crate) fn import(&self, items: &[GossipItem]) {
+        let now = read_boot_time();
+        let mut reports = self.reports.lock();
+        for item in items.iter().filter(|item| item.replica != self.replica) {
+            let stored = reports.entry(item.replica).or_default();
+            let sent_at = now.saturating_sub(item.age);
+            if sent_at >= stored.sent_at {
+                *stored = StoredReport {
+                    is_voter: item.is_voter,
+                    report: item.report,
+                    sent_at,
+                };
+            }
+        }
+        drop(reports);
+        self.update_overload();
+    }
+
+    fn collect_items(&self, is_included: impl Fn(ReplicaId) -> bool) -> Vec<GossipItem> {
+        let now = read_boot_time();
+        let reports = self.reports.lock();
+        let included = reports.iter().filter(|(replica, _)| is_included(**replica));
+        let items = included.map(|(&replica, stored)| GossipItem {
+            replica,
+            is_voter: stored.is_voter,
+            report: stored.report,
+            age: match replica == self.replica {
+                true => Duration::ZERO,
+                false => now.saturating_sub(stored.sent_at),
+            },
+        });
+        items.collect()
+    }
+
+    fn update_overload(&self) {
+        let items = self.collect_items(|_| true);
+        let view = self.view.borrow();
+        let behind_count = (items.iter())
+            .filter(|item| item.report.is_index_behind && item.age < MAX_LIVE_REPORT_AGE)
+            .filter(|item| view.is_voter(item.replica))
+            .count();
+        let is_overloaded = behind_count > view.membership.voter_ids().count() / 2;
+        (self.are_most_indexes_behind).store(is_overloaded, Ordering::Relaxed);
+    }
+}

@@ -1,0 +1,186 @@
+//! The public handle of a node's log.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use tidegate_core::{ClusterIdentity, Error, Result, Timestamp};
+use tidegate_store::StoreWriter;
+
+use crate::config::{LogConfig, ReplicaId};
+use crate::context::Context;
+use crate::faults::LogFaults;
+use crate::runtime::LogThread;
+use crate::status::{LogStatus, NodeReport, PeerReport};
+use crate::transport::MembershipChange;
+use crate::{admin, membership, transport};
+
+/// One node's part of the replicated log.
+///
+/// The log runs on its own thread, so the handle works from any runtime. Clones share the log,
+/// which stops when [`Self::shutdown`] is called or the last clone is dropped.
+#[derive(Clone)]
+pub struct ReplicatedLog {
+    context: Arc<Context>,
+    thread: Arc<LogThread>,
+}
+
+impl ReplicatedLog {
+    /// Opens the log and starts it. Stored entries are applied to `store_writer` in the
+    /// background.
+    pub fn start(config: LogConfig, store_writer: StoreWriter) -> std::io::Result<Self> {
+        let context = Arc::new(Context::new(config, store_writer.get_store().clone())?);
+        let thread = Arc::new(LogThread::start(context.clone(), store_writer)?);
+        Ok(Self { context, thread })
+    }
+
+    /// Takes over a connection whose first byte, still unread, is [`crate::PEER_PREAMBLE`].
+    pub fn accept_peer_connection(&self, stream: std::net::TcpStream) {
+        let context = self.context.clone();
+        self.thread.spawn(transport::serve(context, stream));
+    }
+
+    /// Queues `command`, an encoded [`tidegate_core::Command`], and returns its future result.
+    ///
+    /// `Ok` means that a quorum has flushed the command. The future completes by `deadline`:
+    /// `UNAVAILABLE` and `OVERLOADED` mean that the command was not applied and never will be,
+    /// and `OUTCOME_UNKNOWN` that it may be. Dropping the future does not withdraw the command.
+    pub fn propose(
+        &self,
+        command: Bytes,
+        deadline: Instant,
+    ) -> impl Future<Output = Result<Timestamp>> + Send + use<> {
+        let receiver = if self.context.gossip.are_most_indexes_behind() {
+            Err(Error::overloaded(
+                "the indexes of most replicas are behind the log",
+                100,
+            ))
+        } else {
+            self.context.queue.push_command(command, deadline)
+        };
+        async move {
+            receiver?.await.unwrap_or_else(|_| {
+                Err(Error::outcome_unknown(
+                    "the node stopped before the write's result was known",
+                ))
+            })
+        }
+    }
+
+    /// Returns a timestamp at or above that of every write acknowledged before this call, or
+    /// `NOT_READY` if no leader confirms one by `deadline`. Concurrent calls share one request.
+    pub async fn confirm_commit_timestamp(&self, deadline: Instant) -> Result<Timestamp> {
+        self.context.freshness.confirm(deadline).await
+    }
+
+    /// Returns the lowest watermark that is proven to be at most `max_staleness` old, or `None`
+    /// if this node has no confirmation that recent.
+    ///
+    /// The log renews the proof twice a second. [`Self::confirm_commit_timestamp`] renews it too.
+    pub fn get_freshness_floor(&self, max_staleness: Duration) -> Option<Timestamp> {
+        self.context.freshness.get_floor(max_staleness)
+    }
+
+    /// Returns the identity to put in new tokens, or `None` until the node belongs to a cluster.
+    /// Call it after the read or write whose timestamp goes in the token.
+    pub fn get_cluster_identity(&self) -> Option<ClusterIdentity> {
+        self.context.identity.get()
+    }
+
+    /// Checks that a token with `identity` and `timestamp` belongs to this node's history.
+    ///
+    /// Returns `INVALID_TOKEN` for another cluster's token, or one beyond the log that a later
+    /// epoch recovered, and `NOT_READY` if this node has not reached the token's epoch. A read
+    /// must call it again after waiting for a watermark, because an epoch may have begun.
+    pub fn check_token(&self, identity: ClusterIdentity, timestamp: Timestamp) -> Result<()> {
+        self.context.identity.check_token(identity, timestamp)
+    }
+
+    /// Returns the leader, if this node has heard from it recently.
+    pub fn get_leader(&self) -> Option<ReplicaId> {
+        self.context.view.borrow().leader
+    }
+
+    /// Returns the state of this node's log. It needs no peer.
+    pub fn get_status(&self) -> LogStatus {
+        self.context.get_status()
+    }
+
+    /// Sets the report that peers receive with the next heartbeats, about every 100 ms.
+    pub fn set_local_report(&self, report: NodeReport) {
+        self.context.gossip.set_local_report(report);
+    }
+
+    /// Returns the newest report of each other member that has sent one.
+    pub fn get_peer_reports(&self) -> Vec<PeerReport> {
+        self.context.gossip.get_peer_reports()
+    }
+
+    /// Replaces this node's injected faults.
+    pub fn set_faults(&self, faults: LogFaults) {
+        self.context.faults.send_replace(faults);
+    }
+
+    /// Founds a cluster of the running nodes at `member_urls`, which must include this one, and
+    /// returns once it accepts writes.
+    ///
+    /// Repeating the call with the same members succeeds. It fails if any of the nodes belongs
+    /// to another cluster.
+    pub async fn found_cluster(&self, member_urls: Vec<String>) -> Result<()> {
+        let context = self.context.clone();
+        self.thread
+            .run(admin::found_cluster(context, member_urls))
+            .await
+    }
+
+    /// Adds the running node at `url` and returns once it has caught up and votes. If its replica
+    /// number is a member already and that member is stopped, the node takes over from it.
+    pub async fn add_member(&self, url: String) -> Result<()> {
+        self.change_membership(MembershipChange::Add { url }).await
+    }
+
+    /// Removes `replica`, which may be stopped or the leader.
+    pub async fn remove_member(&self, replica: ReplicaId) -> Result<()> {
+        self.change_membership(MembershipChange::Remove { replica })
+            .await
+    }
+
+    /// Exchanges `replica` for the running node at `url` in one step, once that has caught up.
+    pub async fn replace_member(&self, replica: ReplicaId, url: String) -> Result<()> {
+        self.change_membership(MembershipChange::Replace { replica, url })
+            .await
+    }
+
+    /// Recovers from a majority outage without the reports of `replicas`, and returns the new
+    /// epoch. Writes that only those members still have are lost.
+    ///
+    /// It is refused unless `replicas` are exactly the members that do not answer, the others
+    /// are a quorum, and there is no leader.
+    pub async fn proceed_without(&self, replicas: BTreeSet<ReplicaId>) -> Result<u32> {
+        let context = self.context.clone();
+        self.thread
+            .run(admin::proceed_without(context, replicas))
+            .await
+    }
+
+    /// Hands leadership to another replica if this node leads. It takes at most a second.
+    pub async fn hand_over_leadership(&self) {
+        let context = self.context.clone();
+        // An error means that the log has stopped, and then this node does not lead.
+        let _ = self.thread.run(admin::hand_over_leadership(context)).await;
+    }
+
+    /// Hands over leadership, stops the log and releases the store's writer.
+    pub async fn shutdown(&self) {
+        self.hand_over_leadership().await;
+        self.thread.stop().await;
+    }
+
+    async fn change_membership(&self, change: MembershipChange) -> Result<()> {
+        let context = self.context.clone();
+        self.thread
+            .run(membership::request_change(context, change))
+            .await
+    }
+}

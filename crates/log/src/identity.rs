@@ -1,0 +1,116 @@
+//! The cluster id and the history of epochs, which decide whether a token is valid.
+
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::{Arc, OnceLock};
+
+use arc_swap::ArcSwap;
+use serde::{Deserialize, Serialize};
+use tidegate_core::{ClusterIdentity, Error, ErrorCode, Result, Timestamp};
+
+/// The start of an epoch other than the first.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct EpochStart {
+    pub(crate) epoch: u32,
+    /// The last timestamp of the log that the epoch recovered.
+    pub(crate) recovered_timestamp: Timestamp,
+}
+
+#[derive(Default)]
+pub(crate) struct Identity {
+    cluster_id: OnceLock<u64>,
+    /// The applied epoch starts, oldest first.
+    epoch_starts: ArcSwap<Vec<EpochStart>>,
+    /// The newest epoch of any write result, which a lagging node sees before it applies it.
+    result_epoch: AtomicU32,
+}
+
+impl Identity {
+    pub(crate) fn get(&self) -> Option<ClusterIdentity> {
+        Some(ClusterIdentity {
+            cluster_id: self.get_cluster_id()?,
+            epoch: (self.get_applied_epoch()).max(self.result_epoch.load(Ordering::Acquire)),
+        })
+    }
+
+    pub(crate) fn get_cluster_id(&self) -> Option<u64> {
+        self.cluster_id.get().copied()
+    }
+
+    /// Joins `cluster_id` unless the node has a cluster. Returns whether it now belongs to it.
+    pub(crate) fn adopt_cluster_id(&self, cluster_id: u64) -> bool {
+        *self.cluster_id.get_or_init(|| cluster_id) == cluster_id
+    }
+
+    pub(crate) fn get_applied_epoch(&self) -> u32 {
+        self.epoch_starts
+            .load()
+            .last()
+            .map_or(0, |start| start.epoch)
+    }
+
+    pub(crate) fn set_epoch_starts(&self, epoch_starts: &[EpochStart]) {
+        self.epoch_starts.store(Arc::new(epoch_starts.to_vec()));
+    }
+
+    pub(crate) fn record_result_epoch(&self, epoch: u32) {
+        self.result_epoch.fetch_max(epoch, Ordering::AcqRel);
+    }
+
+    pub(crate) fn check_token(&self, token: ClusterIdentity, timestamp: Timestamp) -> Result<()> {
+        let Some(cluster_id) = self.get_cluster_id() else {
+            let message = "the node has not joined a cluster yet";
+            return Err(Error::new(ErrorCode::NotReady, message));
+        };
+        if token.cluster_id != cluster_id {
+            let message = format!(
+                "token is from cluster {:016x}; this is cluster {cluster_id:016x}",
+                token.cluster_id
+            );
+            return Err(Error::new(ErrorCode::InvalidToken, message));
+        }
+        if token.epoch > self.get_applied_epoch() {
+            let message = format!("the node has not reached the token's epoch {}", token.epoch);
+            return Err(Error::new(ErrorCode::NotReady, message));
+        }
+        let epoch_starts = self.epoch_starts.load();
+        match epoch_starts.iter().find(|start| start.epoch > token.epoch) {
+            Some(start) if timestamp > start.recovered_timestamp => {
+                let message = format!(
+                    "token has timestamp {timestamp}, but epoch {} recovered the log only up to {}",
+                    start.epoch, start.recovered_timestamp
+                );
+                Err(Error::new(ErrorCode::InvalidToken, message))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn accepts_only_tokens_of_its_own_history() {
+        let identity = Identity::default();
+        let check = |cluster_id, epoch, timestamp| {
+            let token = ClusterIdentity { cluster_id, epoch };
+            let result = identity.check_token(token, Timestamp(timestamp));
+            result.err().map(|error| error.code)
+        };
+        assert_eq!(check(7, 0, 1), Some(ErrorCode::NotReady));
+        assert!(identity.adopt_cluster_id(7));
+        assert!(!identity.adopt_cluster_id(8));
+        assert_eq!(check(8, 0, 1), Some(ErrorCode::InvalidToken));
+        assert_eq!(check(7, 0, 101), None);
+        assert_eq!(check(7, 1, 101), Some(ErrorCode::NotReady));
+
+        identity.set_epoch_starts(&[EpochStart {
+            epoch: 1,
+            recovered_timestamp: Timestamp(100),
+        }]);
+        assert_eq!(check(7, 0, 100), None);
+        assert_eq!(check(7, 0, 101), Some(ErrorCode::InvalidToken));
+        assert_eq!(check(7, 1, 101), None);
+    }
+}

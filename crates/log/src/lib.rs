@@ -1,0 +1,54 @@
+//! The replicated commit log.
+//!
+//! One Raft group (openraft), in which every replica votes, orders all commands. A node accepts a
+//! command, batches it with others and sends the batch to the leader. The leader appends it as one
+//! entry with a proposed timestamp. Every replica applies committed entries to its row store,
+//! which gives each command max(previous + 1, proposed).
+//!
+//! # Guarantees
+//!
+//! - A command is acknowledged only after a quorum has flushed it to disk.
+//! - Timestamps rise in log order, whatever the clocks do.
+//! - After any restart a replica counts toward no election, commit or read confirmation until
+//!   [`rejoin`] admits it, so a minority may lose or roll back their disks.
+//! - The log is truncated only behind a durable row checkpoint.
+//!
+//! # Threads
+//!
+//! One thread runs Raft and all peer connections. A second writes and flushes the log files, and
+//! a blocking pool applies entries, so neither a slow disk nor a large write delays heartbeats.
+
+mod admin;
+mod admission;
+mod batch;
+mod catch_up;
+mod clock;
+mod config;
+mod consensus;
+mod context;
+mod faults;
+mod freshness;
+mod gossip;
+mod handle;
+mod identity;
+mod membership;
+mod proposer;
+mod queue;
+mod raft_network;
+mod raft_types;
+pub mod rejoin;
+mod retention;
+mod runtime;
+mod service;
+mod state_machine;
+mod status;
+mod transfer;
+mod transport;
+mod view;
+mod wal;
+
+pub use config::{ClusterSecret, LogConfig, Member, ReplicaId, format_node_id, parse_node_id};
+pub use faults::LogFaults;
+pub use handle::ReplicatedLog;
+pub use status::{LogStatus, NodeReport, PeerReport, RecoveryCause, TransferProgress};
+pub use transport::PEER_PREAMBLE;

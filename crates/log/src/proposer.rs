@@ -1,0 +1,185 @@
+//! Turns queued commands into batches, and gives each to Raft or forwards it to the leader.
+//!
+//! A batch is sent again only if it certainly was not appended. Otherwise its commands fail with
+//! `OUTCOME_UNKNOWN`, so the log itself never duplicates a command.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use openraft::errors::{ClientWriteError, RaftError};
+use tidegate_core::Error;
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, sleep_until, timeout, timeout_at};
+
+use crate::batch::{CommandBatch, Pacer, join_parts};
+use crate::config::ReplicaId;
+use crate::context::Context;
+use crate::queue::Pending;
+use crate::raft_types::{CommandResults, Proposal};
+use crate::transport::{Connection, Lane, PeerError, Request, RequestError, Response};
+
+/// An idle leader appends a tick this often, so that watermarks follow the clock.
+const TICK_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_BATCHES_IN_FLIGHT: usize = 8;
+/// The pause before a refused batch is retried, and between deadline checks in a stalled queue.
+const RETRY_INTERVAL: Duration = Duration::from_millis(10);
+/// How long a forwarded batch may wait in the leader's queue, and then for its result.
+pub(crate) const FORWARD_TIMEOUT: Duration = Duration::from_secs(30);
+
+enum Outcome {
+    Applied(CommandResults),
+    /// The batch was not appended and can be sent again.
+    Refused,
+    Failed(Error),
+}
+
+/// Sends batches for as long as the log runs.
+pub(crate) async fn run_proposer(context: Arc<Context>) {
+    let queue = &context.queue;
+    let permits = Arc::new(Semaphore::new(MAX_BATCHES_IN_FLIGHT));
+    let mut pacer = Pacer::new(Instant::now());
+    let mut earliest_next_batch = Instant::now();
+    loop {
+        // Waiting out the interval first lets commands arrive without waking this thread.
+        if earliest_next_batch > Instant::now() {
+            let _ = timeout_at(earliest_next_batch.into(), queue.wait_for_full_batch()).await;
+        }
+        let is_tick = timeout(TICK_INTERVAL, queue.wait_for_command())
+            .await
+            .is_err();
+        let route = async {
+            let permit = permits.clone().acquire_owned().await;
+            (permit, context.wait_for_leader().await)
+        };
+        let Ok((permit, leader)) = timeout(RETRY_INTERVAL, route).await else {
+            queue.expire(Instant::now());
+            continue;
+        };
+        let now = Instant::now();
+        let is_leader = leader == context.get_replica();
+        let items = queue.take_batch(now, is_leader);
+        if items.is_empty() && !(is_tick && is_leader) {
+            continue;
+        }
+        let command_count = context.applied_command_count.load(Ordering::Relaxed);
+        earliest_next_batch = now + pacer.compute_interval(now, command_count);
+        let context = context.clone();
+        tokio::spawn(async move {
+            send_batch(&context, leader, items).await;
+            drop(permit);
+        });
+    }
+}
+
+async fn send_batch(context: &Arc<Context>, leader: ReplicaId, mut items: Vec<Pending>) {
+    let batch = join_parts(items.iter().map(|item| &item.part));
+    let outcome = if leader == context.get_replica() {
+        await_outcome(&mut items, append_batch(context, batch)).await
+    } else if let Some(connection) = connect_to_leader(context, leader, &items).await {
+        await_outcome(
+            &mut items,
+            forward_batch(context, leader, connection, batch),
+        )
+        .await
+    } else {
+        Outcome::Refused
+    };
+    match outcome {
+        Outcome::Applied(results) => {
+            let mut results = results.into_iter();
+            items
+                .into_iter()
+                .for_each(|item| item.complete(&mut results));
+        }
+        Outcome::Refused => {
+            sleep(RETRY_INTERVAL).await;
+            context.queue.requeue(items);
+        }
+        Outcome::Failed(error) => items.iter_mut().for_each(|item| item.fail(error.clone())),
+    }
+}
+
+/// Waits for `outcome`, failing each of `items` whose deadline passes meanwhile.
+async fn await_outcome(items: &mut [Pending], outcome: impl Future<Output = Outcome>) -> Outcome {
+    let mut outcome = pin!(outcome);
+    while let Some(deadline) = find_earliest_deadline(items) {
+        if let Ok(outcome) = timeout_at(deadline.into(), &mut outcome).await {
+            return outcome;
+        }
+        let now = Instant::now();
+        for item in items.iter_mut().filter(|item| item.deadline <= now) {
+            item.fail(Error::outcome_unknown(
+                "the write was not committed within the timeout; it may still be",
+            ));
+        }
+    }
+    outcome.await
+}
+
+fn find_earliest_deadline(items: &[Pending]) -> Option<Instant> {
+    let waiting = items.iter().filter(|item| item.waiter.is_some());
+    waiting.map(|item| item.deadline).min()
+}
+
+async fn append_batch(context: &Context, batch: CommandBatch) -> Outcome {
+    let Some(consensus) = context.consensus.load_full() else {
+        return Outcome::Refused;
+    };
+    let membership = context.view.borrow().membership.clone();
+    let timestamp = context.clock.propose_timestamp(membership.voter_ids());
+    let write = (consensus.raft).client_write(Proposal::Commands { timestamp, batch });
+    tokio::select! {
+        biased;
+        result = write => match result {
+            Ok(response) => Outcome::Applied(response.data),
+            Err(RaftError::APIError(ClientWriteError::ForwardToLeader(_))) => Outcome::Refused,
+            Err(_) => make_leader_lost_outcome(),
+        },
+        () = context.wait_for_leader_loss(context.get_replica()) => make_leader_lost_outcome(),
+    }
+}
+
+/// Gives up at the first deadline of `items`, which can then fail as certainly not applied.
+async fn connect_to_leader(
+    context: &Arc<Context>,
+    leader: ReplicaId,
+    items: &[Pending],
+) -> Option<Connection> {
+    let peer = context.get_peer(leader)?;
+    tokio::select! {
+        biased;
+        connection = peer.connect(Lane::Forwarding) => connection.ok(),
+        () = sleep_until(find_earliest_deadline(items)?.into()) => None,
+        () = context.wait_for_leader_loss(leader) => None,
+    }
+}
+
+async fn forward_batch(
+    context: &Context,
+    leader: ReplicaId,
+    connection: Connection,
+    batch: CommandBatch,
+) -> Outcome {
+    let response = tokio::select! {
+        biased;
+        response = connection.call(Request::Forward(batch), FORWARD_TIMEOUT) => response,
+        () = context.wait_for_leader_loss(leader) => Err(PeerError::NoResponse),
+    };
+    match response {
+        Ok(Response::Committed { epoch, results }) => {
+            context.identity.record_result_epoch(epoch);
+            Outcome::Applied(results)
+        }
+        Err(PeerError::Refused(RequestError::Failed(error))) => Outcome::Failed(error),
+        Err(PeerError::Refused(_) | PeerError::NotSent(_)) => Outcome::Refused,
+        Ok(_) | Err(PeerError::NoResponse) => make_leader_lost_outcome(),
+    }
+}
+
+fn make_leader_lost_outcome() -> Outcome {
+    Outcome::Failed(Error::outcome_unknown(
+        "the leader was lost before the write's result was known; the write may still commit",
+    ))
+}

@@ -1,0 +1,242 @@
+//! The bounded queue of commands that have not been sent to Raft or to the leader.
+//!
+//! A command that expires here was certainly not applied.
+
+use std::collections::VecDeque;
+use std::time::Instant;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tidegate_core::{Error, Result, Timestamp};
+use tokio::sync::{Notify, oneshot};
+
+use crate::batch::{BatchPart, CommandBatch};
+use crate::raft_types::CommandResults;
+use crate::transport::RequestError;
+
+/// A 32 MiB JSON request of one-digit components encodes to twice its size.
+pub(crate) const MAX_COMMAND_BYTES: usize = 96 << 20;
+/// A batch of this size is sent without waiting for more commands.
+const FULL_BATCH_BYTES: usize = 1 << 20;
+/// A queue of this size refuses further commands.
+const MAX_QUEUE_BYTES: usize = 64 << 20;
+/// The memory that a pending write takes besides its command.
+const PENDING_OVERHEAD_BYTES: usize = 256;
+const RETRY_AFTER_MS: u32 = 50;
+
+pub(crate) type BatchOutcome = std::result::Result<CommandResults, RequestError>;
+
+/// Who waits for a pending part.
+pub(crate) enum Waiter {
+    /// A caller on this node, with one command.
+    Local(oneshot::Sender<Result<Timestamp>>),
+    /// Another node, which retries by itself.
+    Remote(oneshot::Sender<BatchOutcome>),
+}
+
+/// Commands that wait for their results.
+pub(crate) struct Pending {
+    pub(crate) part: BatchPart,
+    pub(crate) deadline: Instant,
+    /// `None` once the waiter has been answered.
+    pub(crate) waiter: Option<Waiter>,
+}
+
+impl Pending {
+    /// Answers with the next results of the batch that held this part.
+    pub(crate) fn complete(self, results: &mut impl Iterator<Item = Result<Timestamp>>) {
+        let mut own_results = results.take(self.part.get_command_count());
+        // A send fails only if the waiter has stopped waiting.
+        match self.waiter {
+            Some(Waiter::Local(sender)) => drop(own_results.next().map(|r| sender.send(r))),
+            Some(Waiter::Remote(sender)) => drop(sender.send(Ok(own_results.collect()))),
+            None => own_results.for_each(drop),
+        }
+    }
+
+    pub(crate) fn fail(&mut self, error: Error) {
+        match self.waiter.take() {
+            Some(Waiter::Local(sender)) => drop(sender.send(Err(error))),
+            Some(Waiter::Remote(sender)) => drop(sender.send(Err(error.into()))),
+            None => {}
+        }
+    }
+
+    /// Tells a remote waiter that this node is not the leader. Returns whether the part is still
+    /// pending.
+    fn refuse_if_remote(&mut self) -> bool {
+        let remote = self.waiter.take_if(|w| matches!(w, Waiter::Remote(_)));
+        if let Some(Waiter::Remote(sender)) = remote {
+            drop(sender.send(Err(RequestError::NotLeader)));
+        }
+        self.waiter.is_some()
+    }
+
+    /// Fails the part if its deadline has passed. Returns whether it is still pending.
+    fn expire_unsent(&mut self, now: Instant) -> bool {
+        if self.deadline <= now {
+            let message = "no leader accepted the write within the timeout";
+            self.fail(Error::unavailable(message).with_retry_after_ms(RETRY_AFTER_MS));
+        }
+        self.waiter.is_some()
+    }
+}
+
+#[derive(Default)]
+struct State {
+    items: VecDeque<Pending>,
+    part_bytes: usize,
+    /// The proposer is woken when `part_bytes` reaches this.
+    wakeup_bytes: Option<usize>,
+    is_closed: bool,
+}
+
+impl State {
+    fn retain(&mut self, is_retained: impl FnMut(&mut Pending) -> bool) {
+        self.items.retain_mut(is_retained);
+        self.part_bytes = self.items.iter().map(|item| item.part.get_size()).sum();
+    }
+
+    fn get_size(&self) -> usize {
+        self.part_bytes + self.items.len() * PENDING_OVERHEAD_BYTES
+    }
+}
+
+/// Any thread adds commands; only the proposer takes them.
+#[derive(Default)]
+pub(crate) struct CommandQueue {
+    state: Mutex<State>,
+    wakeup: Notify,
+}
+
+impl CommandQueue {
+    pub(crate) fn push_command(
+        &self,
+        command: Bytes,
+        deadline: Instant,
+    ) -> Result<oneshot::Receiver<Result<Timestamp>>> {
+        if command.len() > MAX_COMMAND_BYTES {
+            return Err(Error::invalid_argument(format!(
+                "the write encodes to {} bytes; the limit is {MAX_COMMAND_BYTES}",
+                command.len()
+            )));
+        }
+        let (sender, receiver) = oneshot::channel();
+        self.push(BatchPart::Command(command), deadline, Waiter::Local(sender))?;
+        Ok(receiver)
+    }
+
+    pub(crate) fn push_batch(
+        &self,
+        batch: CommandBatch,
+        deadline: Instant,
+    ) -> Result<oneshot::Receiver<BatchOutcome>> {
+        let (sender, receiver) = oneshot::channel();
+        self.push(BatchPart::Batch(batch), deadline, Waiter::Remote(sender))?;
+        Ok(receiver)
+    }
+
+    fn push(&self, part: BatchPart, deadline: Instant, waiter: Waiter) -> Result<()> {
+        let mut state = self.state.lock();
+        if state.is_closed {
+            return Err(make_stopping_error());
+        }
+        if state.get_size() >= MAX_QUEUE_BYTES {
+            let message = format!("the write queue is full ({MAX_QUEUE_BYTES} bytes)");
+            return Err(Error::overloaded(message, RETRY_AFTER_MS));
+        }
+        state.part_bytes += part.get_size();
+        state.items.push_back(Pending {
+            part,
+            deadline,
+            waiter: Some(waiter),
+        });
+        self.wake_proposer_if_due(state);
+        Ok(())
+    }
+
+    /// Returns `items`, which were certainly not applied, to the front of the queue. Other nodes'
+    /// batches go back to those nodes instead.
+    pub(crate) fn requeue(&self, mut items: Vec<Pending>) {
+        items.retain_mut(Pending::refuse_if_remote);
+        let mut state = self.state.lock();
+        for item in items.into_iter().rev() {
+            state.part_bytes += item.part.get_size();
+            state.items.push_front(item);
+        }
+        self.wake_proposer_if_due(state);
+    }
+
+    /// Waits until the queue holds a command.
+    pub(crate) async fn wait_for_command(&self) {
+        self.wait_for_bytes(1).await;
+    }
+
+    /// Waits until the queue holds a full batch.
+    pub(crate) async fn wait_for_full_batch(&self) {
+        self.wait_for_bytes(FULL_BATCH_BYTES).await;
+    }
+
+    /// Takes the oldest commands, up to a full batch. Other nodes' batches are never forwarded
+    /// again, so they are taken only if `is_leader`.
+    pub(crate) fn take_batch(&self, now: Instant, is_leader: bool) -> Vec<Pending> {
+        let mut state = self.state.lock();
+        let mut batch_bytes = 0;
+        let has_room = |item: &&Pending| {
+            let has_room = batch_bytes < FULL_BATCH_BYTES;
+            batch_bytes += if has_room { item.part.get_size() } else { 0 };
+            has_room
+        };
+        let item_count = state.items.iter().take_while(has_room).count();
+        state.part_bytes -= batch_bytes;
+        let mut items: Vec<_> = state.items.drain(..item_count).collect();
+        drop(state);
+        items.retain_mut(|item| item.expire_unsent(now) && (is_leader || item.refuse_if_remote()));
+        items
+    }
+
+    /// Fails the commands whose deadline has passed.
+    pub(crate) fn expire(&self, now: Instant) {
+        self.state.lock().retain(|item| item.expire_unsent(now));
+    }
+
+    /// Fails all queued and future commands.
+    pub(crate) fn close(&self) {
+        let mut state = self.state.lock();
+        state.is_closed = true;
+        state.retain(|item| {
+            item.fail(make_stopping_error());
+            false
+        });
+    }
+
+    pub(crate) fn get_size(&self) -> usize {
+        self.state.lock().get_size()
+    }
+
+    async fn wait_for_bytes(&self, byte_count: usize) {
+        loop {
+            {
+                let mut state = self.state.lock();
+                if state.part_bytes >= byte_count {
+                    return;
+                }
+                state.wakeup_bytes = Some(byte_count);
+            }
+            self.wakeup.notified().await;
+        }
+    }
+
+    fn wake_proposer_if_due(&self, mut state: parking_lot::MutexGuard<'_, State>) {
+        let part_bytes = state.part_bytes;
+        let is_due = state.wakeup_bytes.take_if(|b| *b <= part_bytes).is_some();
+        drop(state);
+        if is_due {
+            self.wakeup.notify_one();
+        }
+    }
+}
+
+fn make_stopping_error() -> Error {
+    Error::unavailable("the node is stopping")
+}

@@ -1,0 +1,247 @@
+//! Implements openraft's network traits on the peer transport.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use futures::stream::{BoxStream, FuturesOrdered};
+use futures::{FutureExt, Stream, StreamExt};
+use openraft::RaftNetworkFactory;
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::{
+    Backoff, NetBackoff, NetSnapshot, NetStreamAppend, NetTransferLeader, NetVote, RPCOption,
+};
+use openraft::raft::{
+    AppendError, AppendResult, SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse,
+};
+use parking_lot::Mutex;
+
+use crate::config::{Member, ReplicaId};
+use crate::consensus::check_vote;
+use crate::context::Context;
+use crate::raft_types::{
+    AppendRequest, Types, Vote, VoteRequest, VoteResponse, estimate_entry_size,
+};
+use crate::rejoin::Rejoin;
+use crate::state_machine::{Snapshot, SnapshotData};
+use crate::transport::{CONTROL_TIMEOUT, Connection, Lane, Peer, PeerError, Request, Response};
+
+/// Long, because a failed heartbeat closes the connections of an unreachable peer much earlier.
+const REPLICATION_TIMEOUT: Duration = Duration::from_secs(60);
+/// The unacknowledged bytes that one follower may have.
+const WINDOW_BYTES: usize = 32 << 20;
+const REQUEST_OVERHEAD_BYTES: usize = 4096;
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Clone)]
+pub(crate) struct NetworkFactory {
+    context: Arc<Context>,
+    rejoin: Arc<Mutex<Rejoin>>,
+}
+
+impl NetworkFactory {
+    pub(crate) fn new(context: Arc<Context>, rejoin: Arc<Mutex<Rejoin>>) -> Self {
+        Self { context, rejoin }
+    }
+
+    fn create_client(&self, target: &Member, append_lane: Lane) -> RaftClient {
+        RaftClient {
+            factory: self.clone(),
+            target: target.clone(),
+            append_lane,
+        }
+    }
+}
+
+impl RaftNetworkFactory<Types> for NetworkFactory {
+    type Network = RaftClient;
+
+    async fn new_client(&mut self, _: ReplicaId, target: &Member) -> RaftClient {
+        self.create_client(target, Lane::Replication)
+    }
+
+    async fn new_heartbeat_client(&mut self, _: ReplicaId, target: &Member) -> RaftClient {
+        self.create_client(target, Lane::Control)
+    }
+}
+
+pub(crate) struct RaftClient {
+    factory: NetworkFactory,
+    target: Member,
+    append_lane: Lane,
+}
+
+impl RaftClient {
+    /// Looks the address up for each call, because a member can move.
+    fn get_peer(&self) -> Peer {
+        let context = &self.factory.context;
+        (context.get_peer(self.target.replica))
+            .unwrap_or_else(|| Peer::from_member(context, &self.target))
+    }
+
+    /// A candidate counts its own vote, so it may campaign only if it could vote for itself.
+    async fn request_vote(
+        &self,
+        request: VoteRequest,
+        wrap: fn(VoteRequest) -> Request,
+    ) -> Result<VoteResponse, RPCError<Types>> {
+        let own_vote = check_vote(&self.factory.context, &self.factory.rejoin, &request);
+        if let Some(rejection) = own_vote.map_err(PeerError::from)? {
+            return Ok(rejection);
+        }
+        match self.get_peer().call_control(wrap(request)).await? {
+            Response::Vote(response) => Ok(response),
+            _ => Err(PeerError::NoResponse.into()),
+        }
+    }
+}
+
+impl From<PeerError> for RPCError<Types> {
+    fn from(error: PeerError) -> Self {
+        Unreachable::new(&error).into()
+    }
+}
+
+impl NetBackoff<Types> for RaftClient {
+    fn backoff(&self) -> Option<Backoff> {
+        Some(Backoff::new(std::iter::repeat(RETRY_INTERVAL)))
+    }
+}
+
+impl NetVote<Types> for RaftClient {
+    async fn vote(
+        &mut self,
+        request: VoteRequest,
+        _: RPCOption,
+    ) -> Result<VoteResponse, RPCError<Types>> {
+        self.request_vote(request, Request::Vote).await
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest,
+        _: RPCOption,
+    ) -> Result<VoteResponse, RPCError<Types>> {
+        self.request_vote(request, Request::PreVote).await
+    }
+}
+
+impl NetTransferLeader<Types> for RaftClient {
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
+        let request = Request::TransferLeader(request);
+        match self.get_peer().call_control(request).await? {
+            Response::TransferLeader(response) => Ok(response),
+            _ => Err(PeerError::NoResponse.into()),
+        }
+    }
+}
+
+impl NetSnapshot<Types> for RaftClient {
+    type SnapshotData = SnapshotData;
+
+    /// Sends no data: the follower fetches a checkpoint from a replica of its choice, and this
+    /// returns once its log reaches the position of `snapshot`.
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: Snapshot,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        let target = snapshot.meta.last_log_id;
+        let wait_for_follower = async {
+            loop {
+                let request = Request::CatchUp { vote, target };
+                let peer = self.get_peer();
+                let response = peer.call(Lane::Replication, request, REPLICATION_TIMEOUT);
+                match response.await?.into_append_result()? {
+                    Ok(_) => return Ok::<_, PeerError>(SnapshotResponse::new(vote)),
+                    Err(AppendError::HigherVote(vote)) => return Ok(SnapshotResponse::new(vote)),
+                    Err(AppendError::Conflict { .. }) => tokio::time::sleep(RETRY_INTERVAL).await,
+                }
+            }
+        };
+        tokio::select! {
+            result = wait_for_follower => Ok(result.map_err(RPCError::from)?),
+            closed = cancel => Err(closed.into()),
+        }
+    }
+}
+
+type AppendItem = Result<AppendResult<Types>, RPCError<Types>>;
+
+impl NetStreamAppend<Types> for RaftClient {
+    fn stream_append<'s, S>(
+        &'s mut self,
+        input: S,
+        _: RPCOption,
+    ) -> BoxFuture<'s, Result<BoxStream<'s, AppendItem>, RPCError<Types>>>
+    where
+        S: Stream<Item = AppendRequest> + Send + Unpin + 'static,
+    {
+        async move {
+            let pipeline = Pipeline {
+                connection: self.get_peer().connect(self.append_lane).await?,
+                timeout: match self.append_lane {
+                    Lane::Control => CONTROL_TIMEOUT,
+                    _ => REPLICATION_TIMEOUT,
+                },
+                input,
+                is_input_finished: false,
+                in_flight: FuturesOrdered::new(),
+                in_flight_bytes: 0,
+                window_bytes: 1,
+            };
+            let responses = futures::stream::unfold(pipeline, |mut pipeline| async move {
+                Some((pipeline.receive_next().await?, pipeline))
+            });
+            Ok(responses.boxed())
+        }
+        .boxed()
+    }
+}
+
+/// Sends requests without waiting for earlier responses, up to a window.
+struct Pipeline<S> {
+    connection: Connection,
+    timeout: Duration,
+    input: S,
+    is_input_finished: bool,
+    in_flight: FuturesOrdered<BoxFuture<'static, (usize, Result<Response, PeerError>)>>,
+    in_flight_bytes: usize,
+    /// One request until the first response, so that little is sent to a follower that refuses.
+    window_bytes: usize,
+}
+
+impl<S: Stream<Item = AppendRequest> + Unpin> Pipeline<S> {
+    async fn receive_next(&mut self) -> Option<AppendItem> {
+        loop {
+            let can_send = !self.is_input_finished && self.in_flight_bytes < self.window_bytes;
+            tokio::select! {
+                biased;
+                Some((size, response)) = self.in_flight.next() => {
+                    self.in_flight_bytes -= size;
+                    self.window_bytes = WINDOW_BYTES;
+                    return Some(response.and_then(Response::into_append_result).map_err(Into::into));
+                }
+                request = self.input.next(), if can_send => match request {
+                    Some(request) => self.send(request),
+                    None => self.is_input_finished = true,
+                },
+                else => return None,
+            }
+        }
+    }
+
+    fn send(&mut self, request: AppendRequest) {
+        let entry_bytes: usize = request.entries.iter().map(estimate_entry_size).sum();
+        let size = REQUEST_OVERHEAD_BYTES + entry_bytes;
+        self.in_flight_bytes += size;
+        let response = self.connection.call(Request::Append(request), self.timeout);
+        (self.in_flight).push_back(response.map(move |response| (size, response)).boxed());
+    }
+}

@@ -1,0 +1,329 @@
+//! The rule by which a restarted replica becomes a voter again.
+//!
+//! An older copy of a data directory looks valid locally, so after every start a replica assumes
+//! that it has forgotten votes and acknowledgements. It grants no vote and acknowledges no entry
+//! or heartbeat until it has a [`Fence`]: an upper bound on what it can have promised before. It
+//! gets one from either of two sources:
+//!
+//! 1. a rejoin entry that it requested after the start and that a quorum committed without it;
+//! 2. two rounds of reports from all voters, the second requested after the first is complete.
+//!    One round is not enough: a promise made before the start can still be counted while that
+//!    round runs, by a member that then crashes and reports nothing of it.
+//!
+//! From then on it behaves as if it had voted in the fence's term and held the fence's log.
+//! `docs/rejoin.md` has the safety argument.
+//!
+//! This module only decides. It has no clock, randomness or I/O, so a model checker can run it.
+//! The caller must pass it only answers to requests that were sent after [`Rejoin::new`].
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::config::ReplicaId;
+
+const EPOCH_SHIFT: u32 = 32;
+
+/// Returns the epoch of `term`, which is its upper half. Every term of a new epoch is therefore
+/// higher than any term that a member left out of it can have seen.
+pub const fn get_epoch(term: u64) -> u32 {
+    (term >> EPOCH_SHIFT) as u32
+}
+
+/// Returns the lowest term of `epoch`.
+pub const fn get_first_term(epoch: u32) -> u64 {
+    (epoch as u64) << EPOCH_SHIFT
+}
+
+/// The id of a log entry. A greater position ends a newer log, as Raft compares logs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LogPosition {
+    /// The term of the leader that created the entry.
+    pub term: u64,
+    /// The entry's index.
+    pub index: u64,
+}
+
+/// A replica's Raft state, which it reports whether or not it is recovering.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct MemberReport {
+    /// The replica's current term.
+    pub term: u64,
+    /// The end of its log.
+    pub last_log: Option<LogPosition>,
+    /// The voters of the newest membership in its log; empty if it has no log.
+    pub voters: BTreeSet<ReplicaId>,
+}
+
+/// An upper bound on the promises that a replica made before its start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Fence {
+    /// The replica grants no vote in this term or below, and follows no leader below it.
+    pub term: u64,
+    /// The replica votes only for a log that ends at or after this position.
+    pub last_log: Option<LogPosition>,
+}
+
+/// An operator's decision to recover without some members. It may lose acknowledged writes.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Waiver {
+    /// The members whose reports are not required.
+    pub members: BTreeSet<ReplicaId>,
+    /// The epoch that the recovery starts, which is above that of every reported term.
+    pub epoch: u32,
+}
+
+/// Why a replica must not grant a vote or acknowledge a leader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Refusal {
+    /// The replica has no fence yet. The sender should treat it as unreachable.
+    Recovering,
+    /// The request is below the fence. The sender should advance to `term`.
+    Fenced {
+        /// The fence's term.
+        term: u64,
+    },
+}
+
+impl Fence {
+    const LOWEST: Self = Self {
+        term: 0,
+        last_log: None,
+    };
+
+    fn merge(self, other: Self) -> Self {
+        Self {
+            term: self.term.max(other.term),
+            last_log: self.last_log.max(other.last_log),
+        }
+    }
+}
+
+/// The rejoin state of one replica, from one start until the next.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Rejoin {
+    replica: ReplicaId,
+    round: u64,
+    /// The members that have reported in this round.
+    reported: BTreeSet<ReplicaId>,
+    /// The maximum of this round's reports.
+    round_bound: Fence,
+    /// The maximum of the previous round's reports.
+    previous_bound: Option<Fence>,
+    own_voters: BTreeSet<ReplicaId>,
+    /// The voters of the newest reported log, and the end of that log.
+    newest_voters: BTreeSet<ReplicaId>,
+    newest_log: Option<LogPosition>,
+    waiver: Option<Waiver>,
+    fence: Option<Fence>,
+}
+
+impl Rejoin {
+    /// Returns the state of `replica` when it has just started.
+    pub fn new(replica: ReplicaId) -> Self {
+        Self {
+            replica,
+            round: 0,
+            reported: BTreeSet::new(),
+            round_bound: Fence::LOWEST,
+            previous_bound: None,
+            own_voters: BTreeSet::new(),
+            newest_voters: BTreeSet::new(),
+            newest_log: None,
+            waiver: None,
+            fence: None,
+        }
+    }
+
+    /// Returns the fence, or `None` while the replica is recovering.
+    ///
+    /// The caller must store the fence's term, and from then on report no lower term.
+    pub fn get_fence(&self) -> Option<Fence> {
+        self.fence
+    }
+
+    /// Returns the round to which a report that is requested now belongs.
+    pub fn get_round(&self) -> u64 {
+        self.round
+    }
+
+    /// Records that a leader appended this replica's rejoin entry at `position` and committed it.
+    pub fn record_rejoin_entry(&mut self, position: LogPosition) {
+        self.fence.get_or_insert(Fence {
+            term: position.term,
+            last_log: Some(position),
+        });
+    }
+
+    /// Records the report of `member`, requested in `round`. Each round needs the replica's own
+    /// report too. A report of an earlier round is ignored.
+    pub fn record_report(&mut self, round: u64, member: ReplicaId, report: MemberReport) {
+        let is_waived = self.is_waived(member);
+        if round != self.round || is_waived {
+            return;
+        }
+        self.reported.insert(member);
+        self.round_bound = self.round_bound.merge(Fence {
+            term: report.term,
+            last_log: report.last_log,
+        });
+        if member == self.replica {
+            self.own_voters.clone_from(&report.voters);
+        }
+        if report.last_log > self.newest_log {
+            (self.newest_log, self.newest_voters) = (report.last_log, report.voters);
+        }
+        if self.get_missing_members().is_some_and(|set| set.is_empty()) {
+            if let Some(previous_bound) = self.previous_bound {
+                self.update_fence(previous_bound.merge(self.round_bound));
+            }
+            self.start_round(Some(self.round_bound));
+        }
+    }
+
+    /// Stops waiting for the members in `waiver`, and starts the rounds again without them.
+    pub fn record_waiver(&mut self, waiver: Waiver) {
+        self.waiver = Some(waiver);
+        self.start_round(None);
+    }
+
+    /// Returns the members whose reports this round still needs, or `None` if no report so far
+    /// names the voters.
+    pub fn get_missing_members(&self) -> Option<BTreeSet<ReplicaId>> {
+        if self.newest_voters.is_empty() {
+            return None;
+        }
+        let required = self.newest_voters.union(&self.own_voters).copied();
+        let missing = (required.chain([self.replica]))
+            .filter(|member| !self.reported.contains(member) && !self.is_waived(*member));
+        Some(missing.collect())
+    }
+
+    /// Decides whether the replica may vote, or pre-vote, for a candidate in `term` whose log
+    /// ends at `last_log`. The candidate may be the replica itself. Raft's own rules apply too.
+    pub fn check_vote(&self, term: u64, last_log: Option<LogPosition>) -> Result<(), Refusal> {
+        let fence = self.fence.ok_or(Refusal::Recovering)?;
+        if term <= fence.term || last_log < fence.last_log {
+            return Err(Refusal::Fenced { term: fence.term });
+        }
+        Ok(())
+    }
+
+    /// Decides whether the replica may acknowledge entries, a heartbeat or a snapshot from the
+    /// leader of `term`. Raft's own rules apply too.
+    pub fn check_append(&self, term: u64) -> Result<(), Refusal> {
+        let fence = self.fence.ok_or(Refusal::Recovering)?;
+        if term < fence.term {
+            return Err(Refusal::Fenced { term: fence.term });
+        }
+        Ok(())
+    }
+
+    fn is_waived(&self, member: ReplicaId) -> bool {
+        (self.waiver.as_ref()).is_some_and(|waiver| waiver.members.contains(&member))
+    }
+
+    fn start_round(&mut self, previous_bound: Option<Fence>) {
+        self.round += 1;
+        self.reported.clear();
+        self.round_bound = Fence::LOWEST;
+        self.previous_bound = previous_bound;
+    }
+
+    /// Any two consecutive rounds give a valid bound, so later ones may lower the fence's log.
+    /// That keeps the replica live when the newest reported entry was never flushed and is gone.
+    fn update_fence(&mut self, bound: Fence) {
+        let epoch_term = self.waiver.as_ref().map_or(0, |w| get_first_term(w.epoch));
+        let current = self.fence;
+        if current.is_none_or(|fence| bound.last_log < fence.last_log || fence.term < epoch_term) {
+            self.fence = Some(Fence {
+                term: (bound.term.max(epoch_term)).max(current.map_or(0, |fence| fence.term)),
+                last_log: bound.last_log,
+            });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn make_position(term: u64, index: u64) -> Option<LogPosition> {
+        Some(LogPosition { term, index })
+    }
+
+    fn make_report(term: u64, last_log: Option<LogPosition>) -> MemberReport {
+        MemberReport {
+            term,
+            last_log,
+            voters: BTreeSet::from([0, 1, 2]),
+        }
+    }
+
+    /// Replica 0 has an empty disk, and replica 1 a log that ends at (3, 10).
+    fn run_round(rejoin: &mut Rejoin, report_of_replica_2: Option<MemberReport>) {
+        let round = rejoin.get_round();
+        rejoin.record_report(round, 0, MemberReport::default());
+        rejoin.record_report(round, 1, make_report(3, make_position(3, 10)));
+        if let Some(report) = report_of_replica_2 {
+            rejoin.record_report(round, 2, report);
+        }
+    }
+
+    #[test]
+    fn refuses_everything_until_all_voters_have_reported_twice() {
+        let mut rejoin = Rejoin::new(0);
+        assert_eq!(rejoin.get_missing_members(), None);
+        run_round(&mut rejoin, Some(make_report(5, make_position(2, 20))));
+        run_round(&mut rejoin, None);
+        rejoin.record_report(0, 2, make_report(5, make_position(2, 20)));
+        assert_eq!(rejoin.get_missing_members(), Some(BTreeSet::from([2])));
+        assert_eq!(rejoin.check_append(9), Err(Refusal::Recovering));
+        let newest = make_position(9, 99);
+        assert_eq!(rejoin.check_vote(9, newest), Err(Refusal::Recovering));
+
+        rejoin.record_report(1, 2, make_report(2, make_position(2, 20)));
+        let fenced = Err(Refusal::Fenced { term: 5 });
+        assert_eq!(rejoin.check_append(4), fenced);
+        assert_eq!(rejoin.check_append(5), Ok(()));
+        assert_eq!(rejoin.check_vote(5, newest), fenced);
+        assert_eq!(rejoin.check_vote(6, make_position(2, 20)), fenced);
+        assert_eq!(rejoin.check_vote(6, make_position(3, 10)), Ok(()));
+    }
+
+    #[test]
+    fn a_committed_rejoin_entry_replaces_the_missing_report() {
+        let mut rejoin = Rejoin::new(0);
+        run_round(&mut rejoin, None);
+        rejoin.record_rejoin_entry(LogPosition { term: 3, index: 11 });
+        assert_eq!(rejoin.check_append(3), Ok(()));
+        assert!(rejoin.check_vote(4, make_position(3, 10)).is_err());
+        assert_eq!(rejoin.check_vote(4, make_position(3, 11)), Ok(()));
+    }
+
+    #[test]
+    fn two_later_rounds_lower_the_fence_log_and_never_raise_it() {
+        let mut rejoin = Rejoin::new(0);
+        let fence_indexes = [12, 12, 15, 11, 11].map(|index| {
+            run_round(&mut rejoin, Some(make_report(3, make_position(3, index))));
+            Some(rejoin.get_fence()?.last_log?.index)
+        });
+        assert_eq!(
+            fence_indexes,
+            [None, Some(12), Some(12), Some(12), Some(11)]
+        );
+    }
+
+    #[test]
+    fn a_waiver_starts_a_new_epoch() {
+        let mut rejoin = Rejoin::new(0);
+        rejoin.record_waiver(Waiver {
+            members: BTreeSet::from([2]),
+            epoch: 1,
+        });
+        run_round(&mut rejoin, None);
+        run_round(&mut rejoin, None);
+        assert_eq!(get_epoch(rejoin.get_fence().unwrap().term), 1);
+        assert!(rejoin.check_append(1000).is_err());
+    }
+}

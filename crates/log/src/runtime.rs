@@ -1,0 +1,154 @@
+//! The log's thread, and the loop that restarts Raft after a storage failure.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidegate_core::{Error, Result};
+use tidegate_store::StoreWriter;
+use tokio::sync::{oneshot, watch};
+
+use crate::consensus::{Consensus, OpenLog};
+use crate::context::Context;
+use crate::state_machine::Applier;
+use crate::status::RecoveryCause;
+use crate::{admission, catch_up, freshness, proposer, retention, view};
+
+const RESTART_DELAY: Duration = Duration::from_secs(1);
+
+/// The thread that runs the log. Dropping it stops the log and waits for that.
+pub(crate) struct LogThread {
+    runtime: tokio::runtime::Handle,
+    stop_signal: watch::Sender<bool>,
+    thread: Mutex<Option<std::thread::JoinHandle<()>>>,
+    /// Closed when the thread has released the files and the store's writer.
+    exit_signal: watch::Receiver<()>,
+}
+
+impl LogThread {
+    /// Opens the log files on the calling thread, so that a permanent failure is reported to the
+    /// caller, and starts the log's thread.
+    pub(crate) fn start(context: Arc<Context>, store_writer: StoreWriter) -> io::Result<Self> {
+        let applier = Arc::new(Applier::new(context.clone(), store_writer)?);
+        let opened = match OpenLog::open(&context, &applier, false) {
+            Err(error) if error.kind() != io::ErrorKind::StorageFull => return Err(error),
+            opened => opened,
+        };
+        let (runtime_sender, runtime_receiver) = std::sync::mpsc::channel();
+        let (stop_signal, stop) = watch::channel(false);
+        let (exit_sender, exit_signal) = watch::channel(());
+        let run = move || {
+            let mut builder = tokio::runtime::Builder::new_current_thread();
+            let runtime = builder.enable_all().thread_name("log-apply").build();
+            match runtime {
+                Ok(runtime) => {
+                    drop(runtime_sender.send(Ok(runtime.handle().clone())));
+                    runtime.block_on(run_log(&context, applier, opened, stop));
+                }
+                Err(error) => drop(runtime_sender.send(Err(error))),
+            }
+            drop(exit_sender);
+        };
+        let thread = std::thread::Builder::new().name("log".into()).spawn(run)?;
+        Ok(Self {
+            runtime: runtime_receiver.recv().map_err(io::Error::other)??,
+            stop_signal,
+            thread: Mutex::new(Some(thread)),
+            exit_signal,
+        })
+    }
+
+    pub(crate) fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.runtime.spawn(task);
+    }
+
+    /// Runs `task` on the log's thread. It continues if the caller stops waiting.
+    pub(crate) async fn run<T: Send + 'static>(
+        &self,
+        task: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        let (sender, receiver) = oneshot::channel();
+        self.spawn(async move { drop(sender.send(task.await)) });
+        (receiver.await).unwrap_or_else(|_| Err(Error::outcome_unknown("the node is stopping")))
+    }
+
+    pub(crate) async fn stop(&self) {
+        self.stop_signal.send_replace(true);
+        // Nothing is ever sent, so this returns when the channel closes.
+        let _ = self.exit_signal.clone().changed().await;
+    }
+}
+
+impl Drop for LogThread {
+    fn drop(&mut self) {
+        self.stop_signal.send_replace(true);
+        if let Some(Err(_)) = self.thread.lock().take().map(|thread| thread.join()) {
+            tracing::error!("the log's thread panicked");
+        }
+    }
+}
+
+/// Runs Raft until `stop`. A failure of the disk stops only Raft, which then starts again as it
+/// would in a new process: from the log files, and under the rejoin rule.
+async fn run_log(
+    context: &Arc<Context>,
+    applier: Arc<Applier>,
+    mut opened: io::Result<OpenLog>,
+    mut stop: watch::Receiver<bool>,
+) {
+    tokio::spawn(proposer::run_proposer(context.clone()));
+    tokio::spawn(freshness::renew_proofs(context.clone()));
+    tokio::spawn(freshness::answer_waiters(context.clone()));
+    let mut stopped = std::pin::pin!(async move { drop(stop.wait_for(|&stop| stop).await) });
+    let run_with_restarts = async {
+        loop {
+            if let Err(error) = run_consensus(context, &applier, opened).await {
+                context.set_recovery_cause(Some(RecoveryCause::StorageFailure(error.to_string())));
+                tokio::time::sleep(RESTART_DELAY).await;
+            }
+            opened = OpenLog::reopen(context, &applier).await;
+        }
+    };
+    tokio::select! {
+        () = run_with_restarts => {}
+        () = &mut stopped => {}
+    }
+    context.queue.close();
+    stop_consensus(context).await;
+}
+
+/// Runs one instance of Raft until it fails or a restart is requested.
+async fn run_consensus(
+    context: &Arc<Context>,
+    applier: &Arc<Applier>,
+    opened: io::Result<OpenLog>,
+) -> io::Result<()> {
+    let OpenLog { wal, guard } = opened?;
+    let consensus = Arc::new(Consensus::start(context, applier.clone(), wal).await?);
+    context.consensus.store(Some(consensus.clone()));
+    let run_tasks = async {
+        tokio::join!(
+            admission::run_admission(context, &consensus),
+            catch_up::run_catch_up(context, &consensus),
+            retention::run_retention(context, &consensus),
+        )
+    };
+    let result = tokio::select! {
+        cause = view::maintain_view(context, &consensus) => Err(io::Error::other(cause)),
+        () = consensus.restart_requested.notified() => Ok(()),
+        _ = run_tasks => Ok(()),
+    };
+    stop_consensus(context).await;
+    tokio::task::spawn_blocking(|| drop(guard)).await?;
+    result
+}
+
+async fn stop_consensus(context: &Context) {
+    context.set_recovery_cause(Some(RecoveryCause::Starting));
+    context.view.send_modify(|view| view.leader = None);
+    if let Some(consensus) = context.consensus.swap(None) {
+        // An error repeats the failure that has already stopped Raft.
+        let _ = consensus.raft.try_shutdown().await;
+    }
+}

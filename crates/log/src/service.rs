@@ -1,0 +1,101 @@
+//! Serves the requests of the peer protocol.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use openraft::LinearizerOption;
+use tidegate_core::Error;
+
+use crate::batch::CommandBatch;
+use crate::consensus::Consensus;
+use crate::context::Context;
+use crate::proposer::FORWARD_TIMEOUT;
+use crate::raft_types::{Proposal, to_position};
+use crate::transport::{Confirmation, Request, RequestError, Response};
+use crate::{catch_up, membership, transfer};
+
+pub(crate) async fn handle_request(
+    context: &Arc<Context>,
+    request: Request,
+) -> Result<Response, RequestError> {
+    let consensus = (context.consensus.load_full()).ok_or(RequestError::Recovering)?;
+    let raft = &consensus.raft;
+    Ok(match request {
+        Request::Append(request) => consensus.handle_append(context, request).await?,
+        Request::Vote(request) => {
+            Response::Vote(consensus.handle_vote(context, request, false).await?)
+        }
+        Request::PreVote(request) => {
+            Response::Vote(consensus.handle_vote(context, request, true).await?)
+        }
+        // The election that this may start is subject to the rejoin rule like any other.
+        Request::TransferLeader(request) => {
+            let response = raft.handle_transfer_leader(request).await;
+            Response::TransferLeader(response.map_err(|_| RequestError::Recovering)?)
+        }
+        Request::CatchUp { vote, target } => {
+            catch_up::handle_catch_up(context, &consensus, vote, target).await?
+        }
+        Request::Forward(batch) => commit_batch(context, batch).await?,
+        Request::Confirm { is_urgent } => {
+            Response::Confirmed(confirm_commit(context, &consensus, is_urgent).await?)
+        }
+        Request::Rejoin { replica } => {
+            let written = raft.client_write(Proposal::Rejoin { replica }).await;
+            let log_id = written.map_err(|_| RequestError::NotLeader)?.log_id;
+            Response::Rejoined(to_position(log_id))
+        }
+        Request::Describe => Response::Description(consensus.describe(context).await?),
+        Request::Waive(waiver) => {
+            tracing::warn!(?waiver, "an operator proceeds without some members");
+            consensus.rejoin.lock().record_waiver(waiver);
+            context.admission_wakeup.notify_one();
+            Response::Done
+        }
+        Request::ChangeMembership(change) => {
+            // A task of its own, because a change must not stop halfway with its connection.
+            let task = membership::change_membership(context.clone(), consensus.clone(), change);
+            let stopped = |_| Error::outcome_unknown("the leader is stopping");
+            tokio::spawn(task).await.map_err(stopped)??;
+            Response::Done
+        }
+        Request::FetchEntries { after } => {
+            Response::Entries(catch_up::read_committed_entries(&consensus, after).await?)
+        }
+        Request::FetchCheckpointOffer => {
+            Response::CheckpointOffer(transfer::offer_checkpoint(context, &consensus)?)
+        }
+        Request::FetchChunk(request) => {
+            Response::Chunk(transfer::read_chunk(context, request).await?)
+        }
+    })
+}
+
+async fn commit_batch(context: &Context, batch: CommandBatch) -> Result<Response, RequestError> {
+    if context.view.borrow().leader != Some(context.get_replica()) {
+        return Err(RequestError::NotLeader);
+    }
+    let outcome = (context.queue).push_batch(batch, Instant::now() + FORWARD_TIMEOUT)?;
+    let stopped = |_| Error::outcome_unknown("the leader stopped before the result was known");
+    let results = outcome.await.map_err(stopped)??;
+    Ok(Response::Committed {
+        epoch: context.identity.get_applied_epoch(),
+        results,
+    })
+}
+
+/// Raft's read index: waits until a quorum has acknowledged a message sent after this call, and
+/// everything committed before it is applied. It relies on no lease and so on no clock.
+async fn confirm_commit(
+    context: &Context,
+    consensus: &Consensus,
+    is_urgent: bool,
+) -> Result<Confirmation, RequestError> {
+    let read_index = LinearizerOption::new(Some(Duration::ZERO), is_urgent);
+    let confirmed = consensus.raft.ensure_linearizable(read_index).await;
+    confirmed.map_err(|_| RequestError::NotLeader)?;
+    Ok(Confirmation {
+        timestamp: context.store.get_applied_timestamp(),
+        epoch: context.identity.get_applied_epoch(),
+    })
+}

@@ -1,0 +1,247 @@
+//! Applies committed entries to the row store, whose checkpoints serve as Raft's snapshots.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::{fs, io};
+
+use futures::{Stream, TryStreamExt};
+use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::{EntryPayload, RaftSnapshotBuilder, alias};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tidegate_store::{Checkpoint, Store, StoreWriter};
+
+use crate::context::Context;
+use crate::identity::EpochStart;
+use crate::raft_types::{
+    CommandResults, Entry, LogId, Proposal, SnapshotMeta, StoredMembership, Types, get_term,
+};
+use crate::rejoin::get_epoch;
+
+const STATE_FORMAT_VERSION: u32 = 1;
+
+/// The directory of a downloaded checkpoint, or `None` for the local one, which peers download by
+/// themselves.
+pub(crate) type SnapshotData = Option<PathBuf>;
+pub(crate) type Snapshot = alias::SnapshotOf<Types, SnapshotData>;
+
+/// The log's part of a row checkpoint.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct AppliedState {
+    cluster_id: Option<u64>,
+    pub(crate) last_applied: Option<LogId>,
+    membership: StoredMembership,
+    epoch_starts: Vec<EpochStart>,
+}
+
+impl AppliedState {
+    /// A checkpoint that was restored from a backup has no state, and belongs to no cluster.
+    pub(crate) fn decode(bytes: &[u8]) -> io::Result<Self> {
+        if bytes.is_empty() {
+            return Ok(Self::default());
+        }
+        match postcard::take_from_bytes::<u32>(bytes).map_err(io::Error::other)? {
+            (STATE_FORMAT_VERSION, rest) => postcard::from_bytes(rest).map_err(io::Error::other),
+            (version, _) => Err(io::Error::other(format!(
+                "the checkpoint's log state has format version {version}; \
+                 expected {STATE_FORMAT_VERSION}"
+            ))),
+        }
+    }
+
+    pub(crate) fn into_snapshot(self, data: SnapshotData) -> Snapshot {
+        Snapshot {
+            meta: SnapshotMeta {
+                last_log_id: self.last_applied,
+                last_membership: self.membership,
+            },
+            snapshot: data,
+        }
+    }
+}
+
+/// Returns the state in the newest durable checkpoint.
+pub(crate) fn get_checkpoint_state(store: &Store) -> io::Result<AppliedState> {
+    let checkpoint = store.get_checkpoint();
+    AppliedState::decode(checkpoint.as_ref().map_or(&[], |c| &c.log_state))
+}
+
+/// Owns the store's writer across restarts of Raft. Its methods block.
+pub(crate) struct Applier {
+    context: Arc<Context>,
+    inner: Mutex<Inner>,
+    /// Held while a checkpoint is written or installed.
+    checkpoint_lock: Mutex<()>,
+}
+
+struct Inner {
+    writer: StoreWriter,
+    state: AppliedState,
+}
+
+impl Applier {
+    pub(crate) fn new(context: Arc<Context>, writer: StoreWriter) -> io::Result<Self> {
+        let state = get_checkpoint_state(&context.store)?;
+        if let Some(cluster_id) = state.cluster_id {
+            context.identity.adopt_cluster_id(cluster_id);
+        }
+        context.identity.set_epoch_starts(&state.epoch_starts);
+        Ok(Self {
+            context,
+            inner: Mutex::new(Inner { writer, state }),
+            checkpoint_lock: Mutex::new(()),
+        })
+    }
+
+    /// Runs `operation` on the blocking pool.
+    pub(crate) async fn run_blocking<T: Send + 'static>(
+        self: &Arc<Self>,
+        operation: impl FnOnce(&Self) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let applier = self.clone();
+        tokio::task::spawn_blocking(move || operation(&applier)).await?
+    }
+
+    pub(crate) fn get_last_applied(&self) -> Option<LogId> {
+        self.inner.lock().state.last_applied
+    }
+
+    pub(crate) fn is_checkpoint_due(&self) -> bool {
+        self.inner.lock().writer.is_checkpoint_due()
+    }
+
+    /// Writes a checkpoint of everything applied so far. Entries are applied meanwhile.
+    pub(crate) fn write_checkpoint(&self) -> io::Result<()> {
+        let _checkpoint_guard = self.checkpoint_lock.lock();
+        let (sender, receiver) = std::sync::mpsc::channel();
+        let mut inner = self.inner.lock();
+        inner.state.cluster_id = self.context.identity.get_cluster_id();
+        let log_state = postcard::to_stdvec(&(STATE_FORMAT_VERSION, &inner.state));
+        let on_done = move |result| drop(sender.send(result));
+        (inner.writer).start_checkpoint(log_state.map_err(io::Error::other)?, on_done);
+        drop(inner);
+        let result = receiver.recv().map_err(io::Error::other)?;
+        Ok(result.map(drop)?)
+    }
+
+    /// Makes restored rows the first entry of a new cluster with `membership`. That entry exists
+    /// only as a checkpoint, so the other members download it.
+    pub(crate) fn found_from_rows(&self, membership: StoredMembership) -> io::Result<()> {
+        let mut inner = self.inner.lock();
+        inner.state.last_applied = *membership.log_id();
+        inner.state.membership = membership;
+        drop(inner);
+        self.write_checkpoint()
+    }
+
+    fn apply_entry(&self, entry: Entry) -> CommandResults {
+        let Inner { writer, state } = &mut *self.inner.lock();
+        // A stopped instance of Raft can finish an apply that its successor then repeats.
+        if Some(entry.log_id) <= state.last_applied {
+            return Vec::new();
+        }
+        state.last_applied = Some(entry.log_id);
+        let epoch = get_epoch(get_term(&entry.log_id));
+        if epoch > state.epoch_starts.last().map_or(0, |start| start.epoch) {
+            state.epoch_starts.push(EpochStart {
+                epoch,
+                recovered_timestamp: self.context.store.get_applied_timestamp(),
+            });
+            self.context.identity.set_epoch_starts(&state.epoch_starts);
+        }
+        match entry.payload {
+            EntryPayload::Normal(Proposal::Commands { timestamp, batch }) => {
+                let commands: Vec<&[u8]> = batch.iter().collect();
+                let command_count = &self.context.applied_command_count;
+                command_count.fetch_add(commands.len() as u64, Ordering::Relaxed);
+                return writer.apply_batch(timestamp, &commands);
+            }
+            EntryPayload::Membership(membership) => {
+                state.membership = StoredMembership::new(Some(entry.log_id), membership);
+            }
+            EntryPayload::Normal(Proposal::Rejoin { .. }) | EntryPayload::Blank => {}
+        }
+        Vec::new()
+    }
+
+    /// Replaces all state with the checkpoint in `directory`. The directory is removed, so that a
+    /// damaged download is not resumed.
+    fn install_checkpoint(&self, directory: &Path) -> io::Result<()> {
+        let _checkpoint_guard = self.checkpoint_lock.lock();
+        let mut inner = self.inner.lock();
+        let installed: Result<Arc<Checkpoint>, _> = inner.writer.install_checkpoint(directory);
+        if let Err(error) = fs::remove_dir_all(directory) {
+            tracing::debug!(%error, ?directory, "cannot remove the download directory");
+        }
+        inner.state = AppliedState::decode(&installed.map_err(io::Error::other)?.log_state)?;
+        (self.context.identity).set_epoch_starts(&inner.state.epoch_starts);
+        Ok(())
+    }
+}
+
+/// Adapts [`Applier`] to openraft.
+#[derive(Clone)]
+pub(crate) struct StateMachine {
+    applier: Arc<Applier>,
+}
+
+impl StateMachine {
+    pub(crate) fn new(applier: Arc<Applier>) -> Self {
+        Self { applier }
+    }
+}
+
+impl RaftStateMachine<Types> for StateMachine {
+    type SnapshotData = SnapshotData;
+    type SnapshotBuilder = Self;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembership)> {
+        let read_state = |applier: &Applier| Ok(applier.inner.lock().state.clone());
+        let state = self.applier.run_blocking(read_state).await?;
+        Ok((state.last_applied, state.membership))
+    }
+
+    async fn apply<S>(&mut self, entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        let entries: Vec<_> = entries.try_collect().await?;
+        let apply_all = |applier: &Applier| {
+            let answerable = entries.into_iter().filter_map(|(entry, responder)| {
+                let results = applier.apply_entry(entry);
+                Some((responder?, results))
+            });
+            Ok(answerable.collect::<Vec<_>>())
+        };
+        for (responder, results) in self.applier.run_blocking(apply_all).await? {
+            responder.send(results);
+        }
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn install_snapshot(&mut self, _: &SnapshotMeta, data: SnapshotData) -> io::Result<()> {
+        let directory = data.ok_or_else(|| io::Error::other("the snapshot has no directory"))?;
+        let install = move |applier: &Applier| applier.install_checkpoint(&directory);
+        self.applier.run_blocking(install).await
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
+        let snapshot = self.build_snapshot().await?;
+        Ok(snapshot.meta.last_log_id.is_some().then_some(snapshot))
+    }
+}
+
+impl RaftSnapshotBuilder<Types> for StateMachine {
+    type SnapshotData = SnapshotData;
+
+    /// Returns the checkpoint that the retention task has already written, so a failed checkpoint
+    /// never stops Raft.
+    async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
+        Ok(get_checkpoint_state(&self.applier.context.store)?.into_snapshot(None))
+    }
+}

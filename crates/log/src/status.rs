@@ -1,0 +1,124 @@
+//! What the log reports about itself and its peers.
+
+use std::fmt;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidegate_core::Watermark;
+
+use crate::config::{Member, ReplicaId, format_node_id};
+
+/// What a node tells its peers about its indexes and load.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeReport {
+    /// The lowest watermark of the node's indexes.
+    pub watermark: Watermark,
+    /// Whether the node serves reads.
+    pub is_ready: bool,
+    /// Whether the node's indexes cannot keep up with the log. While most replicas report this,
+    /// writes are refused with `OVERLOADED`.
+    pub is_index_behind: bool,
+    /// How far the node's watermark is behind the commit position, in milliseconds.
+    pub lag_ms: u32,
+    /// The node's load, in a unit that the server defines.
+    pub load: u32,
+}
+
+/// The newest report from another member.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PeerReport {
+    /// The member that the report describes.
+    pub member: Member,
+    /// Whether the member counts toward elections and commits.
+    pub is_voter: bool,
+    /// The report.
+    pub report: NodeReport,
+    /// The time since the member sent the report, network delay excluded.
+    pub age: Duration,
+}
+
+/// Why a node does not count toward elections and commits.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum RecoveryCause {
+    /// The node is reading its log.
+    Starting,
+    /// No seed has reported a cluster.
+    AwaitingFounding,
+    /// The cluster's membership does not list this replica at its URL.
+    NotMember,
+    /// No leader has a quorum, and these members have not answered.
+    AwaitingMembers(Vec<ReplicaId>),
+    /// The node is receiving entries that it may have acknowledged before its restart.
+    CatchingUp,
+    /// The node cannot read or write its disk. It keeps retrying.
+    StorageFailure(String),
+    /// The node holds writes that the cluster lost when an operator proceeded without it.
+    Diverged,
+}
+
+impl fmt::Display for RecoveryCause {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Starting => formatter.write_str("reading the log"),
+            Self::AwaitingFounding => {
+                formatter.write_str("waiting for a seed that belongs to a founded cluster")
+            }
+            Self::NotMember => formatter
+                .write_str("the cluster does not list this replica at its URL; add it as a member"),
+            Self::AwaitingMembers(replicas) => write!(
+                formatter,
+                "waiting for a leader with a quorum, or for an answer from {}; start the missing \
+                 members, or proceed without them",
+                format_node_ids(replicas)
+            ),
+            Self::CatchingUp => formatter.write_str("catching up with the log"),
+            Self::StorageFailure(error) => write!(formatter, "storage failure: {error}"),
+            Self::Diverged => formatter.write_str(
+                "the data directory holds writes that the current epoch does not have; stop the \
+                 node, move the directory away and start it again",
+            ),
+        }
+    }
+}
+
+/// Returns a comma-separated list of node ids.
+pub(crate) fn format_node_ids<'a>(replicas: impl IntoIterator<Item = &'a ReplicaId>) -> String {
+    let node_ids: Vec<_> = replicas.into_iter().copied().map(format_node_id).collect();
+    node_ids.join(", ")
+}
+
+/// The progress of a checkpoint download.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TransferProgress {
+    /// The replica that sends the checkpoint.
+    pub source: ReplicaId,
+    /// Bytes on the local disk, those of an earlier attempt included.
+    pub received_bytes: u64,
+    /// The size of the checkpoint.
+    pub total_bytes: u64,
+    /// The time left at the rate so far.
+    pub remaining_time: Option<Duration>,
+}
+
+/// The state of one node's log.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LogStatus {
+    /// All members, this node included, ordered by replica.
+    pub members: Vec<Member>,
+    /// The leader, if this node has heard from it recently.
+    pub leader: Option<ReplicaId>,
+    /// The Raft term within the current epoch.
+    pub term: u64,
+    /// Whether this node counts toward elections and commits.
+    pub is_voter: bool,
+    /// Why `is_voter` is false.
+    pub recovery_cause: Option<RecoveryCause>,
+    /// The checkpoint download in progress.
+    pub transfer: Option<TransferProgress>,
+    /// Log entries known to be committed that this node has not applied.
+    pub unapplied_entry_count: u64,
+    /// Bytes of retained log.
+    pub log_bytes: u64,
+    /// Bytes of writes that wait for their result on this node.
+    pub pending_write_bytes: u64,
+}

@@ -1,0 +1,271 @@
+//! Copies a row checkpoint from one node to another: streamed, resumable and rate-limited.
+//!
+//! A checkpoint is a set of immutable files with globally unique names. The receiver therefore
+//! keeps whatever it already has of a file, from an interrupted download or its own checkpoint.
+//! The row store verifies the files' checksums when it installs them.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tidegate_core::Error;
+use tidegate_store::file::{check_disk_space, create_directory, sync_directory};
+use tidegate_store::{Checkpoint, Store};
+use tokio::task::spawn_blocking;
+
+use crate::catch_up::{FETCH_TIMEOUT, get_leader_vote};
+use crate::config::{Member, format_node_id};
+use crate::consensus::Consensus;
+use crate::context::Context;
+use crate::raft_types::{LogId, Vote};
+use crate::state_machine::{AppliedState, Snapshot};
+use crate::status::TransferProgress;
+use crate::transport::{Lane, Peer, Request, RequestError, Response};
+
+const CHUNK_BYTES: u64 = 1 << 20;
+const CHUNKS_IN_FLIGHT: usize = 8;
+/// Flushing in small steps keeps a download from stalling the fsyncs of other files.
+const FLUSH_INTERVAL_BYTES: u64 = 16 << 20;
+/// How long a source keeps a superseded checkpoint after the last request for it.
+const LEASE_DURATION: Duration = Duration::from_secs(30);
+const DOWNLOAD_DIRECTORY_NAME: &str = "download";
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct OfferedFile {
+    name: String,
+    size: u64,
+}
+
+/// A checkpoint that its source keeps available.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct CheckpointOffer {
+    vote: Vote,
+    log_state: Vec<u8>,
+    files: Vec<OfferedFile>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ChunkRequest {
+    file_name: String,
+    offset: u64,
+}
+
+/// The checkpoints that peers are downloading, each with the time of its last use.
+#[derive(Default)]
+pub(crate) struct CheckpointLeases {
+    leases: Mutex<Vec<(Arc<Checkpoint>, Instant)>>,
+}
+
+impl CheckpointLeases {
+    pub(crate) fn expire(&self) {
+        (self.leases.lock()).retain(|(_, used_at)| used_at.elapsed() < LEASE_DURATION);
+    }
+
+    /// Returns the path and size of `file_name`, and renews the leases that have it.
+    fn find_file(&self, file_name: &str) -> Option<(PathBuf, u64)> {
+        let mut found = None;
+        for (checkpoint, used_at) in self.leases.lock().iter_mut() {
+            if let Some(file) = checkpoint.files.iter().find(|file| file.name == file_name) {
+                *used_at = Instant::now();
+                found = Some((file.path.clone(), file.size));
+            }
+        }
+        found
+    }
+}
+
+pub(crate) fn offer_checkpoint(
+    context: &Context,
+    consensus: &Consensus,
+) -> Result<CheckpointOffer, RequestError> {
+    let checkpoint = context
+        .store
+        .get_checkpoint()
+        .ok_or(RequestError::Recovering)?;
+    let files = checkpoint.files.iter().map(|file| OfferedFile {
+        name: file.name.clone(),
+        size: file.size,
+    });
+    let offer = CheckpointOffer {
+        vote: get_leader_vote(consensus)?,
+        log_state: checkpoint.log_state.clone(),
+        files: files.collect(),
+    };
+    (context.checkpoint_leases.leases.lock()).push((checkpoint, Instant::now()));
+    Ok(offer)
+}
+
+pub(crate) async fn read_chunk(context: &Context, request: ChunkRequest) -> Result<Bytes, Error> {
+    let ChunkRequest { file_name, offset } = request;
+    let file = context.checkpoint_leases.find_file(&file_name);
+    let read = move || {
+        let (path, size) = file.ok_or(io::ErrorKind::NotFound)?;
+        let mut chunk = vec![0; size.saturating_sub(offset).min(CHUNK_BYTES) as usize];
+        File::open(path)?.read_exact_at(&mut chunk, offset)?;
+        Ok(Bytes::from(chunk))
+    };
+    let result: io::Result<Bytes> = spawn_blocking(read).await.unwrap_or_else(|e| Err(e.into()));
+    result.map_err(|error| Error::unavailable(format!("cannot read {file_name}: {error}")))
+}
+
+/// Downloads the checkpoint of `source`, which must be newer than `committed`. Returns it with the
+/// vote under which it may be installed.
+pub(crate) async fn download_checkpoint(
+    context: &Arc<Context>,
+    source: &Member,
+    committed: Option<LogId>,
+) -> io::Result<(Vote, Snapshot)> {
+    let peer = Peer::from_member(context, source);
+    let response = peer.call(Lane::CatchUp, Request::FetchCheckpointOffer, FETCH_TIMEOUT);
+    let Response::CheckpointOffer(offer) = response.await.map_err(io::Error::other)? else {
+        return Err(io::Error::other("the source offered no checkpoint"));
+    };
+    let state = AppliedState::decode(&offer.log_state)?;
+    if state.last_applied <= committed {
+        return Err(io::Error::other("the source's checkpoint is not newer"));
+    }
+    let directory = context.config.directory.join(DOWNLOAD_DIRECTORY_NAME);
+    let present_sizes = {
+        let (store, directory, files) = (
+            context.store.clone(),
+            directory.clone(),
+            offer.files.clone(),
+        );
+        spawn_blocking(move || prepare_directory(&store, &directory, &files)).await??
+    };
+    let progress = TransferProgress {
+        source: source.replica,
+        received_bytes: present_sizes.iter().sum(),
+        total_bytes: offer.files.iter().map(|file| file.size).sum(),
+        remaining_time: None,
+    };
+    tracing::info!(
+        source = format_node_id(source.replica),
+        progress.total_bytes,
+        progress.received_bytes,
+        "downloading a checkpoint"
+    );
+    let mut download = Download {
+        context,
+        peer,
+        progress,
+        started_at: Instant::now(),
+        fetched_bytes: 0,
+    };
+    for (file, present_size) in offer.files.iter().zip(present_sizes) {
+        download.fetch_file(&directory, file, present_size).await?;
+    }
+    let synced_directory = directory.clone();
+    spawn_blocking(move || sync_directory(&synced_directory)).await??;
+    Ok((offer.vote, state.into_snapshot(Some(directory))))
+}
+
+/// Leaves in `directory` only what is usable of `files`, and returns the bytes present of each.
+fn prepare_directory(
+    store: &Store,
+    directory: &Path,
+    files: &[OfferedFile],
+) -> io::Result<Vec<u64>> {
+    create_directory(directory)?;
+    for directory_entry in fs::read_dir(directory)? {
+        let directory_entry = directory_entry?;
+        let size = directory_entry.metadata()?.len();
+        let is_usable =
+            |file: &OfferedFile| directory_entry.file_name() == *file.name && size <= file.size;
+        if !files.iter().any(is_usable) {
+            fs::remove_file(directory_entry.path())?;
+        }
+    }
+    let own_checkpoint = store.get_checkpoint();
+    let measure_file = |file: &OfferedFile| {
+        if Path::new(&file.name).file_name() != Some(file.name.as_ref()) {
+            return Err(io::Error::other(format!(
+                "invalid file name {:?}",
+                file.name
+            )));
+        }
+        let path = directory.join(&file.name);
+        let mut own_files = own_checkpoint
+            .iter()
+            .flat_map(|checkpoint| &checkpoint.files);
+        if let Some(own) = own_files.find(|own| own.name == file.name && own.size == file.size) {
+            // If the link cannot be made, the file is downloaded.
+            let _ = fs::hard_link(&own.path, &path);
+        }
+        Ok(fs::metadata(path).map_or(0, |metadata| metadata.len()))
+    };
+    files.iter().map(measure_file).collect()
+}
+
+struct Download<'a> {
+    context: &'a Context,
+    peer: Peer,
+    progress: TransferProgress,
+    started_at: Instant,
+    fetched_bytes: u64,
+}
+
+impl Download<'_> {
+    async fn fetch_file(
+        &mut self,
+        directory: &Path,
+        offered: &OfferedFile,
+        mut size: u64,
+    ) -> io::Result<()> {
+        let path = directory.join(&offered.name);
+        check_disk_space(&path)?;
+        let file = Arc::new(File::options().create(true).append(true).open(path)?);
+        let peer = self.peer.clone();
+        let chunks = futures::stream::iter((size..offered.size).step_by(CHUNK_BYTES as usize))
+            .map(|offset| fetch_chunk(peer.clone(), offered.name.clone(), offset))
+            .buffered(CHUNKS_IN_FLIGHT);
+        let mut chunks = pin!(chunks);
+        while let Some(chunk) = chunks.try_next().await? {
+            let chunk_bytes = chunk.len() as u64;
+            size += chunk_bytes;
+            let file = file.clone();
+            spawn_blocking(move || {
+                (&*file).write_all(&chunk)?;
+                if size % FLUSH_INTERVAL_BYTES < chunk_bytes {
+                    file.sync_data()?;
+                }
+                io::Result::Ok(())
+            })
+            .await??;
+            self.record_chunk(chunk_bytes).await;
+        }
+        spawn_blocking(move || file.sync_data()).await?
+    }
+
+    /// Publishes the progress, and waits as long as the rate limit requires.
+    async fn record_chunk(&mut self, chunk_bytes: u64) {
+        self.fetched_bytes += chunk_bytes;
+        self.progress.received_bytes += chunk_bytes;
+        let rate_limit = self.context.config.transfer_bytes_per_second as f64;
+        let least_duration = Duration::from_secs_f64(self.fetched_bytes as f64 / rate_limit);
+        let duration = least_duration.max(self.started_at.elapsed());
+        let remaining_bytes =
+            (self.progress.total_bytes).saturating_sub(self.progress.received_bytes);
+        let remaining_ratio = remaining_bytes as f64 / self.fetched_bytes.max(1) as f64;
+        self.progress.remaining_time = Some(duration.mul_f64(remaining_ratio));
+        *self.context.transfer_progress.lock() = Some(self.progress.clone());
+        tokio::time::sleep_until((self.started_at + least_duration).into()).await;
+    }
+}
+
+async fn fetch_chunk(peer: Peer, file_name: String, offset: u64) -> io::Result<Bytes> {
+    let request = Request::FetchChunk(ChunkRequest { file_name, offset });
+    match peer.call(Lane::CatchUp, request, FETCH_TIMEOUT).await {
+        Ok(Response::Chunk(chunk)) => Ok(chunk),
+        Ok(_) => Err(io::Error::other("the source sent no chunk")),
+        Err(error) => Err(io::Error::other(error)),
+    }
+}

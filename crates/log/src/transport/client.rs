@@ -1,0 +1,265 @@
+//! Outgoing connections, opened on demand, and calls on them.
+
+use std::collections::HashMap;
+use std::io;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use parking_lot::Mutex;
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
+use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::time::Instant;
+
+use super::PEER_PREAMBLE;
+use super::link::{self, HANDSHAKE_TIMEOUT, Link, Socket};
+use super::message::{Lane, NodeDescription, Request, RequestError, Response};
+use crate::config::{Member, ReplicaId, parse_socket_address};
+use crate::context::Context;
+
+/// The timeout of requests that a healthy peer answers at once.
+pub(crate) const CONTROL_TIMEOUT: Duration = Duration::from_secs(3);
+
+type Reply = Result<Response, RequestError>;
+
+/// Why a call has no response.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum PeerError {
+    /// The request was certainly not sent.
+    #[error("cannot connect: {0}")]
+    NotSent(io::Error),
+    /// The request may have been served.
+    #[error("no response")]
+    NoResponse,
+    #[error(transparent)]
+    Refused(#[from] RequestError),
+}
+
+/// The connections of this node, by URL.
+#[derive(Default)]
+pub(crate) struct PeerPool {
+    endpoints: Mutex<HashMap<String, Arc<Endpoint>>>,
+}
+
+#[derive(Default)]
+struct Endpoint {
+    /// Each lock is held while its lane connects, so that concurrent callers share the attempt.
+    lanes: [tokio::sync::Mutex<Option<Connection>>; Lane::COUNT],
+    /// Closes all lanes.
+    reset: Notify,
+}
+
+/// A node to call.
+#[derive(Clone)]
+pub(crate) struct Peer {
+    context: Arc<Context>,
+    url: String,
+    /// The replica that must be at `url`; `None` for a seed.
+    expected_replica: Option<ReplicaId>,
+    endpoint: Arc<Endpoint>,
+}
+
+impl Peer {
+    /// Returns whichever node is at `url`.
+    pub(crate) fn at_url(context: &Arc<Context>, url: &str) -> Self {
+        let mut endpoints = context.peers.endpoints.lock();
+        Self {
+            context: context.clone(),
+            url: url.into(),
+            expected_replica: None,
+            endpoint: endpoints.entry(url.into()).or_default().clone(),
+        }
+    }
+
+    /// Returns `member`. Calls fail if another replica is at its URL.
+    pub(crate) fn from_member(context: &Arc<Context>, member: &Member) -> Self {
+        Self {
+            expected_replica: Some(member.replica),
+            ..Self::at_url(context, &member.url)
+        }
+    }
+
+    pub(crate) async fn describe(&self) -> Result<NodeDescription, PeerError> {
+        match self.call_control(Request::Describe).await? {
+            Response::Description(description) => Ok(description),
+            _ => Err(PeerError::NoResponse),
+        }
+    }
+
+    /// Sends a request that the peer answers at once.
+    pub(crate) async fn call_control(&self, request: Request) -> Result<Response, PeerError> {
+        self.call(Lane::Control, request, CONTROL_TIMEOUT).await
+    }
+
+    pub(crate) async fn call(
+        &self,
+        lane: Lane,
+        request: Request,
+        timeout: Duration,
+    ) -> Result<Response, PeerError> {
+        self.connect(lane).await?.call(request, timeout).await
+    }
+
+    /// Returns the open connection of `lane`, or opens one.
+    pub(crate) async fn connect(&self, lane: Lane) -> Result<Connection, PeerError> {
+        let attempt = async {
+            let mut slot = self.endpoint.lanes[lane as usize].lock().await;
+            match &*slot {
+                Some(connection) if !connection.requests.is_closed() => Ok(connection.clone()),
+                _ => Ok(slot.insert(self.open(lane).await?).clone()),
+            }
+        };
+        let connection = tokio::time::timeout(HANDSHAKE_TIMEOUT, attempt)
+            .await
+            .unwrap_or_else(|elapsed| Err(io::Error::from(elapsed)))
+            .map_err(PeerError::NotSent)?;
+        match self.expected_replica {
+            Some(expected) if expected != connection.peer => {
+                Err(PeerError::NotSent(io::Error::other(format!(
+                    "replica {} is at {}; expected {expected}",
+                    connection.peer, self.url
+                ))))
+            }
+            _ => Ok(connection),
+        }
+    }
+
+    async fn open(&self, lane: Lane) -> io::Result<Connection> {
+        let address = parse_socket_address(&self.url).map_err(io::Error::other)?;
+        let mut stream = TcpStream::connect(address).await?;
+        link::configure_socket(&stream)?;
+        stream.write_u8(PEER_PREAMBLE).await?;
+        let (socket, peer) = self.greet(stream, lane).await.map_err(|error| {
+            let hint = "the node may be stopping, or have another cluster secret";
+            io::Error::new(error.kind(), format!("handshake failed ({hint}): {error}"))
+        })?;
+        let link = Link {
+            context: self.context.clone(),
+            peer,
+            lane,
+        };
+        let (requests, queue) = mpsc::unbounded_channel();
+        let calls = Arc::new(Calls::default());
+        let endpoint = self.endpoint.clone();
+        tokio::spawn(run_connection(link, socket, queue, calls.clone(), endpoint));
+        Ok(Connection {
+            peer,
+            requests,
+            calls,
+        })
+    }
+
+    async fn greet(
+        &self,
+        stream: TcpStream,
+        lane: Lane,
+    ) -> io::Result<(Box<dyn Socket>, ReplicaId)> {
+        let mut socket: Box<dyn Socket> = match &self.context.tls {
+            Some(tls) => Box::new(tls.connect(stream).await?),
+            None => Box::new(stream),
+        };
+        link::write_greeting(&mut socket, &self.context, lane).await?;
+        let greeting = link::read_greeting(&mut socket).await?;
+        Ok((socket, greeting.replica))
+    }
+}
+
+#[derive(Default)]
+struct CallTable {
+    next_id: u64,
+    reply_count: u64,
+    waiting: HashMap<u64, oneshot::Sender<Reply>>,
+}
+
+#[derive(Default)]
+struct Calls {
+    table: Mutex<CallTable>,
+    /// Signals that nothing arrived during a whole call.
+    timed_out: Notify,
+}
+
+/// An open connection. Clones share it.
+#[derive(Clone)]
+pub(crate) struct Connection {
+    peer: ReplicaId,
+    requests: mpsc::UnboundedSender<(u64, Request)>,
+    calls: Arc<Calls>,
+}
+
+impl Connection {
+    /// Queues `request` at once, so that calls are sent in order, and returns its future response.
+    ///
+    /// If nothing at all arrives within `timeout`, the connection is closed: after a partition, a
+    /// new connection recovers faster than TCP's retransmission does.
+    pub(crate) fn call(
+        &self,
+        request: Request,
+        timeout: Duration,
+    ) -> impl Future<Output = Result<Response, PeerError>> + use<> {
+        let (sender, receiver) = oneshot::channel();
+        let calls = self.calls.clone();
+        let deadline = Instant::now() + timeout;
+        let mut table = self.calls.table.lock();
+        let (id, reply_count) = (table.next_id, table.reply_count);
+        let is_queued = self.requests.send((id, request)).is_ok();
+        if is_queued {
+            table.next_id += 1;
+            table.waiting.insert(id, sender);
+        }
+        async move {
+            if !is_queued {
+                return Err(PeerError::NotSent(io::ErrorKind::NotConnected.into()));
+            }
+            if let Ok(reply) = tokio::time::timeout_at(deadline, receiver).await {
+                return Ok(reply.map_err(|_| PeerError::NoResponse)??);
+            }
+            let mut table = calls.table.lock();
+            table.waiting.remove(&id);
+            if table.reply_count == reply_count {
+                calls.timed_out.notify_one();
+            }
+            Err(PeerError::NoResponse)
+        }
+    }
+}
+
+async fn run_connection(
+    link: Link,
+    socket: Box<dyn Socket>,
+    queue: mpsc::UnboundedReceiver<(u64, Request)>,
+    calls: Arc<Calls>,
+    endpoint: Arc<Endpoint>,
+) {
+    let (reader, writer) = tokio::io::split(socket);
+    let dispatch = async {
+        let mut replies = pin!(link.receive::<Reply>(reader));
+        while let Some(envelope) = replies.try_next().await? {
+            let mut table = calls.table.lock();
+            table.reply_count += 1;
+            if let Some(sender) = table.waiting.remove(&envelope.id) {
+                // The caller may have stopped waiting.
+                let _ = sender.send(envelope.body);
+            }
+        }
+        Ok(())
+    };
+    let result: io::Result<()> = tokio::select! {
+        biased;
+        result = link.send(writer, queue) => result,
+        result = dispatch => result,
+        () = endpoint.reset.notified() => Err(io::ErrorKind::TimedOut.into()),
+        () = calls.timed_out.notified() => {
+            // A silent control lane means that the peer is unreachable, not just busy.
+            if link.lane == Lane::Control {
+                endpoint.reset.notify_waiters();
+            }
+            Err(io::ErrorKind::TimedOut.into())
+        }
+    };
+    calls.table.lock().waiting.clear();
+    if let Err(error) = result {
+        tracing::debug!(%error, peer = link.peer, lane = ?link.lane, "peer connection failed");
+    }
+}

@@ -1,0 +1,194 @@
+//! What both ends of a connection do: greeting, framing, envelopes and injected faults.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{Stream, StreamExt, TryStreamExt};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
+
+use super::message::{Envelope, Greeting, Lane, PROTOCOL_VERSION};
+use crate::config::ReplicaId;
+use crate::context::Context;
+use crate::faults::LogFaults;
+use crate::queue::MAX_COMMAND_BYTES;
+
+/// Covers connecting, the TLS handshake and the greetings.
+pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
+const LENGTH_BYTES: usize = size_of::<u32>();
+const MAX_FRAME_BYTES: usize = MAX_COMMAND_BYTES + (8 << 20);
+const MAX_GREETING_BYTES: u32 = 256;
+/// Holds an entry of a busy cluster, so that one system call reads it.
+const READ_BUFFER_BYTES: usize = 256 << 10;
+/// Queued messages are written together up to this size, and no larger buffer is kept.
+const WRITE_BUFFER_BYTES: usize = 2 << 20;
+/// Frames that are read ahead while an injected fault holds the first.
+const MAX_HELD_FRAMES: usize = 8192;
+
+pub(super) trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
+
+pub(super) fn configure_socket(stream: &TcpStream) -> io::Result<()> {
+    stream.set_nodelay(true)?;
+    Ok(rustix::net::sockopt::set_socket_keepalive(stream, true)?)
+}
+
+pub(super) async fn write_greeting(
+    socket: &mut dyn Socket,
+    context: &Context,
+    lane: Lane,
+) -> io::Result<()> {
+    let greeting = Greeting {
+        protocol_version: PROTOCOL_VERSION,
+        replica: context.get_replica(),
+        lane,
+    };
+    let mut buffer = Vec::new();
+    encode_frame(&mut buffer, &greeting)?;
+    socket.write_all(&buffer).await?;
+    socket.flush().await
+}
+
+pub(super) async fn read_greeting(socket: &mut dyn Socket) -> io::Result<Greeting> {
+    let length = socket.read_u32().await?;
+    if length > MAX_GREETING_BYTES {
+        return Err(io::Error::other(
+            "invalid greeting; either all nodes or none must have the cluster secret",
+        ));
+    }
+    let mut buffer = vec![0; length as usize];
+    socket.read_exact(&mut buffer).await?;
+    match postcard::from_bytes::<u32>(&buffer) {
+        Ok(version) if version != PROTOCOL_VERSION => Err(io::Error::other(format!(
+            "the peer has protocol version {version}; expected {PROTOCOL_VERSION}"
+        ))),
+        _ => postcard::from_bytes(&buffer).map_err(io::Error::other),
+    }
+}
+
+/// One end of an established connection.
+#[derive(Clone)]
+pub(super) struct Link {
+    pub(super) context: Arc<Context>,
+    pub(super) peer: ReplicaId,
+    pub(super) lane: Lane,
+}
+
+impl Link {
+    /// Returns the incoming messages, in order. The stream ends when the peer closes.
+    pub(super) fn receive<T: DeserializeOwned>(
+        &self,
+        reader: impl AsyncRead,
+    ) -> impl Stream<Item = io::Result<Envelope<T>>> {
+        let codec = LengthDelimitedCodec::builder()
+            .max_frame_length(MAX_FRAME_BYTES)
+            .new_codec();
+        FramedRead::with_capacity(reader, codec, READ_BUFFER_BYTES)
+            .map(move |frame| {
+                let envelope = frame.and_then(|frame| {
+                    postcard::from_bytes::<Envelope<T>>(&frame).map_err(io::Error::other)
+                });
+                let hold = self.hold_incoming();
+                async move {
+                    hold.await;
+                    envelope
+                }
+            })
+            .buffered(MAX_HELD_FRAMES)
+            .inspect_ok(|envelope| self.observe(envelope))
+    }
+
+    /// Writes the messages from `queue` until it is closed.
+    pub(super) async fn send<T: Serialize>(
+        &self,
+        writer: impl AsyncWrite,
+        mut queue: mpsc::UnboundedReceiver<(u64, T)>,
+    ) -> io::Result<()> {
+        let mut writer = std::pin::pin!(writer);
+        let mut buffer = Vec::new();
+        while let Some(first) = queue.recv().await {
+            self.wait_while(|faults| faults.blocked_outbound.contains(&self.peer))
+                .await;
+            let mut next = Some(first);
+            while let Some((id, body)) = next.take() {
+                encode_frame(&mut buffer, &self.wrap(id, body))?;
+                if buffer.len() < WRITE_BUFFER_BYTES / 2 {
+                    next = queue.try_recv().ok();
+                }
+            }
+            writer.write_all(&buffer).await?;
+            writer.flush().await?;
+            buffer.clear();
+            buffer.shrink_to(WRITE_BUFFER_BYTES);
+        }
+        Ok(())
+    }
+
+    /// Returns whether `envelope` comes from a member of this node's cluster.
+    pub(super) fn is_from_own_cluster<T>(&self, envelope: &Envelope<T>) -> bool {
+        envelope.cluster_id.is_some()
+            && envelope.cluster_id == self.context.identity.get_cluster_id()
+    }
+
+    fn wrap<T>(&self, id: u64, body: T) -> Envelope<T> {
+        Envelope {
+            id,
+            cluster_id: self.context.identity.get_cluster_id(),
+            clock_ms: self.context.clock.read_local_ms(),
+            gossip: match self.lane {
+                Lane::Control => self.context.gossip.export(),
+                _ => Vec::new(),
+            },
+            body,
+        }
+    }
+
+    fn observe<T>(&self, envelope: &Envelope<T>) {
+        if self.lane == Lane::Control && self.is_from_own_cluster(envelope) {
+            self.context.clock.record_peer(self.peer, envelope.clock_ms);
+            self.context.gossip.import(&envelope.gossip);
+        }
+    }
+
+    /// Returns a future that waits out the faults of a frame that has just arrived.
+    fn hold_incoming(&self) -> impl Future<Output = ()> {
+        let delay = {
+            let faults = self.context.faults.borrow();
+            match self.lane {
+                Lane::Replication | Lane::CatchUp => faults.peer_delay + faults.log_delivery_delay,
+                Lane::Control | Lane::Forwarding => faults.peer_delay,
+            }
+        };
+        let due = (!delay.is_zero()).then(|| Instant::now() + delay);
+        async move {
+            if let Some(due) = due {
+                tokio::time::sleep_until(due).await;
+            }
+            self.wait_while(|faults| faults.blocked_inbound.contains(&self.peer))
+                .await;
+        }
+    }
+
+    async fn wait_while(&self, is_blocked: impl Fn(&LogFaults) -> bool) {
+        if is_blocked(&self.context.faults.borrow()) {
+            let mut faults = self.context.faults.subscribe();
+            // The context holds the sender, so the wait cannot fail.
+            let _ = faults.wait_for(|faults| !is_blocked(faults)).await;
+        }
+    }
+}
+
+fn encode_frame(buffer: &mut Vec<u8>, message: &impl Serialize) -> io::Result<()> {
+    let start = buffer.len();
+    buffer.extend([0; LENGTH_BYTES]);
+    postcard::to_io(message, &mut *buffer).map_err(io::Error::other)?;
+    let length = (buffer.len() - start - LENGTH_BYTES) as u32;
+    buffer[start..][..LENGTH_BYTES].copy_from_slice(&length.to_be_bytes());
+    Ok(())
+}

@@ -1,0 +1,179 @@
+//! The messages of the peer protocol. Changing them requires a new [`PROTOCOL_VERSION`].
+
+use bytes::Bytes;
+use openraft::raft::{
+    AppendError, AppendResult, ConflictHint, TransferLeaderRequest, TransferLeaderResponse,
+};
+use serde::{Deserialize, Serialize};
+use tidegate_core::{Error, Timestamp};
+
+use super::PeerError;
+use crate::batch::CommandBatch;
+use crate::config::{Member, ReplicaId};
+use crate::gossip::GossipItem;
+use crate::raft_types::{
+    AppendRequest, CommandResults, LogId, StoredMembership, Types, Vote, VoteRequest, VoteResponse,
+};
+use crate::rejoin::{LogPosition, MemberReport, Waiver};
+use crate::transfer::{CheckpointOffer, ChunkRequest};
+
+pub(super) const PROTOCOL_VERSION: u32 = 1;
+
+/// The kind of traffic on a connection. Each has its own, so bulk data never delays a heartbeat.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Lane {
+    /// Small messages, which also carry gossip.
+    Control,
+    /// Entries from the leader.
+    Replication,
+    /// Commands for the leader.
+    Forwarding,
+    /// Checkpoints and entries that a node fetches.
+    CatchUp,
+}
+
+impl Lane {
+    pub(super) const COUNT: usize = 4;
+}
+
+/// The first frame in each direction.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Greeting {
+    pub(super) protocol_version: u32,
+    pub(super) replica: ReplicaId,
+    pub(super) lane: Lane,
+}
+
+/// A request, or the reply to the request with the same `id`.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Envelope<T> {
+    pub(super) id: u64,
+    pub(super) cluster_id: Option<u64>,
+    pub(super) clock_ms: u64,
+    pub(super) gossip: Vec<GossipItem>,
+    pub(super) body: T,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Request {
+    Append(AppendRequest),
+    Vote(VoteRequest),
+    PreVote(VoteRequest),
+    TransferLeader(TransferLeaderRequest<Types>),
+    /// Tells a follower to reach `target` without the leader, which has purged what it needs.
+    CatchUp {
+        vote: Vote,
+        target: Option<LogId>,
+    },
+    /// Asks the leader to commit commands.
+    Forward(CommandBatch),
+    /// Asks the leader for its commit timestamp. Unless `is_urgent`, the leader confirms it with
+    /// its next regular message to each follower.
+    Confirm {
+        is_urgent: bool,
+    },
+    /// Asks the leader to commit a rejoin entry.
+    Rejoin {
+        replica: ReplicaId,
+    },
+    /// The only request that is accepted from or by a node with no cluster.
+    Describe,
+    Waive(Waiver),
+    ChangeMembership(MembershipChange),
+    /// Asks for the committed entries after a committed one.
+    FetchEntries {
+        after: Option<LogId>,
+    },
+    FetchCheckpointOffer,
+    FetchChunk(ChunkRequest),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Response {
+    /// The follower has flushed the log up to this entry.
+    Matched(Option<LogId>),
+    Conflict {
+        log_id: LogId,
+        hint: Option<Vec<LogId>>,
+    },
+    HigherVote(Vote),
+    Vote(VoteResponse),
+    TransferLeader(TransferLeaderResponse<Types>),
+    Committed {
+        epoch: u32,
+        results: CommandResults,
+    },
+    Confirmed(Confirmation),
+    Rejoined(LogPosition),
+    Description(NodeDescription),
+    Done,
+    /// `None` if the node does not retain the requested entries.
+    Entries(Option<AppendRequest>),
+    CheckpointOffer(CheckpointOffer),
+    Chunk(Bytes),
+}
+
+impl Response {
+    pub(crate) fn from_append_result(result: AppendResult<Types>) -> Self {
+        match result {
+            Ok(log_id) => Self::Matched(log_id),
+            Err(AppendError::HigherVote(vote)) => Self::HigherVote(vote),
+            Err(AppendError::Conflict { log_id, hint }) => Self::Conflict {
+                log_id,
+                hint: hint.map(|hint| hint.log_ids),
+            },
+        }
+    }
+
+    pub(crate) fn into_append_result(self) -> Result<AppendResult<Types>, PeerError> {
+        match self {
+            Self::Matched(log_id) => Ok(Ok(log_id)),
+            Self::HigherVote(vote) => Ok(Err(AppendError::HigherVote(vote))),
+            Self::Conflict { log_id, hint } => Ok(Err(AppendError::Conflict {
+                log_id,
+                hint: hint.map(ConflictHint::new),
+            })),
+            _ => Err(PeerError::NoResponse),
+        }
+    }
+}
+
+/// Why a node did not serve a request. Only `Failed` may have had an effect.
+#[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
+pub(crate) enum RequestError {
+    #[error("the node is not the leader")]
+    NotLeader,
+    #[error("the node is recovering")]
+    Recovering,
+    #[error("the node does not belong to the same cluster")]
+    OtherCluster,
+    #[error(transparent)]
+    Failed(#[from] Error),
+}
+
+/// A timestamp that covers every write acknowledged before it was requested.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Confirmation {
+    pub(crate) epoch: u32,
+    pub(crate) timestamp: Timestamp,
+}
+
+/// A node's answer to [`Request::Describe`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct NodeDescription {
+    pub(crate) member: Member,
+    pub(crate) cluster_id: Option<u64>,
+    pub(crate) report: MemberReport,
+    /// The newest membership in its log.
+    pub(crate) membership: StoredMembership,
+    pub(crate) leader: Option<ReplicaId>,
+    /// Whether its row store has applied anything.
+    pub(crate) has_data: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum MembershipChange {
+    Add { url: String },
+    Remove { replica: ReplicaId },
+    Replace { replica: ReplicaId, url: String },
+}

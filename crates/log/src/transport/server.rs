@@ -1,0 +1,101 @@
+//! Serves the requests on one incoming connection.
+
+use std::io;
+use std::pin::pin;
+use std::sync::Arc;
+
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use tokio::io::AsyncReadExt;
+use tokio::net::TcpStream;
+use tokio::sync::mpsc;
+
+use super::link::{self, HANDSHAKE_TIMEOUT, Link, Socket};
+use super::message::{Envelope, Request, RequestError, Response};
+use crate::context::Context;
+use crate::service;
+
+/// Serves `stream` until the peer closes it.
+pub(crate) async fn serve(context: Arc<Context>, stream: std::net::TcpStream) {
+    let address = stream.peer_addr().ok();
+    let accepted = tokio::time::timeout(HANDSHAKE_TIMEOUT, accept(context, stream)).await;
+    match accepted.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+        Ok((link, socket)) => {
+            if let Err(error) = serve_requests(&link, socket).await {
+                tracing::debug!(%error, peer = link.peer, "peer connection failed");
+            }
+        }
+        Err(error) => tracing::debug!(%error, ?address, "refused a peer connection"),
+    }
+}
+
+async fn accept(
+    context: Arc<Context>,
+    stream: std::net::TcpStream,
+) -> io::Result<(Link, Box<dyn Socket>)> {
+    stream.set_nonblocking(true)?;
+    let mut stream = TcpStream::from_std(stream)?;
+    link::configure_socket(&stream)?;
+    let _preamble = stream.read_u8().await?;
+    let mut socket: Box<dyn Socket> = match &context.tls {
+        Some(tls) => Box::new(tls.accept(stream).await?),
+        None => Box::new(stream),
+    };
+    let greeting = link::read_greeting(&mut socket).await?;
+    link::write_greeting(&mut socket, &context, greeting.lane).await?;
+    let link = Link {
+        context,
+        peer: greeting.replica,
+        lane: greeting.lane,
+    };
+    Ok((link, socket))
+}
+
+async fn serve_requests(link: &Link, socket: Box<dyn Socket>) -> io::Result<()> {
+    let (reader, writer) = tokio::io::split(socket);
+    let (reply_sender, reply_queue) = mpsc::unbounded_channel();
+    let dispatch = async {
+        let mut requests = pin!(link.receive::<Request>(reader));
+        let mut running = FuturesUnordered::new();
+        loop {
+            let reply = tokio::select! {
+                biased;
+                Some(reply) = running.next() => reply,
+                request = requests.next() => {
+                    let Some(envelope) = request.transpose()? else {
+                        return Ok(());
+                    };
+                    // The first poll hands the request to Raft. Doing it here, exempt from the
+                    // scheduler's budget, keeps pipelined entries in order.
+                    let mut handler = Box::pin(handle_envelope(link, envelope));
+                    match tokio::task::unconstrained(&mut handler).now_or_never() {
+                        Some(reply) => reply,
+                        None => {
+                            running.push(handler);
+                            continue;
+                        }
+                    }
+                }
+            };
+            reply_sender.send(reply).map_err(io::Error::other)?;
+        }
+    };
+    tokio::select! {
+        biased;
+        result = dispatch => result,
+        result = link.send(writer, reply_queue) => result,
+    }
+}
+
+async fn handle_envelope(
+    link: &Link,
+    envelope: Envelope<Request>,
+) -> (u64, Result<Response, RequestError>) {
+    if !link.is_from_own_cluster(&envelope) && !matches!(envelope.body, Request::Describe) {
+        // A node with no cluster may just have been made a member, so it should ask its seeds.
+        link.context.admission_wakeup.notify_one();
+        return (envelope.id, Err(RequestError::OtherCluster));
+    }
+    let reply = service::handle_request(&link.context, envelope.body).await;
+    (envelope.id, reply)
+}

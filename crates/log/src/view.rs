@@ -1,0 +1,87 @@
+//! This node's view of the membership and the leader, derived from Raft's metrics.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use openraft::async_runtime::WatchReceiver;
+use openraft::{Instant, RaftMetrics};
+
+use crate::config::{Member, ReplicaId};
+use crate::consensus::Consensus;
+use crate::context::Context;
+use crate::raft_types::{StoredMembership, Types};
+
+/// A leader is forgotten after this long without contact between it and this node or a quorum.
+const LEADER_CONTACT_TIMEOUT: Duration = Duration::from_millis(700);
+const REFRESH_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Default)]
+pub(crate) struct ClusterView {
+    pub(crate) leader: Option<ReplicaId>,
+    /// The membership in this node's log, or a peer's while that log is behind it.
+    pub(crate) membership: Arc<StoredMembership>,
+}
+
+impl ClusterView {
+    pub(crate) fn get_member(&self, replica: ReplicaId) -> Option<&Member> {
+        self.membership.get_node(&replica)
+    }
+
+    pub(crate) fn list_members(&self) -> Vec<Member> {
+        let members = self.membership.nodes().map(|(_, member)| member.clone());
+        members.collect()
+    }
+
+    pub(crate) fn is_voter(&self, replica: ReplicaId) -> bool {
+        self.membership.voter_ids().any(|voter| voter == replica)
+    }
+}
+
+/// Keeps `context.view` current until Raft stops, and returns the cause of the stop.
+pub(crate) async fn maintain_view(context: &Context, consensus: &Consensus) -> String {
+    let Consensus { raft, wal, .. } = consensus;
+    let metrics = raft.metrics();
+    let mut role_changes = raft.server_metrics();
+    let mut refresh = tokio::time::interval(REFRESH_INTERVAL);
+    refresh.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    loop {
+        let is_running = tokio::select! {
+            changed = role_changes.changed() => changed.is_ok(),
+            _ = refresh.tick() => true,
+        };
+        let metrics = metrics.borrow_watched();
+        match &metrics.running_state {
+            Ok(()) if is_running => {}
+            Ok(()) => return "Raft stopped".into(),
+            Err(fatal) => return fatal.to_string(),
+        }
+        let leader = find_leader(&metrics);
+        context.view.send_if_modified(|view| {
+            let is_leader_changed = std::mem::replace(&mut view.leader, leader) != leader;
+            if is_leader_changed {
+                tracing::info!(?leader, term = metrics.current_term, "leader changed");
+            }
+            let own_membership = &metrics.membership_config;
+            let is_membership_changed = own_membership.log_id() != view.membership.log_id()
+                && (wal.get_last_log_id() >= *view.membership.log_id()
+                    || metrics.state.is_leader());
+            if is_membership_changed {
+                view.membership = own_membership.clone();
+            }
+            is_leader_changed || is_membership_changed
+        });
+    }
+}
+
+fn find_leader(metrics: &RaftMetrics<Types>) -> Option<ReplicaId> {
+    let leader = metrics.vote.leader_id.voted_for;
+    let is_recent = |time: openraft::TokioInstant| time.elapsed() < LEADER_CONTACT_TIMEOUT;
+    let is_current = if leader == metrics.id {
+        let is_sole_voter = metrics.membership_config.voter_ids().eq([leader]);
+        let has_quorum = (metrics.last_quorum_acked).is_none_or(|time| is_recent(*time));
+        metrics.state.is_leader() && (is_sole_voter || has_quorum)
+    } else {
+        (metrics.last_leader_contact).is_some_and(|time| is_recent(*time))
+    };
+    (metrics.vote.committed && is_current).then_some(leader)
+}

@@ -1,0 +1,220 @@
+//! The in-memory list of retained entries: where each is on disk, and a cache of the newest.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+
+use openraft::LogIdOptionExt;
+
+use super::frame::{EntryRecord, Frame};
+use super::segment::Segment;
+use crate::raft_types::{Entry, LogId, estimate_entry_size};
+
+/// Flushed entries are cached up to this size; unflushed ones always are.
+const CACHE_BYTES: usize = 16 << 20;
+
+/// The position of a flushed entry.
+#[derive(Clone)]
+pub(super) struct Location {
+    pub(super) segment: Arc<Segment>,
+    pub(super) offset: u64,
+    pub(super) record: EntryRecord,
+}
+
+/// Where to get an entry from.
+pub(super) enum EntrySource {
+    Cache(Entry),
+    Disk(Location),
+}
+
+struct Slot {
+    log_id: LogId,
+    cached: Option<Entry>,
+    location: Option<Location>,
+    /// Bytes on disk up to the end of this entry's frame, counted from an arbitrary origin.
+    end_position: u64,
+}
+
+/// The entries after `purged`. Each is cached, on disk, or both; the cached ones are a suffix, and
+/// the flushed ones a prefix.
+#[derive(Default)]
+pub(super) struct EntryIndex {
+    purged: Option<LogId>,
+    slots: VecDeque<Slot>,
+    cached_bytes: usize,
+    /// The `end_position` of the purged entry.
+    start_position: u64,
+}
+
+impl EntryIndex {
+    pub(super) fn get_purged(&self) -> Option<LogId> {
+        self.purged
+    }
+
+    pub(super) fn get_last(&self) -> Option<LogId> {
+        self.slots.back().map(|slot| slot.log_id).or(self.purged)
+    }
+
+    /// Returns the id at `index`, which may be that of the last purged entry.
+    pub(super) fn get_log_id(&self, index: u64) -> Option<LogId> {
+        match index.checked_sub(self.purged.next_index()) {
+            Some(offset) => self.slots.get(offset as usize).map(|slot| slot.log_id),
+            None => self.purged.filter(|purged| purged.index == index),
+        }
+    }
+
+    /// Returns whether the log can be continued from `log_id`; `None` is the start of the log.
+    pub(super) fn contains(&self, log_id: Option<LogId>) -> bool {
+        match log_id {
+            Some(log_id) => self.get_log_id(log_id.index) == Some(log_id),
+            None => self.purged.is_none(),
+        }
+    }
+
+    pub(super) fn append(&mut self, entry: Entry) {
+        self.cached_bytes += estimate_entry_size(&entry);
+        self.push_slot(entry.log_id, Some(entry));
+    }
+
+    /// Removes the entries after `log_id`.
+    pub(super) fn truncate_after(&mut self, log_id: Option<LogId>) {
+        let kept_count = self.count_slots_before(log_id.next_index());
+        self.remove_slots(kept_count..self.slots.len());
+    }
+
+    /// Removes the entries up to `log_id`, which may be beyond the last entry.
+    pub(super) fn purge_through(&mut self, log_id: LogId) {
+        if Some(log_id.index) > self.purged.index() {
+            let purged_count = self.count_slots_before(log_id.index + 1);
+            self.start_position = self.get_position_after(purged_count);
+            self.remove_slots(0..purged_count);
+            self.purged = Some(log_id);
+        }
+    }
+
+    /// Makes the log empty, ending at `log_id`.
+    pub(super) fn reset(&mut self, log_id: Option<LogId>) {
+        *self = Self {
+            purged: log_id,
+            ..Self::default()
+        };
+    }
+
+    /// Returns the entries that are not on disk, and the id before them.
+    pub(super) fn get_unflushed(&self) -> (Option<LogId>, Vec<Entry>) {
+        let flushed_count = self.count_flushed_slots();
+        let previous = match flushed_count.checked_sub(1) {
+            Some(offset) => Some(self.slots[offset].log_id),
+            None => self.purged,
+        };
+        let unflushed = self.slots.range(flushed_count..);
+        (previous, unflushed.flat_map(|s| s.cached.clone()).collect())
+    }
+
+    /// Adds the entries of a frame that was read at `offset` of `segment`.
+    pub(super) fn append_stored(&mut self, frame: &Frame, segment: &Arc<Segment>, offset: u64) {
+        for record in &frame.table.records {
+            self.push_slot(record.log_id, None);
+        }
+        self.mark_flushed(frame, segment, offset);
+    }
+
+    /// Records that `frame` is at `offset` of `segment`. Entries that were removed while it was
+    /// being written are skipped.
+    pub(super) fn mark_flushed(&mut self, frame: &Frame, segment: &Arc<Segment>, offset: u64) {
+        let mut flushed_count = self.count_flushed_slots();
+        let end_position = self.get_position_after(flushed_count) + frame.get_length();
+        for (record, record_offset) in frame.iter_records() {
+            if let Some(slot) = self.slots.get_mut(flushed_count)
+                && slot.log_id == record.log_id
+            {
+                slot.end_position = end_position;
+                slot.location = Some(Location {
+                    segment: segment.clone(),
+                    offset: offset + record_offset,
+                    record,
+                });
+                flushed_count += 1;
+            }
+        }
+        let first_cached = self.slots.partition_point(|slot| slot.cached.is_none());
+        for slot in self
+            .slots
+            .range_mut(first_cached.min(flushed_count)..flushed_count)
+        {
+            if self.cached_bytes <= CACHE_BYTES {
+                break;
+            }
+            self.cached_bytes -= slot.cached.take().as_ref().map_or(0, estimate_entry_size);
+        }
+    }
+
+    /// Returns the retained entries in `range`, stopping once they reach `max_bytes`.
+    pub(super) fn find_entries(&self, range: Range<u64>, max_bytes: usize) -> Vec<EntrySource> {
+        let start = self.count_slots_before(range.start);
+        let end = self.count_slots_before(range.end).max(start);
+        let mut sources = Vec::new();
+        let mut total_bytes = 0;
+        for slot in self.slots.range(start..end) {
+            if total_bytes >= max_bytes {
+                break;
+            }
+            if let Some(entry) = &slot.cached {
+                total_bytes += estimate_entry_size(entry);
+                sources.push(EntrySource::Cache(entry.clone()));
+            } else if let Some(location) = &slot.location {
+                total_bytes += location.record.length as usize;
+                sources.push(EntrySource::Disk(location.clone()));
+            }
+        }
+        sources
+    }
+
+    /// Returns the bytes on disk of the entries after `log_id`.
+    pub(super) fn count_bytes_after(&self, log_id: Option<LogId>) -> u64 {
+        let flushed_count = self.count_flushed_slots();
+        let skipped_count = self.count_slots_before(log_id.next_index());
+        self.get_position_after(flushed_count)
+            - self.get_position_after(skipped_count.min(flushed_count))
+    }
+
+    /// Returns the newest entry that at least `retained_bytes` of log follow.
+    pub(super) fn find_last_excess_entry(&self, retained_bytes: u64) -> Option<LogId> {
+        let end_position = self.get_position_after(self.count_flushed_slots());
+        let excess_count = self.slots.partition_point(|slot| {
+            slot.location.is_some() && end_position - slot.end_position >= retained_bytes
+        });
+        Some(self.slots[excess_count.checked_sub(1)?].log_id)
+    }
+
+    fn push_slot(&mut self, log_id: LogId, cached: Option<Entry>) {
+        assert_eq!(log_id.index, self.get_last().next_index(), "gap in the log");
+        self.slots.push_back(Slot {
+            log_id,
+            cached,
+            location: None,
+            end_position: 0,
+        });
+    }
+
+    fn remove_slots(&mut self, range: Range<usize>) {
+        for entry in self.slots.drain(range).flat_map(|slot| slot.cached) {
+            self.cached_bytes -= estimate_entry_size(&entry);
+        }
+    }
+
+    fn count_slots_before(&self, index: u64) -> usize {
+        (index.saturating_sub(self.purged.next_index()) as usize).min(self.slots.len())
+    }
+
+    fn count_flushed_slots(&self) -> usize {
+        self.slots.partition_point(|slot| slot.location.is_some())
+    }
+
+    fn get_position_after(&self, slot_count: usize) -> u64 {
+        match slot_count.min(self.count_flushed_slots()).checked_sub(1) {
+            Some(offset) => self.slots[offset].end_position,
+            None => self.start_position,
+        }
+    }
+}

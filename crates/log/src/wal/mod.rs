@@ -1,0 +1,214 @@
+//! The durable Raft log: a write-ahead log with group commit.
+//!
+//! Changes are readable at once. A flush callback runs after an fsync that covers every change
+//! made before it was requested, so votes and entries become durable in order. Memory use is
+//! about 200 bytes for each retained entry plus a 16 MiB cache.
+
+mod frame;
+mod index;
+mod raft_storage;
+mod recovery;
+mod segment;
+#[cfg(test)]
+mod tests;
+mod writer;
+
+use std::io;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+
+use parking_lot::{Condvar, Mutex};
+use tokio::sync::{oneshot, watch};
+
+use self::frame::HardState;
+use self::index::{EntryIndex, EntrySource};
+use self::writer::Writer;
+use crate::faults::LogFaults;
+use crate::raft_types::{Entry, LogId, Vote};
+
+/// The size at which a read for one message to a peer stops.
+pub(crate) const MAX_READ_BYTES: usize = 1 << 20;
+
+type FlushCallback = Box<dyn FnOnce(io::Result<()>) + Send>;
+
+pub(crate) struct WalOptions {
+    pub(crate) directory: PathBuf,
+    /// The size at which a segment is sealed.
+    pub(crate) segment_bytes: u64,
+    /// The last entry in the row checkpoint.
+    pub(crate) checkpoint: Option<LogId>,
+    /// Verifies the checksums of entries up to `checkpoint` when opening.
+    pub(crate) is_verifying_all: bool,
+    /// Discards entries that damage has cut off from the checkpoint, instead of failing. Only a
+    /// replica with peers can get them back.
+    pub(crate) can_discard_entries: bool,
+    pub(crate) faults: watch::Receiver<LogFaults>,
+}
+
+struct State {
+    hard_state: HardState,
+    index: EntryIndex,
+    callbacks: Vec<FlushCallback>,
+    is_closed: bool,
+}
+
+struct Shared {
+    state: Mutex<State>,
+    flush_requested: Condvar,
+}
+
+/// A handle to the open log. Clones share it.
+#[derive(Clone)]
+pub(crate) struct Wal {
+    shared: Arc<Shared>,
+}
+
+/// Owns the writer thread. Dropping it completes the requested flushes and closes the log.
+pub(crate) struct WalGuard {
+    shared: Arc<Shared>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Drop for WalGuard {
+    fn drop(&mut self) {
+        self.shared.state.lock().is_closed = true;
+        self.shared.flush_requested.notify_one();
+        if let Some(Err(panic)) = self.thread.take().map(JoinHandle::join) {
+            std::panic::resume_unwind(panic);
+        }
+    }
+}
+
+impl Wal {
+    /// Opens or creates the log. It blocks on the disk.
+    pub(crate) fn open(options: WalOptions) -> io::Result<(Self, WalGuard)> {
+        let directory = &options.directory;
+        tidegate_store::file::create_directory(directory)?;
+        let log = recovery::recover(directory, options.checkpoint, options.is_verifying_all)?;
+        if log.has_lost_entries {
+            let message = format!(
+                "the log in {} is damaged or missing after entry {}",
+                directory.display(),
+                log.index.get_last().map_or(0, |log_id| log_id.index)
+            );
+            if !options.can_discard_entries {
+                let message = format!("{message}, and the node has no seeds to recover it from");
+                return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+            }
+            tracing::warn!("{message}; the later entries will be fetched from peers");
+        }
+        let shared = Arc::new(Shared {
+            state: Mutex::new(State {
+                hard_state: log.hard_state,
+                index: log.index,
+                callbacks: Vec::new(),
+                is_closed: false,
+            }),
+            flush_requested: Condvar::new(),
+        });
+        let writer = Writer::create(shared.clone(), options, log.segments)?;
+        let thread = std::thread::Builder::new()
+            .name("log-writer".into())
+            .spawn(move || writer.run())?;
+        let guard = WalGuard {
+            shared: shared.clone(),
+            thread: Some(thread),
+        };
+        Ok((Self { shared }, guard))
+    }
+
+    pub(crate) fn get_cluster_id(&self) -> Option<u64> {
+        self.shared.state.lock().hard_state.cluster_id
+    }
+
+    /// Sets the cluster id, which becomes durable with the next flush.
+    pub(crate) fn set_cluster_id(&self, cluster_id: u64) {
+        self.shared.state.lock().hard_state.cluster_id = Some(cluster_id);
+    }
+
+    pub(crate) fn get_vote(&self) -> Option<Vote> {
+        self.shared.state.lock().hard_state.vote
+    }
+
+    /// Sets the vote, which becomes durable with the next flush.
+    pub(crate) fn set_vote(&self, vote: Vote) {
+        self.shared.state.lock().hard_state.vote = Some(vote);
+    }
+
+    pub(crate) fn get_fence_term(&self) -> u64 {
+        self.shared.state.lock().hard_state.fence_term
+    }
+
+    /// Raises the fence term, which becomes durable with the next flush.
+    pub(crate) fn raise_fence_term(&self, term: u64) {
+        let hard_state = &mut self.shared.state.lock().hard_state;
+        hard_state.fence_term = hard_state.fence_term.max(term);
+    }
+
+    pub(crate) fn get_last_log_id(&self) -> Option<LogId> {
+        self.shared.state.lock().index.get_last()
+    }
+
+    /// Returns the id at `index` if the entry is retained or is the last purged one.
+    pub(crate) fn get_log_id(&self, index: u64) -> Option<LogId> {
+        self.shared.state.lock().index.get_log_id(index)
+    }
+
+    /// Returns whether `log_id` and all entries after it are in the log.
+    pub(crate) fn contains(&self, log_id: Option<LogId>) -> bool {
+        self.shared.state.lock().index.contains(log_id)
+    }
+
+    /// Returns the bytes on disk of the retained entries after `log_id`.
+    pub(crate) fn count_bytes_after(&self, log_id: Option<LogId>) -> u64 {
+        self.shared.state.lock().index.count_bytes_after(log_id)
+    }
+
+    /// Returns the newest entry that at least `retained_bytes` of log follow.
+    pub(crate) fn find_last_excess_entry(&self, retained_bytes: u64) -> Option<LogId> {
+        (self.shared.state.lock().index).find_last_excess_entry(retained_bytes)
+    }
+
+    /// Returns the retained entries in `range`, stopping once they reach `max_bytes`.
+    pub(crate) async fn read(&self, range: Range<u64>, max_bytes: usize) -> io::Result<Vec<Entry>> {
+        let sources = (self.shared.state.lock().index).find_entries(range, max_bytes);
+        if matches!(sources.first(), Some(EntrySource::Disk(_))) {
+            tokio::task::spawn_blocking(|| load_entries(sources)).await?
+        } else {
+            load_entries(sources)
+        }
+    }
+
+    /// Waits until all earlier changes are durable.
+    pub(crate) async fn flush(&self) -> io::Result<()> {
+        let (sender, receiver) = oneshot::channel();
+        self.request_flush(Box::new(|result| drop(sender.send(result))));
+        receiver.await.map_err(io::Error::other)?
+    }
+
+    fn request_flush(&self, callback: FlushCallback) {
+        let mut state = self.shared.state.lock();
+        if state.is_closed {
+            drop(state);
+            return callback(Err(io::Error::other("the log is closed")));
+        }
+        state.callbacks.push(callback);
+        drop(state);
+        self.shared.flush_requested.notify_one();
+    }
+}
+
+fn load_entries(sources: Vec<EntrySource>) -> io::Result<Vec<Entry>> {
+    let mut buffer = Vec::new();
+    let load_entry = |source| match source {
+        EntrySource::Cache(entry) => Ok(entry),
+        EntrySource::Disk(location) => {
+            let length = location.record.length as usize;
+            (location.segment).read(&mut buffer, location.offset, length)?;
+            location.record.decode(&buffer)
+        }
+    };
+    sources.into_iter().map(load_entry).collect()
+}

@@ -1,0 +1,109 @@
+//! Rebuilds the log from its segment files, whatever state they are in.
+//!
+//! A frame is accepted only if it continues the log so far, or starts at or before the row
+//! checkpoint. The result is therefore a log that some leader had, and it always connects to the
+//! checkpoint. Damage shortens the log, which the rejoin rule makes safe.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use openraft::LogIdOptionExt;
+
+use super::frame::{BLOCK_BYTES, Frame, HardState};
+use super::index::EntryIndex;
+use super::segment::Segment;
+use super::writer::SealedSegment;
+use crate::raft_types::LogId;
+
+#[derive(Default)]
+pub(super) struct RecoveredLog {
+    pub(super) hard_state: HardState,
+    pub(super) index: EntryIndex,
+    pub(super) segments: Vec<SealedSegment>,
+    /// Whether flushed entries after the checkpoint were lost. A torn final write is not a loss.
+    pub(super) has_lost_entries: bool,
+}
+
+/// Reads the log in `directory`. Entries up to `checkpoint` are needed only by peers, so their
+/// checksums are verified now only if `is_verifying_all`, and otherwise when they are read.
+pub(super) fn recover(
+    directory: &Path,
+    checkpoint: Option<LogId>,
+    is_verifying_all: bool,
+) -> io::Result<RecoveredLog> {
+    let mut log = RecoveredLog::default();
+    let mut buffer = Vec::new();
+    for segment in Segment::open_all(directory)? {
+        let segment = Arc::new(segment);
+        // A killed process may have left frames that are readable but not durable.
+        segment.file.sync_data()?;
+        let file_length = segment.file.metadata()?.len();
+        let mut end_index = 0;
+        let mut offset = 0;
+        while offset + BLOCK_BYTES as u64 <= file_length {
+            let Some(frame) = read_frame(&segment, offset, file_length, &mut buffer)? else {
+                offset += BLOCK_BYTES as u64;
+                continue;
+            };
+            let previous = frame.table.previous;
+            let frame_end_index = previous.next_index() + frame.table.records.len() as u64;
+            let is_needed = frame_end_index > checkpoint.next_index();
+            let is_intact = !(is_needed || is_verifying_all)
+                || verify_entries(&segment, offset, &frame, &mut buffer)?;
+            log.hard_state = frame.table.hard_state;
+            if log.index.contains(previous) {
+                log.index.truncate_after(previous);
+            } else if previous.index() <= checkpoint.index() {
+                log.index.reset(previous);
+            }
+            log.has_lost_entries = log.index.get_last() != previous;
+            if is_intact && !log.has_lost_entries {
+                log.index.append_stored(&frame, &segment, offset);
+                end_index = end_index.max(frame_end_index);
+            }
+            offset += frame.get_length();
+        }
+        log.segments.push(SealedSegment { segment, end_index });
+    }
+    if !log.index.contains(checkpoint) {
+        log.index.reset(checkpoint);
+    }
+    if !log.index.contains(log.hard_state.committed) {
+        log.hard_state.committed = None;
+    }
+    Ok(log)
+}
+
+/// Returns the frame at `offset` if its table is intact and it lies within the file.
+fn read_frame(
+    segment: &Segment,
+    offset: u64,
+    file_length: u64,
+    buffer: &mut Vec<u8>,
+) -> io::Result<Option<Frame>> {
+    let is_within_file = |length: u64| offset + length <= file_length;
+    segment.read(buffer, offset, BLOCK_BYTES)?;
+    let Some(prefix_length) = Frame::peek_prefix_length(buffer, segment.salt)
+        .filter(|&length| is_within_file(length as u64))
+    else {
+        return Ok(None);
+    };
+    if prefix_length > BLOCK_BYTES {
+        segment.read(buffer, offset, prefix_length)?;
+    }
+    let frame = Frame::decode(&buffer[..prefix_length])?;
+    Ok(frame.filter(|frame| is_within_file(frame.get_length())))
+}
+
+fn verify_entries(
+    segment: &Segment,
+    offset: u64,
+    frame: &Frame,
+    buffer: &mut Vec<u8>,
+) -> io::Result<bool> {
+    segment.read(buffer, offset, frame.get_length() as usize)?;
+    Ok(frame.iter_records().all(|(record, record_offset)| {
+        record.matches(&buffer[record_offset as usize..][..record.length as usize])
+    }))
+}

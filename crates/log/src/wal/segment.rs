@@ -1,0 +1,75 @@
+//! Segment files, named `SEQUENCE-SALT.wal`.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use tidegate_store::file::sync_directory;
+
+/// An open segment file.
+#[derive(Debug)]
+pub(super) struct Segment {
+    pub(super) sequence: u64,
+    pub(super) salt: u64,
+    pub(super) path: PathBuf,
+    pub(super) file: File,
+}
+
+impl Segment {
+    /// Opens the segments in `directory`, oldest first.
+    pub(super) fn open_all(directory: &Path) -> io::Result<Vec<Self>> {
+        let mut segments = Vec::new();
+        for directory_entry in fs::read_dir(directory)? {
+            let path = directory_entry?.path();
+            if let Some((sequence, salt)) = parse_file_name(&path) {
+                let file = File::options().read(true).write(true).open(&path)?;
+                segments.push(Self {
+                    sequence,
+                    salt,
+                    path,
+                    file,
+                });
+            }
+        }
+        segments.sort_by_key(|segment| segment.sequence);
+        Ok(segments)
+    }
+
+    /// Creates the segment `sequence` durably, from the file of `reusable` if there is one.
+    /// Flushing a write over allocated blocks is cheaper than flushing an append.
+    pub(super) fn create(
+        directory: &Path,
+        sequence: u64,
+        reusable: Option<Self>,
+    ) -> io::Result<Self> {
+        let salt: u64 = rand::random();
+        let path = directory.join(format!("{sequence:012}-{salt:016x}.wal"));
+        let file = match reusable {
+            Some(segment) => {
+                fs::rename(&segment.path, &path)?;
+                segment.file
+            }
+            None => File::create_new(&path)?,
+        };
+        sync_directory(directory)?;
+        Ok(Self {
+            sequence,
+            salt,
+            path,
+            file,
+        })
+    }
+
+    /// Replaces the contents of `buffer` with `length` bytes at `offset`.
+    pub(super) fn read(&self, buffer: &mut Vec<u8>, offset: u64, length: usize) -> io::Result<()> {
+        buffer.resize(length, 0);
+        self.file.read_exact_at(buffer, offset)
+    }
+}
+
+fn parse_file_name(path: &Path) -> Option<(u64, u64)> {
+    let stem = path.file_name()?.to_str()?.strip_suffix(".wal")?;
+    let (sequence, salt) = stem.split_once('-')?;
+    Some((sequence.parse().ok()?, u64::from_str_radix(salt, 16).ok()?))
+}

@@ -1,0 +1,143 @@
+//! The thread that writes and flushes frames, and deletes purged segments.
+
+use std::collections::VecDeque;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::{fs, io, mem};
+
+use openraft::LogIdOptionExt;
+
+use super::frame::Frame;
+use super::segment::Segment;
+use super::{Shared, WalOptions};
+
+/// A larger buffer is released after its frame is written.
+const RETAINED_BUFFER_BYTES: usize = 4 << 20;
+
+/// A segment that is no longer written.
+pub(super) struct SealedSegment {
+    pub(super) segment: Arc<Segment>,
+    /// One past the highest entry index in the segment.
+    pub(super) end_index: u64,
+}
+
+pub(super) struct Writer {
+    shared: Arc<Shared>,
+    options: WalOptions,
+    sealed: VecDeque<SealedSegment>,
+    active: Arc<Segment>,
+    active_length: u64,
+    active_end_index: u64,
+    /// A purged segment, kept for the next one to reuse.
+    reusable: Option<Segment>,
+    buffer: Vec<u8>,
+}
+
+impl Writer {
+    /// Starts a new segment after `sealed` and writes a first frame, which proves that the disk
+    /// accepts writes.
+    pub(super) fn create(
+        shared: Arc<Shared>,
+        options: WalOptions,
+        mut sealed: Vec<SealedSegment>,
+    ) -> io::Result<Self> {
+        let sequence = sealed.last().map_or(0, |last| last.segment.sequence + 1);
+        // Each failed attempt on a full disk leaves an empty file.
+        let reusable = sealed
+            .pop_if(|last| last.segment.file.metadata().is_ok_and(|m| m.len() == 0))
+            .and_then(|last| Arc::into_inner(last.segment));
+        let active = Arc::new(Segment::create(&options.directory, sequence, reusable)?);
+        let mut writer = Self {
+            shared,
+            options,
+            sealed: sealed.into(),
+            active,
+            active_length: 0,
+            active_end_index: 0,
+            reusable: None,
+            buffer: Vec::new(),
+        };
+        writer.write_frame()?;
+        Ok(writer)
+    }
+
+    /// Flushes on request until the log is closed. After one failure every request fails, because
+    /// a later fsync can succeed although the failed write's data is gone.
+    pub(super) fn run(mut self) {
+        let mut failure: Option<io::Error> = None;
+        loop {
+            let callbacks = {
+                let mut state = self.shared.state.lock();
+                let flush_requested = &self.shared.flush_requested;
+                flush_requested.wait_while(&mut state, |s| s.callbacks.is_empty() && !s.is_closed);
+                mem::take(&mut state.callbacks)
+            };
+            if callbacks.is_empty() {
+                return;
+            }
+            failure = failure.or_else(|| self.write_frame().err());
+            for callback in callbacks {
+                callback(match &failure {
+                    Some(error) => Err(io::Error::new(error.kind(), error.to_string())),
+                    None => Ok(()),
+                });
+            }
+            if failure.is_none() {
+                failure = self.remove_purged_segments().err();
+            }
+        }
+    }
+
+    /// Makes the current state durable with one write and one fsync.
+    fn write_frame(&mut self) -> io::Result<()> {
+        if self.options.faults.borrow().is_disk_full {
+            return Err(rustix::io::Errno::NOSPC.into());
+        }
+        tidegate_store::file::check_disk_space(&self.options.directory)?;
+        if self.active_length >= self.options.segment_bytes {
+            self.start_segment()?;
+        }
+        let (hard_state, (previous, entries)) = {
+            let state = self.shared.state.lock();
+            (state.hard_state, state.index.get_unflushed())
+        };
+        let salt = self.active.salt;
+        let frame = Frame::encode(&mut self.buffer, salt, hard_state, previous, &entries)?;
+        let offset = self.active_length;
+        self.active.file.write_all_at(&self.buffer, offset)?;
+        self.active.file.sync_data()?;
+        (self.shared.state.lock().index).mark_flushed(&frame, &self.active, offset);
+
+        self.active_length += frame.get_length();
+        let end_index = previous.next_index() + entries.len() as u64;
+        self.active_end_index = self.active_end_index.max(end_index);
+        if self.buffer.capacity() > RETAINED_BUFFER_BYTES {
+            self.buffer = Vec::new();
+        }
+        Ok(())
+    }
+
+    fn start_segment(&mut self) -> io::Result<()> {
+        let sequence = self.active.sequence + 1;
+        let segment = Segment::create(&self.options.directory, sequence, self.reusable.take())?;
+        self.sealed.push_back(SealedSegment {
+            segment: mem::replace(&mut self.active, Arc::new(segment)),
+            end_index: mem::take(&mut self.active_end_index),
+        });
+        self.active_length = 0;
+        Ok(())
+    }
+
+    fn remove_purged_segments(&mut self) -> io::Result<()> {
+        let first_index = self.shared.state.lock().index.get_purged().next_index();
+        while let Some(sealed) = self.sealed.pop_front_if(|s| s.end_index <= first_index) {
+            let path = sealed.segment.path.clone();
+            // A segment that a reader still has open must not be overwritten.
+            match Arc::into_inner(sealed.segment) {
+                Some(segment) if self.reusable.is_none() => self.reusable = Some(segment),
+                _ => fs::remove_file(path)?,
+            }
+        }
+        Ok(())
+    }
+}
