@@ -1,0 +1,377 @@
+//! The watermark gate: a read is served only from a view that covers its requirement.
+//!
+//! The requirement is the higher of the token's timestamp and a commit timestamp that a quorum has
+//! confirmed: within `max_staleness_ms` for a session read, and after the read's arrival for a
+//! strong one. A read that the local indexes do not cover waits, is forwarded or is refused, as
+//! [`decision`] says. Waiting holds an entry of a bounded queue, but no thread.
+//!
+//! The gate reaches the replica through [`GateSource`] and time through tokio's clock, so it runs
+//! unchanged in simulations.
+
+pub mod decision;
+mod demand;
+#[cfg(test)]
+mod tests;
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidegate_core::{Error, ErrorCode, Result, SessionToken, Timestamp, Watermark};
+use tidegate_proto::OnLag;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+use self::decision::{Decision, LaggingRead, SHORT_WAIT, decide};
+pub use self::demand::Demand;
+use crate::counters::{Counter, Limiter, NodeMetrics};
+
+/// The most reads that wait for the watermark at once.
+pub const WAIT_QUEUE_CAPACITY: usize = 4096;
+/// After a short wait has expired, the node counts as lagging for this long.
+const LAG_MEMORY: Duration = Duration::from_millis(500);
+/// How often a long wait tests the watermark. Waking a full queue at every commit would cost more
+/// CPU than indexing does.
+const LONG_WAIT_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// With at most this many waiting reads, all of them wake at every watermark change.
+const MAX_NOTIFIED_WAITERS: usize = 256;
+/// A node with a confirmation this recent is likely to get another one promptly.
+const RECENT_CONFIRMATION: Duration = Duration::from_secs(1);
+/// How long a read that may be forwarded waits for the leader's confirmation first.
+const CONFIRMATION_WAIT: Duration = Duration::from_millis(100);
+const MIN_RETRY_AFTER: Duration = Duration::from_millis(20);
+const MAX_RETRY_AFTER: Duration = Duration::from_secs(1);
+
+/// The state of a replica, as the gate needs it.
+pub trait GateSource: Sync {
+    /// Names the indexes that a read uses.
+    type Target<'a>: Copy + Send + Sync;
+    /// A snapshot at one watermark.
+    type View: Send;
+
+    /// Returns a view of `target` and its watermark, which is at least `minimum`, or else the
+    /// watermark of `target`.
+    fn open_view(
+        &self,
+        target: Self::Target<'_>,
+        minimum: Timestamp,
+    ) -> Result<(Self::View, Watermark), Watermark>;
+
+    /// Returns the lowest watermark of the replica's indexes.
+    fn get_watermark(&self) -> Watermark;
+
+    /// Returns a channel that changes whenever a watermark does.
+    fn subscribe_watermarks(&self) -> watch::Receiver<()>;
+
+    /// Checks that `token` belongs to the replica's history. `NOT_READY` means that the replica
+    /// cannot tell yet.
+    fn check_token(&self, token: &SessionToken) -> Result<()>;
+
+    /// Returns the lowest timestamp that is proven to be at most `max_staleness` old.
+    fn get_freshness_floor(&self, max_staleness: Duration) -> Option<Timestamp>;
+
+    /// Returns a timestamp that covers every write acknowledged before the call, or an error by
+    /// `deadline`.
+    fn confirm_commit_timestamp(
+        &self,
+        deadline: Instant,
+    ) -> impl Future<Output = Result<Timestamp>> + Send;
+
+    /// Returns a random number from 0 to 1, for jitter.
+    fn draw_jitter(&self) -> f64;
+}
+
+/// A read's way through the gate.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Admission<View, Response> {
+    /// Answer from this view, which is at this watermark.
+    Local(View, Watermark),
+    /// Another replica has answered.
+    Forwarded(Response),
+}
+
+/// Why the local indexes cannot answer a read now.
+#[derive(Clone, Copy, Debug)]
+enum Obstacle {
+    /// The replica has not reached the token's cluster or epoch.
+    UnknownToken,
+    /// No quorum has confirmed a commit timestamp recently enough.
+    Unconfirmed,
+    /// The indexes are behind, or are being rebuilt.
+    Behind {
+        watermark: Watermark,
+        required: Timestamp,
+    },
+}
+
+/// Admits the reads of one replica.
+pub struct Gate<S> {
+    source: S,
+    wait_queue: Limiter,
+    short_wait_expired_at: Mutex<Option<Instant>>,
+    served: Counter,
+    waited: Counter,
+    forwarded: Counter,
+    refused: Counter,
+}
+
+impl<S: GateSource> Gate<S> {
+    /// Creates the gate in front of `source`.
+    pub fn new(source: S) -> Self {
+        Self {
+            source,
+            wait_queue: Limiter::new(WAIT_QUEUE_CAPACITY),
+            short_wait_expired_at: Mutex::default(),
+            served: Counter::default(),
+            waited: Counter::default(),
+            forwarded: Counter::default(),
+            refused: Counter::default(),
+        }
+    }
+
+    /// Returns a view that satisfies `demand`, or another replica's answer.
+    ///
+    /// `forward` is called at most once, with the time that the attempt may take. If it fails with
+    /// a retryable error, the read waits here.
+    ///
+    /// # Errors
+    ///
+    /// `NOT_READY`, `INVALID_TOKEN`, or the final error of the forwarded read.
+    pub async fn admit<Response, Forwarded: Future<Output = Result<Response>>>(
+        &self,
+        demand: &Demand,
+        target: S::Target<'_>,
+        forward: impl FnOnce(Duration) -> Forwarded,
+    ) -> Result<Admission<S::View, Response>> {
+        if let Ok((view, watermark)) = self.try_open_view(demand, target, None)? {
+            self.served.increment();
+            return Ok(Admission::Local(view, watermark));
+        }
+        // Boxed, so that the future of a read that does not lag stays small.
+        Box::pin(self.admit_lagging(demand, target, forward)).await
+    }
+
+    /// Returns the gate's counts and queue length.
+    pub fn get_metrics(&self) -> NodeMetrics {
+        NodeMetrics {
+            reads_served: self.served.get(),
+            reads_waited: self.waited.get(),
+            reads_forwarded: self.forwarded.get(),
+            reads_refused: self.refused.get(),
+            wait_queue_length: self.wait_queue.get_count(),
+            ..NodeMetrics::default()
+        }
+    }
+
+    /// Opens a view if `demand` is met. `confirmed` is a commit timestamp that a quorum confirmed
+    /// after the read arrived.
+    fn try_open_view(
+        &self,
+        demand: &Demand,
+        target: S::Target<'_>,
+        confirmed: Option<Timestamp>,
+    ) -> Result<Result<(S::View, Watermark), Obstacle>> {
+        let mut required = Timestamp::ZERO;
+        if let Some(token) = &demand.token {
+            match self.source.check_token(token) {
+                Ok(()) => required = token.get_timestamp(),
+                Err(error) if error.code == ErrorCode::NotReady => {
+                    return Ok(Err(Obstacle::UnknownToken));
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        let floor = match confirmed {
+            None if !demand.is_strong => self.source.get_freshness_floor(demand.max_staleness),
+            _ => confirmed,
+        };
+        let Some(floor) = floor else {
+            return Ok(Err(Obstacle::Unconfirmed));
+        };
+        required = required.max(floor);
+        let (view, watermark) = match self.source.open_view(target, required) {
+            Ok(opened) => opened,
+            Err(watermark) => {
+                return Ok(Err(Obstacle::Behind {
+                    watermark,
+                    required,
+                }));
+            }
+        };
+        assert!(
+            watermark.covers(required),
+            "view at {watermark} was opened for {required}"
+        );
+        // An epoch that invalidates the token may have begun since the first check.
+        if let Some(token) = &demand.token {
+            self.source.check_token(token)?;
+        }
+        Ok(Ok((view, watermark)))
+    }
+
+    async fn admit_lagging<Response, Forwarded: Future<Output = Result<Response>>>(
+        &self,
+        demand: &Demand,
+        target: S::Target<'_>,
+        forward: impl FnOnce(Duration) -> Forwarded,
+    ) -> Result<Admission<S::View, Response>> {
+        let mut forward = Some(forward);
+        let mut watermarks = self.source.subscribe_watermarks();
+        let mut permit = None;
+        let mut confirmed = None;
+        let mut has_tried_confirming = false;
+        let mut started_at = demand.arrived_at;
+        loop {
+            watermarks.mark_unchanged();
+            let obstacle = match self.try_open_view(demand, target, confirmed)? {
+                Ok((view, watermark)) => {
+                    self.waited.increment();
+                    return Ok(Admission::Local(view, watermark));
+                }
+                Err(obstacle) => obstacle,
+            };
+            permit = permit.or_else(|| self.wait_queue.try_acquire());
+            let is_unconfirmed = matches!(obstacle, Obstacle::Unconfirmed);
+            if is_unconfirmed && permit.is_some() && !has_tried_confirming {
+                has_tried_confirming = true;
+                if let Some(deadline) = self.get_first_confirmation_deadline(demand) {
+                    confirmed = self.source.confirm_commit_timestamp(deadline).await.ok();
+                    // The round trip to the leader is not lag, so the short wait starts after it.
+                    started_at = Instant::now().min(demand.get_deadline());
+                    continue;
+                }
+            }
+
+            let now = Instant::now();
+            let read = LaggingRead {
+                on_lag: demand.on_lag,
+                is_forwarded: demand.is_forwarded,
+                has_tried_forwarding: forward.is_none(),
+                elapsed: now - started_at,
+                timeout: demand.get_deadline() - started_at,
+                expected_wait: self.estimate_wait(obstacle, now - started_at, now),
+                can_queue: permit.is_some(),
+            };
+            match decide(&read) {
+                Decision::Wait(duration) if is_unconfirmed => {
+                    confirmed = self
+                        .source
+                        .confirm_commit_timestamp(now + duration)
+                        .await
+                        .ok();
+                    if confirmed.is_none() {
+                        sleep_until(now + duration.min(LONG_WAIT_POLL_INTERVAL)).await;
+                    }
+                }
+                Decision::Wait(duration) => {
+                    self.wait_for_progress(&mut watermarks, now, duration).await
+                }
+                Decision::Forward => {
+                    permit = None;
+                    let forward = forward.take().expect("a read is forwarded at most once");
+                    // Half of the time is kept for a local wait, in case no replica answers.
+                    match forward((demand.get_deadline() - now) / 2).await {
+                        Err(error) if error.code.is_retryable() => {}
+                        answer => {
+                            self.forwarded.increment();
+                            return answer.map(Admission::Forwarded);
+                        }
+                    }
+                }
+                Decision::Refuse => {
+                    self.refused.increment();
+                    return Err(self.build_refusal(demand, obstacle));
+                }
+            }
+        }
+    }
+
+    /// Returns until when an unconfirmed read asks the leader before it is treated as lagging.
+    fn get_first_confirmation_deadline(&self, demand: &Demand) -> Option<Instant> {
+        if demand.on_lag == OnLag::Fail {
+            // The confirmation is part of a strong read; for a session read it would be a wait.
+            return demand.is_strong.then(|| demand.get_deadline());
+        }
+        self.source.get_freshness_floor(RECENT_CONFIRMATION)?;
+        Some(demand.arrived_at + CONFIRMATION_WAIT.min(demand.timeout / 2))
+    }
+
+    /// Estimates the time until `obstacle` is gone, for a read that has waited for `elapsed`.
+    ///
+    /// The distance between two timestamps predicts the wait only on a lagging node. On an idle
+    /// one, the watermark is as old as the last tick although the next entry is about to arrive.
+    fn estimate_wait(&self, obstacle: Obstacle, elapsed: Duration, now: Instant) -> Duration {
+        let Obstacle::Behind {
+            watermark,
+            required,
+        } = obstacle
+        else {
+            return Duration::MAX;
+        };
+        if watermark.covers(required) {
+            // The index is catching up and serves nothing, whatever its watermark.
+            return Duration::MAX;
+        }
+        let mut expired_at = self.short_wait_expired_at.lock();
+        if elapsed >= SHORT_WAIT {
+            *expired_at = Some(now);
+        }
+        match *expired_at {
+            Some(expired_at) if now - expired_at < LAG_MEMORY => {
+                required.saturating_duration_since(watermark.0)
+            }
+            _ => Duration::ZERO,
+        }
+    }
+
+    /// Returns after a watermark may have changed, and at the latest after `duration`.
+    async fn wait_for_progress(
+        &self,
+        watermarks: &mut watch::Receiver<()>,
+        now: Instant,
+        duration: Duration,
+    ) {
+        let deadline = now + duration.min(LONG_WAIT_POLL_INTERVAL);
+        let is_notified =
+            duration <= SHORT_WAIT || self.wait_queue.get_count() <= MAX_NOTIFIED_WAITERS;
+        // The channel closes when the indexes shut down.
+        if !is_notified || matches!(timeout_at(deadline, watermarks.changed()).await, Ok(Err(_))) {
+            sleep_until(deadline).await;
+        }
+    }
+
+    fn build_refusal(&self, demand: &Demand, obstacle: Obstacle) -> Error {
+        let mut watermark = self.source.get_watermark();
+        let mut retry_after = MAX_RETRY_AFTER / 4;
+        let cause = match obstacle {
+            Obstacle::UnknownToken => {
+                "this node has not reached the token's cluster or epoch".to_owned()
+            }
+            Obstacle::Unconfirmed if demand.is_strong => {
+                "no quorum confirmed the commit position for a strong read".to_owned()
+            }
+            Obstacle::Unconfirmed => format!(
+                "no quorum has confirmed this node's state within max_staleness_ms {}",
+                demand.max_staleness.as_millis()
+            ),
+            Obstacle::Behind {
+                watermark: target_watermark,
+                required,
+            } => {
+                watermark = target_watermark;
+                retry_after = required.saturating_duration_since(watermark.0);
+                format!(
+                    "the indexes at watermark {watermark} do not serve timestamp {required} yet"
+                )
+            }
+        };
+        let retry_after = retry_after
+            .clamp(MIN_RETRY_AFTER, MAX_RETRY_AFTER)
+            .mul_f64(0.5 + self.source.draw_jitter());
+        Error::new(
+            ErrorCode::NotReady,
+            format!("{cause} (timeout_ms {})", demand.timeout.as_millis()),
+        )
+        .with_watermark(watermark)
+        .with_retry_after_ms(retry_after.as_millis() as u32)
+    }
+}

@@ -1,0 +1,21 @@
+//! One Tidegate replica, without its network front end.
+//!
+//! [`Node`] assembles the log, the row store and the indexes, and executes the requests of
+//! `tidegate-proto`. A write is validated, encoded and proposed to the log. A read passes through
+//! the [`gate`], which is the only code that opens a view of the indexes.
+
+mod config;
+mod counters;
+mod executor;
+mod forwarding;
+pub mod gate;
+mod monitor;
+mod node;
+mod reads;
+mod replica;
+mod status;
+mod writes;
+
+pub use config::NodeConfig;
+pub use counters::NodeMetrics;
+pub use node::Node;

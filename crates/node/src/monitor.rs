@@ -1,0 +1,57 @@
+//! Periodically measures a node's load and lag, and reports them to its peers.
+
+use std::sync::Weak;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use tidegate_core::Timestamp;
+use tidegate_log::NodeReport;
+
+use crate::Node;
+
+const INTERVAL: Duration = Duration::from_millis(100);
+/// Time constant of the smoothed read rate.
+const RATE_SMOOTHING: Duration = Duration::from_millis(500);
+/// The indexes count as behind when an applied entry has not been searchable for this long. It is
+/// well below the default read timeout, so a search that follows a bulk write succeeds.
+const MAX_INDEX_DELAY: Duration = Duration::from_millis(250);
+/// A smaller backlog is no reason to hold up writers, however old it is.
+const MIN_BACKLOG_ROWS: u64 = 1000;
+
+/// Runs until the node is dropped.
+pub(crate) async fn run(node: Weak<Node>) {
+    let mut measured_at = Instant::now();
+    let mut admitted_reads = 0;
+    let mut reads_per_second = 0.0;
+    // An applied timestamp that the watermark has yet to reach, and when it was observed.
+    let mut marker = (Timestamp::ZERO, measured_at);
+    while let Some(node) = node.upgrade() {
+        let now = Instant::now();
+        let elapsed = (now - measured_at).max(INTERVAL);
+        measured_at = now;
+        let metrics = node.gate.get_metrics();
+        let total = metrics.reads_served + metrics.reads_waited;
+        let rate = (total - admitted_reads) as f64 / elapsed.as_secs_f64();
+        admitted_reads = total;
+        reads_per_second +=
+            (rate - reads_per_second) * elapsed.div_duration_f64(RATE_SMOOTHING).min(1.0);
+        node.reads_per_second
+            .store(reads_per_second as u32, Ordering::Relaxed);
+
+        let replica = &node.replica;
+        let watermark = replica.engine.get_watermark();
+        if watermark.covers(marker.0) {
+            marker = (replica.store.get_applied_timestamp(), now);
+        }
+        replica.log.set_local_report(NodeReport {
+            watermark,
+            is_ready: replica.is_ready(),
+            is_index_behind: now - marker.1 > MAX_INDEX_DELAY
+                && replica.engine.get_status().backlog_rows >= MIN_BACKLOG_ROWS,
+            lag_ms: replica.get_lag_ms(),
+            load: reads_per_second as u32,
+        });
+        drop(node);
+        tokio::time::sleep(INTERVAL).await;
+    }
+}

@@ -1,0 +1,136 @@
+//! The log, row store and indexes of one replica.
+
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fs, io};
+
+use tidegate_core::limits::DEFAULT_MAX_STALENESS_MS;
+use tidegate_core::{Result, SessionToken, Timestamp, Watermark};
+use tidegate_index::{EngineOptions, IndexEngine, ReadTarget, ReadView};
+use tidegate_log::ReplicatedLog;
+use tidegate_store::{Store, StoreOptions, StoreWriter};
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+use crate::NodeConfig;
+use crate::gate::GateSource;
+
+/// Lag is measured against a confirmation of at most this age, which includes the newest one.
+const CONFIRMATION_AGE: Duration = Duration::from_millis(700);
+
+/// Handles to the running parts of a replica.
+#[derive(Clone)]
+pub(crate) struct Replica {
+    pub(crate) log: ReplicatedLog,
+    pub(crate) store: Arc<Store>,
+    pub(crate) engine: Arc<IndexEngine>,
+}
+
+impl Replica {
+    /// Loads the row checkpoint, which blocks, and starts the log and the indexes.
+    pub(crate) fn start(config: &NodeConfig) -> io::Result<Self> {
+        let directory = &config.data_directory;
+        let (store, writer) = open_store(config)?;
+        let options = EngineOptions {
+            thread_count: config.thread_count,
+            ..EngineOptions::default()
+        };
+        let engine = Arc::new(IndexEngine::start(
+            Arc::clone(&store),
+            &directory.join("indexes"),
+            options,
+        )?);
+        let log = ReplicatedLog::start(config.build_log_config(), writer)?;
+        Ok(Self { log, store, engine })
+    }
+
+    /// Returns whether the gate would admit a read that has no token and default options.
+    pub(crate) fn is_ready(&self) -> bool {
+        let floor = self
+            .log
+            .get_freshness_floor(Duration::from_millis(DEFAULT_MAX_STALENESS_MS.into()));
+        self.engine.is_ready()
+            && floor.is_some_and(|floor| self.engine.get_watermark().covers(floor))
+    }
+
+    /// Returns how far the watermark is behind a recently confirmed commit timestamp.
+    pub(crate) fn get_lag_ms(&self) -> u32 {
+        let confirmed = self
+            .log
+            .get_freshness_floor(CONFIRMATION_AGE)
+            .unwrap_or_else(|| self.store.get_applied_timestamp());
+        let lag = confirmed.saturating_duration_since(self.engine.get_watermark().0);
+        lag.as_millis().try_into().unwrap_or(u32::MAX)
+    }
+}
+
+/// Opens the row store. If it is corrupt and other replicas hold the data, the node sets its files
+/// aside and rejoins as if its disk were empty.
+fn open_store(config: &NodeConfig) -> io::Result<(Arc<Store>, StoreWriter)> {
+    let rows_directory = config.data_directory.join("rows");
+    // The log is truncated only behind a checkpoint, so a small log needs frequent ones.
+    let default_interval_bytes = StoreOptions::default().checkpoint_interval_bytes;
+    let options = StoreOptions {
+        checkpoint_interval_bytes: default_interval_bytes.min(config.log_retention_bytes / 2),
+    };
+    let has_peers = config.seed_urls.iter().any(|url| *url != config.member.url);
+    match Store::open(&rows_directory, options) {
+        Err(error) if error.is_corruption() && has_peers => {
+            let quarantine = config.data_directory.join(format!("corrupt-{:08x}", rand::random::<u32>()));
+            tracing::error!(%error, ?quarantine, "the row store is corrupt; moving it aside and rejoining");
+            fs::create_dir(&quarantine)?;
+            // The rows go last, so a crash in between leads here again.
+            let log_directory = config.build_log_config().directory;
+            if log_directory.exists() {
+                fs::rename(log_directory, quarantine.join("log"))?;
+            }
+            fs::rename(&rows_directory, quarantine.join("rows"))?;
+            Store::open(&rows_directory, options)
+        }
+        result => result,
+    }
+    .map_err(io::Error::other)
+}
+
+impl GateSource for Replica {
+    type Target<'a> = ReadTarget<'a>;
+    type View = ReadView;
+
+    fn open_view(
+        &self,
+        target: ReadTarget<'_>,
+        minimum: Timestamp,
+    ) -> Result<(ReadView, Watermark), Watermark> {
+        let view = self
+            .engine
+            .open_view(target, minimum)
+            .map_err(|lag| lag.watermark)?;
+        let watermark = view.get_watermark();
+        Ok((view, watermark))
+    }
+
+    fn get_watermark(&self) -> Watermark {
+        self.engine.get_watermark()
+    }
+
+    fn subscribe_watermarks(&self) -> watch::Receiver<()> {
+        self.engine.subscribe_watermarks()
+    }
+
+    fn check_token(&self, token: &SessionToken) -> Result<()> {
+        self.log
+            .check_token(token.get_identity(), token.get_timestamp())
+    }
+
+    fn get_freshness_floor(&self, max_staleness: Duration) -> Option<Timestamp> {
+        self.log.get_freshness_floor(max_staleness)
+    }
+
+    async fn confirm_commit_timestamp(&self, deadline: Instant) -> Result<Timestamp> {
+        self.log.confirm_commit_timestamp(deadline.into_std()).await
+    }
+
+    fn draw_jitter(&self) -> f64 {
+        rand::random()
+    }
+}
