@@ -73,10 +73,12 @@ impl OpenLog {
             (None, Some(cluster_id)) => wal.set_cluster_id(cluster_id),
             _ => {}
         }
-        // Raft requires a vote as new as the log, but a checkpoint can outlive the log files.
-        let last_term = wal.get_last_log_id().as_ref().map(get_term);
-        if last_term > wal.get_vote().map(|vote| vote.leader_id.term) {
-            wal.set_vote(Vote::new(last_term.unwrap_or(0), context.get_replica()));
+        // The vote must be as new as an earlier fence, and as the log, which may be only a
+        // checkpoint.
+        let last_term = wal.get_last_log_id().as_ref().map_or(0, get_term);
+        let least_term = last_term.max(wal.get_fence_term());
+        if least_term > wal.get_vote().map_or(0, |vote| vote.leader_id.term) {
+            wal.set_vote(Vote::new(least_term, context.get_replica()));
         }
         Ok(Self { wal, guard })
     }

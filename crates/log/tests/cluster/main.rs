@@ -1,0 +1,6 @@
+//! Tests of whole clusters through the log's public API.
+
+mod harness;
+mod membership;
+mod recovery;
+mod replication;

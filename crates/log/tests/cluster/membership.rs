@@ -1,0 +1,179 @@
+//! Founding, peer authentication and membership changes.
+
+use tidegate_core::{ErrorCode, Timestamp};
+use tidegate_log::{ClusterSecret, RecoveryCause};
+use tidegate_store::{Store, StoreOptions};
+
+use crate::harness::*;
+
+fn list_replicas(node: &Node) -> Vec<u32> {
+    let members = node.get_log().get_status().members;
+    members.iter().map(|member| member.replica).collect()
+}
+
+fn make_secret(character: &str) -> Option<ClusterSecret> {
+    Some(ClusterSecret::new(character.repeat(32)).unwrap())
+}
+
+#[tokio::test]
+async fn nodes_with_seeds_wait_for_one_founding_request() {
+    let cluster = Cluster::create(3, |_| {}).await;
+    cluster.nodes.iter().for_each(Node::start);
+    let error = cluster.nodes[0].try_upsert("a").await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::Unavailable);
+    let log = cluster.nodes[0].get_log();
+    assert_eq!(
+        log.get_status().recovery_cause,
+        Some(RecoveryCause::AwaitingFounding)
+    );
+
+    let urls = cluster.list_urls();
+    let error = log.found_cluster(urls[1..].to_vec()).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::InvalidArgument);
+    log.found_cluster(urls.clone()).await.unwrap();
+    let identity = log.get_cluster_identity();
+    cluster.nodes[1]
+        .get_log()
+        .found_cluster(urls.clone())
+        .await
+        .unwrap();
+    assert_eq!(cluster.nodes[1].get_log().get_cluster_identity(), identity);
+    let error = log.found_cluster(urls[..2].to_vec()).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::AlreadyExists);
+}
+
+#[tokio::test]
+async fn a_node_of_another_cluster_at_a_members_address_is_left_alone() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    let stranger = &mut cluster.nodes[2];
+    stranger.stop();
+    stranger.erase_directory();
+    stranger.config.seed_urls.clear();
+    stranger.start();
+    let (member, stranger) = (&cluster.nodes[0], &cluster.nodes[2]);
+    stranger.commit(encode_create_collection()).await;
+    let stranger_timestamp = stranger.upsert("stranger").await;
+    member.upsert("member").await;
+
+    cluster.nodes[1].stop();
+    assert!(member.try_upsert("needs-a-quorum").await.is_err());
+    assert!(!stranger.has_row("member") && !member.has_row("stranger"));
+    let identity = stranger.get_log().get_cluster_identity().unwrap();
+    let error = member
+        .get_log()
+        .check_token(identity, stranger_timestamp)
+        .unwrap_err();
+    assert_eq!(error.code, ErrorCode::InvalidToken);
+}
+
+#[tokio::test]
+async fn only_nodes_with_the_cluster_secret_get_the_log() {
+    let mut cluster = Cluster::start(3, |config| config.cluster_secret = make_secret("a")).await;
+    cluster.nodes[0].upsert("a").await;
+    for secret in [make_secret("b"), None] {
+        let node = &mut cluster.nodes[2];
+        node.stop();
+        node.erase_directory();
+        node.config.cluster_secret = secret;
+        node.start();
+        assert!(node.try_upsert("b").await.is_err());
+        assert_eq!(node.get_log().get_cluster_identity(), None);
+    }
+    let node = &mut cluster.nodes[2];
+    node.stop();
+    node.config.cluster_secret = make_secret("a");
+    node.start();
+    cluster.wait_until_converged().await;
+    assert!(cluster.nodes[2].has_row("a"));
+}
+
+#[tokio::test]
+async fn members_are_added_replaced_moved_and_removed() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    cluster.nodes[0].upsert("a").await;
+    for replica in [3, 4, 2] {
+        cluster.add_node(replica).await;
+    }
+    let (nodes, urls) = (&cluster.nodes, cluster.list_urls());
+    let log = nodes[1].get_log();
+    nodes[3].start();
+    log.add_member(urls[3].clone()).await.unwrap();
+    cluster.wait_until_converged().await;
+    assert_eq!(list_replicas(&nodes[3]), [0, 1, 2, 3]);
+
+    nodes[0].stop();
+    nodes[4].start();
+    nodes[1].upsert("b").await;
+    log.replace_member(0, urls[4].clone()).await.unwrap();
+    cluster.wait_until_converged().await;
+    assert_eq!(list_replicas(&nodes[4]), [1, 2, 3, 4]);
+
+    nodes[5].start();
+    let error = log.add_member(urls[5].clone()).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::FailedPrecondition);
+    assert!(!nodes[5].get_log().get_status().is_voter);
+    nodes[2].stop();
+    nodes[1].upsert("c").await;
+    log.add_member(urls[5].clone()).await.unwrap();
+    cluster.wait_until_converged().await;
+    assert!(nodes[5].has_row("a"));
+
+    let order = cluster.order_by_leadership().await;
+    let leader = &nodes[order[0]];
+    let survivor = nodes
+        .iter()
+        .find(|n| n.get_running().is_some() && n.get_url() != leader.get_url());
+    let survivor = survivor.unwrap();
+    drop(log);
+    let removed = leader.config.member.replica;
+    survivor.get_log().remove_member(removed).await.unwrap();
+    leader.stop();
+    survivor.upsert("d").await;
+    cluster.wait_until_converged().await;
+    assert_eq!(list_replicas(survivor).len(), 3);
+    let error = survivor.get_log().remove_member(removed).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::NotFound);
+}
+
+#[tokio::test]
+async fn the_last_voter_cannot_be_removed_and_one_replica_can_grow() {
+    let mut cluster = Cluster::create(2, |_| {}).await;
+    cluster.nodes[0].config.seed_urls.clear();
+    cluster.nodes.iter().for_each(Node::start);
+    cluster.nodes[0].commit(encode_create_collection()).await;
+    let log = cluster.nodes[0].get_log();
+    assert_eq!(
+        log.remove_member(0).await.unwrap_err().code,
+        ErrorCode::FailedPrecondition
+    );
+    log.add_member(cluster.nodes[1].get_url()).await.unwrap();
+    cluster.nodes[1].upsert("a").await;
+    cluster.wait_until_converged().await;
+}
+
+#[tokio::test]
+async fn restored_rows_found_a_new_cluster() {
+    let cluster = Cluster::create(3, |_| {}).await;
+    let founder = &cluster.nodes[1];
+    let rows_directory = founder.directory.join("rows");
+    let (_, mut writer) = Store::open(&rows_directory, StoreOptions::default()).unwrap();
+    let commands = [encode_create_collection(), encode_write(&["restored"], &[])];
+    writer.apply_batch(Timestamp::from_unix_millis(1000), &commands);
+    writer.write_checkpoint(Vec::new()).unwrap();
+    drop(writer);
+
+    cluster.nodes.iter().for_each(Node::start);
+    let refused = cluster.nodes[0]
+        .get_log()
+        .found_cluster(cluster.list_urls())
+        .await;
+    assert_eq!(refused.unwrap_err().code, ErrorCode::FailedPrecondition);
+    founder
+        .get_log()
+        .found_cluster(cluster.list_urls())
+        .await
+        .unwrap();
+    cluster.nodes[2].upsert("new").await;
+    cluster.wait_until_converged().await;
+    assert!(cluster.nodes[0].has_row("restored"));
+}
