@@ -1,0 +1,69 @@
+//! Measures the engine without a network or a log: bulk load, filters, `k`, scans, many
+//! collections and catch-up. Each workload prints a Markdown table.
+//!
+//! `cargo run --release -p tidegate-index --example engine_bench -- filters hit-counts`
+
+
+mod database;
+mod reads;
+mod writes;
+
+use clap::{Parser, ValueEnum};
+use tidegate_core::IndexKind;
+
+use crate::database::Database;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Workload {
+    /// Filtered searches from 0.001% to 90% selectivity.
+    Filters,
+    /// Searches with `k` from 1 to 1,000.
+    HitCounts,
+    /// Exact search, get, count and paged scan.
+    Rows,
+    /// Single-row writes and searches, with the CPU time of each thread.
+    Churn,
+    /// Restarts after a short and after a long backlog.
+    CatchUp,
+}
+
+#[derive(Clone, Parser)]
+struct Arguments {
+    /// The workloads to run after the load, in order.
+    workloads: Vec<Workload>,
+    /// Rows in all collections together.
+    #[arg(long, default_value_t = 3_000_000)]
+    rows: u64,
+    /// Only `churn` uses more than the first collection.
+    #[arg(long, default_value_t = 1)]
+    collections: u64,
+    #[arg(long, default_value_t = 64)]
+    dimension: usize,
+    #[arg(long, default_value_t)]
+    index: IndexKind,
+    /// Searches for each figure.
+    #[arg(long, default_value_t = 500)]
+    queries: u64,
+    /// Writes in the long backlog of `catch-up`.
+    #[arg(long, default_value_t = 20_000_000)]
+    backlog: u64,
+    #[arg(long, default_value_t = 5)]
+    seed: u64,
+}
+
+fn main() {
+    let arguments = Arguments::parse();
+    let mut database = Database::load(&arguments);
+    for workload in &arguments.workloads {
+        match workload {
+            Workload::Filters => reads::measure_filters(&database),
+            Workload::HitCounts => reads::measure_hit_counts(&database),
+            Workload::Rows => reads::measure_row_reads(&database),
+            Workload::Churn => writes::measure_churn(&mut database),
+            Workload::CatchUp => database = writes::measure_catch_up(database),
+        }
+    }
+}
