@@ -22,7 +22,7 @@ use tidegate_store::file::{
 
 use crate::calibration::CalibrationResult;
 use crate::engine::EngineState;
-use crate::managed_vector_index::ManagedVectorIndex;
+use crate::managed_vector_index::{ManagedVectorIndex, create_index};
 use crate::slot_set::SlotSet;
 use crate::vector_index::{REMOVED_SLOT, UpdateContext, VectorIndex};
 
@@ -181,7 +181,7 @@ pub(crate) fn load(
         }
     }
 
-    let index = managed.create_index();
+    let index = create_index(header.kind, header.settings);
     let context = UpdateContext {
         vectors: &table,
         thread_pool: Some(thread_pool),

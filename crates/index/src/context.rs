@@ -18,7 +18,7 @@ pub struct EngineOptions {
     /// A lagging index keeps serving older tokens until more expired rows than this, and more than
     /// a quarter of the live rows, wait for it. Then it skips ahead and is not ready meanwhile.
     pub min_retained_rows: usize,
-    /// A search scans a collection exactly if its vectors are no larger than this, or than 64
+    /// A search scans a collection exactly if its vectors are no larger than this, or than 32
     /// times this before its effort is calibrated.
     pub exact_scan_bytes: usize,
 }
@@ -29,7 +29,7 @@ impl Default for EngineOptions {
             thread_count: std::thread::available_parallelism().map_or(1, usize::from),
             tail_bytes: 2 << 20,
             min_retained_rows: 500_000,
-            exact_scan_bytes: 512 << 10,
+            exact_scan_bytes: 1 << 20,
         }
     }
 }

@@ -23,6 +23,7 @@ mod context;
 mod engine;
 pub mod graph;
 mod managed_vector_index;
+mod partial;
 mod pipeline;
 mod read;
 mod signal;

@@ -8,15 +8,26 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use rayon::ThreadPool;
 use tidegate_core::{CollectionSettings, IndexKind, Timestamp};
+use tidegate_filter::Filter;
 use tidegate_store::{Collection, TableView};
 
+use crate::attribute::ManagedAttributeIndex;
 use crate::calibration::Calibration;
 use crate::checkpoint::{self, CheckpointSchedule};
 use crate::context::EngineContext;
 use crate::graph::GraphIndex;
-use crate::pipeline::tracked_index::DerivedIndex;
+use crate::partial::PartialIndexes;
+use crate::pipeline::tracked_index::{DerivedIndex, TrackedIndex};
 use crate::slot_set::SlotSet;
 use crate::vector_index::{UpdateContext, VectorIndex, VectorSource};
+
+/// Returns an empty index.
+pub(crate) fn create_index(kind: IndexKind, settings: CollectionSettings) -> Box<dyn VectorIndex> {
+    let CollectionSettings { dimension, metric } = settings;
+    match kind {
+        IndexKind::Graph | IndexKind::Partitioned => Box::new(GraphIndex::new(dimension, metric)),
+    }
+}
 
 pub(crate) struct ManagedVectorIndex {
     pub kind: IndexKind,
@@ -29,6 +40,7 @@ pub(crate) struct ManagedVectorIndex {
     /// Rows inserted and removed since the index was created or restored.
     change_count: AtomicU64,
     pub calibration: Calibration,
+    pub partial_indexes: PartialIndexes,
     pub checkpoint_schedule: Mutex<CheckpointSchedule>,
 }
 
@@ -43,22 +55,31 @@ impl ManagedVectorIndex {
             context: Arc::clone(context),
             change_count: AtomicU64::new(0),
             calibration: Calibration::default(),
+            partial_indexes: PartialIndexes::default(),
             checkpoint_schedule: Mutex::default(),
         }
     }
 
-    /// Returns a new, empty index of this kind.
-    pub fn create_index(&self) -> Box<dyn VectorIndex> {
-        let CollectionSettings { dimension, metric } = self.settings;
-        match self.kind {
-            IndexKind::Graph | IndexKind::Partitioned => {
-                Box::new(GraphIndex::new(dimension, metric))
-            }
+    /// Counts a search whose filter has no partial index.
+    pub fn record_filter_use(
+        &self,
+        filter: &Filter,
+        match_count: usize,
+        row_count: usize,
+        attributes: &Arc<TrackedIndex<ManagedAttributeIndex>>,
+    ) {
+        if self
+            .partial_indexes
+            .record_miss(filter, match_count, row_count, attributes)
+        {
+            self.context.indexer_signal.wake();
         }
     }
 
     pub fn get_index(&self) -> &dyn VectorIndex {
-        &**self.index.get_or_init(|| self.create_index())
+        &**self
+            .index
+            .get_or_init(|| create_index(self.kind, self.settings))
     }
 
     pub fn get_change_count(&self) -> u64 {
@@ -106,6 +127,7 @@ impl DerivedIndex for ManagedVectorIndex {
                 thread_pool,
             },
         );
+        self.partial_indexes.insert(slots, table);
         self.context
             .inserted_row_count
             .fetch_add(slots.len() as u64, Ordering::Relaxed);
@@ -118,6 +140,7 @@ impl DerivedIndex for ManagedVectorIndex {
     }
 
     fn remove(&self, slots: &[u32], table: TableView<'_>, thread_pool: Option<&ThreadPool>) {
+        self.partial_indexes.remove(slots, table);
         self.get_index().remove(
             slots,
             UpdateContext {
@@ -129,15 +152,21 @@ impl DerivedIndex for ManagedVectorIndex {
             .fetch_add(slots.len() as u64, Ordering::Relaxed);
     }
 
-    fn maintain(&self, table: TableView<'_>) -> bool {
-        self.get_index().maintain(UpdateContext {
+    fn maintain(&self, table: TableView<'_>, indexed_slots: &SlotSet) -> bool {
+        let is_more_due = self.get_index().maintain(UpdateContext {
             vectors: &table,
             thread_pool: None,
-        })
+        });
+        self.partial_indexes.maintain(table, indexed_slots) || is_more_due
+    }
+
+    fn is_maintenance_requested(&self) -> bool {
+        self.partial_indexes.has_requests()
     }
 
     fn get_memory_bytes(&self) -> usize {
         self.index.get().map_or(0, |index| index.get_memory_bytes())
+            + self.partial_indexes.get_memory_bytes()
     }
 }
 

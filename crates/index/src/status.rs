@@ -36,8 +36,10 @@ pub struct IndexStatus {
     pub watermark: Watermark,
     /// The rows that are not in the main structure, the tail included.
     pub backlog_rows: u64,
-    /// The size of the main structure.
+    /// The size of the main structure and its partial indexes.
     pub memory_bytes: u64,
+    /// How many frequently used filters have a partial index.
+    pub partial_index_count: usize,
     /// The recall@10 that the last calibration measured at the effort that it chose.
     pub sampled_recall: Option<f32>,
     /// That effort, where 1 suits typical embeddings. Infinity means that searches are exact.
@@ -107,12 +109,19 @@ pub(crate) fn get_status(engine: &EngineState) -> EngineStatus {
             watermark: Watermark(index.backlog.get_watermark(available)),
             backlog_rows: index.get_backlog_row_count() as u64,
             memory_bytes: index.structure.get_memory_bytes() as u64,
+            partial_index_count: 0,
             sampled_recall: None,
             search_effort: None,
         };
         let calibration = Some(collection.vectors.structure.calibration.get_result())
             .filter(|result| result.row_count > 0);
         let vectors = IndexStatus {
+            partial_index_count: collection
+                .vectors
+                .structure
+                .partial_indexes
+                .list_indexes()
+                .len(),
             sampled_recall: calibration.map(|result| result.recall),
             search_effort: calibration.map(|result| result.effort),
             ..describe(&*collection.vectors, "")

@@ -33,13 +33,23 @@ pub fn get_region(vector: &[f32]) -> i64 {
 }
 
 fn encode_command<'a>(collection: &'a str, operation: Operation<'a>) -> Vec<u8> {
-    Command { request_id: None, collection, operation }.encode()
+    Command {
+        request_id: None,
+        collection,
+        operation,
+    }
+    .encode()
 }
 
 impl Database {
     pub fn open(arguments: &Arguments, directory: TempDir) -> Self {
-        let (store, writer) = Store::open(&directory.path().join("rows"), StoreOptions::default()).unwrap();
-        let engine = IndexEngine::start(Arc::clone(&store), &directory.path().join("indexes"), EngineOptions::default());
+        let (store, writer) =
+            Store::open(&directory.path().join("rows"), StoreOptions::default()).unwrap();
+        let engine = IndexEngine::start(
+            Arc::clone(&store),
+            &directory.path().join("indexes"),
+            EngineOptions::default(),
+        );
         Self {
             arguments: arguments.clone(),
             generator: Generator::new(arguments.dimension, arguments.seed),
@@ -52,16 +62,24 @@ impl Database {
 
     pub fn load(arguments: &Arguments) -> Self {
         let mut database = Self::open(arguments, TempDir::new().unwrap());
-        let settings = CollectionSettings { dimension: arguments.dimension, metric: Metric::Cosine };
+        let settings = CollectionSettings {
+            dimension: arguments.dimension,
+            metric: Metric::Cosine,
+        };
         for name in (0..arguments.collections).map(|number| number.to_string()) {
-            let operations = [Operation::CreateCollection(settings), Operation::SetIndexKind(Some(arguments.index))];
+            let operations = [
+                Operation::CreateCollection(settings),
+                Operation::SetIndexKind(Some(arguments.index)),
+            ];
             database.apply(&operations.map(|operation| encode_command(&name, operation)));
         }
         let batch_length = 1_000.min(arguments.rows / arguments.collections);
         let commands: Vec<_> = (0..arguments.rows / batch_length)
             .map(|batch| {
                 let numbers = batch * batch_length..(batch + 1) * batch_length;
-                let vectors = database.generator.generate_rows(numbers.start, batch_length as usize);
+                let vectors = database
+                    .generator
+                    .generate_rows(numbers.start, batch_length as usize);
                 database.encode_upserts(batch, numbers, &vectors.values)
             })
             .collect();
@@ -75,7 +93,16 @@ impl Database {
         // Lets the calibration and the checkpoint of the load finish.
         std::thread::sleep(Duration::from_secs(5));
         let status = database.engine.get_status();
-        let get_row_bytes = |kind: usize| status.indexes.iter().skip(kind).step_by(2).map(|index| index.memory_bytes).sum::<u64>() / arguments.rows;
+        let get_row_bytes = |kind: usize| {
+            status
+                .indexes
+                .iter()
+                .skip(kind)
+                .step_by(2)
+                .map(|index| index.memory_bytes)
+                .sum::<u64>()
+                / arguments.rows
+        };
         println!(
             "Loaded {rate:.0} searchable rows/s. Bytes a row: {} vector index, {} attribute index. Effort {:?}.\n",
             get_row_bytes(0),
@@ -91,31 +118,67 @@ impl Database {
         let build_texts = |(number, vector): (u64, &[f32])| {
             let id = format!("note-{number}");
             let created = RowKey::from_id(&id).0 % CREATED_RANGE;
-            (id, format!(r#"{{"created":{created},"region":{},"team":"team-{}"}}"#, get_region(vector), number % 100))
+            (
+                id,
+                format!(
+                    r#"{{"created":{created},"region":{},"team":"team-{}"}}"#,
+                    get_region(vector),
+                    number % 100
+                ),
+            )
         };
         let texts: Vec<_> = numbers.zip(vectors.clone()).map(build_texts).collect();
-        let upserts = texts.iter().zip(vectors).map(|((id, attributes), vector)| Upsert::new(id, vector, attributes));
+        let upserts = texts
+            .iter()
+            .zip(vectors)
+            .map(|((id, attributes), vector)| Upsert::new(id, vector, attributes));
         let collection = (collection % self.arguments.collections).to_string();
-        encode_command(&collection, Operation::Write(Write { upserts: upserts.collect(), ..Write::default() }))
+        encode_command(
+            &collection,
+            Operation::Write(Write {
+                upserts: upserts.collect(),
+                ..Write::default()
+            }),
+        )
     }
 
     pub fn apply(&mut self, commands: &[Vec<u8>]) {
-        let proposed = Timestamp::from_unix_millis(self.store.get_applied_timestamp().to_unix_millis() + 1);
-        assert!(self.writer.apply_batch(proposed, commands).iter().all(Result::is_ok));
+        let proposed =
+            Timestamp::from_unix_millis(self.store.get_applied_timestamp().to_unix_millis() + 1);
+        assert!(
+            self.writer
+                .apply_batch(proposed, commands)
+                .iter()
+                .all(Result::is_ok)
+        );
     }
 
     pub fn wait_until_searchable(&self) {
-        while !(self.engine.is_ready() && self.engine.get_watermark().covers(self.store.get_applied_timestamp())) {
+        while !(self.engine.is_ready()
+            && self
+                .engine
+                .get_watermark()
+                .covers(self.store.get_applied_timestamp()))
+        {
             std::thread::sleep(Duration::from_millis(1));
         }
     }
 
     pub fn open_view(&self, collection: &str, has_filter: bool) -> ReadView {
-        self.engine.open_view(ReadTarget::Search { collection, has_filter }, Timestamp::ZERO).unwrap()
+        self.engine
+            .open_view(
+                ReadTarget::Search {
+                    collection,
+                    has_filter,
+                },
+                Timestamp::ZERO,
+            )
+            .unwrap()
     }
 
     /// Returns new draws from the distribution of the rows. Each `series` gives different ones.
     pub fn generate_queries(&self, series: u64, count: u64) -> Matrix {
-        self.generator.generate_rows((1 << 40) + (series << 24), count as usize)
+        self.generator
+            .generate_rows((1 << 40) + (series << 24), count as usize)
     }
 }

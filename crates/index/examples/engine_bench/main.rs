@@ -3,7 +3,6 @@
 //!
 //! `cargo run --release -p tidegate-index --example engine_bench -- filters hit-counts`
 
-
 mod database;
 mod reads;
 mod writes;

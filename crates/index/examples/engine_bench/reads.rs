@@ -18,26 +18,49 @@ fn measure_searches(database: &Database, k: usize, searches: &[(&[f32], String)]
     let search = |(vector, filter): &(&[f32], String), is_exact| -> Vec<f32> {
         let filter = (!filter.is_empty()).then(|| Filter::parse(filter).unwrap());
         let view = database.open_view(FIRST_COLLECTION, filter.is_some());
-        let query = SearchQuery { vector, k, filter: filter.as_ref(), is_exact, ..SearchQuery::default() };
+        let query = SearchQuery {
+            vector,
+            k,
+            filter: filter.as_ref(),
+            is_exact,
+            ..SearchQuery::default()
+        };
         black_box(view.is_expensive(&query));
-        view.search(&query).unwrap().map(|hit| black_box(hit).score).collect()
+        view.search(&query)
+            .unwrap()
+            .map(|hit| black_box(hit).score)
+            .collect()
     };
     let start_time = Instant::now();
     let results: Vec<_> = searches.iter().map(|query| search(query, false)).collect();
     let microseconds = start_time.elapsed().as_secs_f64() * 1e6 / searches.len() as f64;
-    let checked = searches.par_iter().zip(&results).rev().take(RECALL_QUERY_COUNT);
+    let checked = searches
+        .par_iter()
+        .zip(&results)
+        .rev()
+        .take(RECALL_QUERY_COUNT);
     let recalls = checked.map(|(query, actual)| {
         let expected = search(query, true);
         assert_eq!(actual.len(), expected.len());
-        let miss_count = actual.iter().filter(|&score| Some(score) < expected.last()).count();
+        let miss_count = actual
+            .iter()
+            .filter(|&score| Some(score) < expected.last())
+            .count();
         1.0 - miss_count as f64 / expected.len().max(1) as f64
     });
-    (microseconds, recalls.sum::<f64>() / RECALL_QUERY_COUNT.min(searches.len()) as f64)
+    (
+        microseconds,
+        recalls.sum::<f64>() / RECALL_QUERY_COUNT.min(searches.len()) as f64,
+    )
 }
 
 fn measure_unfiltered(database: &Database, series: u64, k: usize) -> (f64, f64) {
     let queries = database.generate_queries(series, database.arguments.queries);
-    let searches: Vec<_> = queries.values.chunks_exact(queries.dimension).map(|vector| (vector, String::new())).collect();
+    let searches: Vec<_> = queries
+        .values
+        .chunks_exact(queries.dimension)
+        .map(|vector| (vector, String::new()))
+        .collect();
     measure_searches(database, k, &searches)
 }
 
@@ -53,21 +76,31 @@ pub fn measure_hit_counts(database: &Database) {
 pub fn measure_filters(database: &Database) {
     let (microseconds, recall) = measure_unfiltered(database, 0, 10);
     println!("Unfiltered: {microseconds:.0} µs ({recall:.3}). Each cell is µs (recall).\n");
-    println!("| Matching | Repeated | New for each query | Around the query | Away from the query |\n|---|---|---|---|---|");
+    println!(
+        "| Matching | Repeated | New for each query | Around the query | Away from the query |\n|---|---|---|---|---|"
+    );
     let rng = &mut StdRng::seed_from_u64(database.arguments.seed);
     let sample = database.generate_queries(1, 300_000);
     let mut sample: Vec<_> = sample.values.chunks_exact(sample.dimension).collect();
     sample.sort_by_key(|vector| get_region(vector));
     for fraction in [0.000_01, 0.000_1, 0.001, 0.003, 0.01, 0.03, 0.1, 0.3, 0.9] {
         let width = (CREATED_RANGE as f64 * fraction) as u64;
-        let filter_created = |start| format!(r#"{{"created": {{"$gte": {start}, "$lt": {}}}}}"#, start + width);
+        let filter_created = |start| {
+            format!(
+                r#"{{"created": {{"$gte": {start}, "$lt": {}}}}}"#,
+                start + width
+            )
+        };
         let (matching, others) = sample.split_at((sample.len() as f64 * fraction) as usize);
         let filter_region = format!(r#"{{"region": {{"$lt": {}}}}}"#, get_region(others[0]));
         print!("| {}% |", (fraction * 100.0) as f32);
         for column in 0..4 {
             let build_search = |_| match column {
                 0 => (*sample.choose(rng).unwrap(), filter_created(0)),
-                1 => (*sample.choose(rng).unwrap(), filter_created(rng.random_range(0..CREATED_RANGE - width))),
+                1 => (
+                    *sample.choose(rng).unwrap(),
+                    filter_created(rng.random_range(0..CREATED_RANGE - width)),
+                ),
                 2 => (*matching.choose(rng).unwrap(), filter_region.clone()),
                 _ => (*others.choose(rng).unwrap(), filter_region.clone()),
             };
@@ -91,16 +124,37 @@ pub fn measure_row_reads(database: &Database) {
             cursor = view.scan_rows(filter, position, limit).unwrap().next_cursor;
         }
     };
-    let exact_query = SearchQuery { vector: &queries.values, k: 10, is_exact: true, ..SearchQuery::default() };
-    let get_random_row = || view.get_row(&format!("note-{}", rand::random_range(0..database.arguments.rows))).unwrap();
+    let exact_query = SearchQuery {
+        vector: &queries.values,
+        k: 10,
+        is_exact: true,
+        ..SearchQuery::default()
+    };
+    let get_random_row = || {
+        view.get_row(&format!(
+            "note-{}",
+            rand::random_range(0..database.arguments.rows)
+        ))
+        .unwrap()
+    };
     let operations: [(&str, &dyn Fn()); 8] = [
         ("get, one row", &|| assert!(get_random_row().is_some())),
-        ("exact search", &|| assert_eq!(view.search(&exact_query).unwrap().len(), 10)),
-        ("count, all rows", &|| assert_ne!(view.count_rows(None), Ok(0))),
-        ("count, 1%", &|| assert_ne!(view.count_rows(Some(&filter)), Ok(0))),
-        ("count, 99%", &|| assert_ne!(view.count_rows(Some(&broad_filter)), Ok(0))),
+        ("exact search", &|| {
+            assert_eq!(view.search(&exact_query).unwrap().len(), 10)
+        }),
+        ("count, all rows", &|| {
+            assert_ne!(view.count_rows(None), Ok(0))
+        }),
+        ("count, 1%", &|| {
+            assert_ne!(view.count_rows(Some(&filter)), Ok(0))
+        }),
+        ("count, 99%", &|| {
+            assert_ne!(view.count_rows(Some(&broad_filter)), Ok(0))
+        }),
         ("scan of all rows, pages of 100", &|| scan_all(None, 100)),
-        ("scan of all rows, pages of 10,000", &|| scan_all(None, 10_000)),
+        ("scan of all rows, pages of 10,000", &|| {
+            scan_all(None, 10_000)
+        }),
         ("scan of 1%, pages of 100", &|| scan_all(Some(&filter), 100)),
     ];
     println!("| Operation | Time |\n|---|---|");

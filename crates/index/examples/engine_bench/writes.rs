@@ -19,16 +19,30 @@ fn generate_overwrites(database: &Database, series: u64, count: u64) -> Vec<Vec<
         let number = rng.random_range(0..arguments.rows);
         database.encode_upserts(number / batch_length, number..number + 1, vector)
     };
-    vectors.values.chunks_exact(vectors.dimension).map(encode).collect()
+    vectors
+        .values
+        .chunks_exact(vectors.dimension)
+        .map(encode)
+        .collect()
 }
 
 /// Returns the CPU seconds of the threads of this process by name, without a numeric suffix.
 fn read_thread_seconds() -> BTreeMap<String, f64> {
     let mut seconds = BTreeMap::new();
-    for task in std::fs::read_dir("/proc/self/task").expect("thread times need Linux").flatten() {
+    for task in std::fs::read_dir("/proc/self/task")
+        .expect("thread times need Linux")
+        .flatten()
+    {
         let read = |name| std::fs::read_to_string(task.path().join(name)).unwrap_or_default();
-        let nanoseconds: f64 = read("schedstat").split(' ').next().unwrap().parse().unwrap_or(0.0);
-        let name = read("comm").trim_end_matches(|c: char| !c.is_alphabetic()).to_owned();
+        let nanoseconds: f64 = read("schedstat")
+            .split(' ')
+            .next()
+            .unwrap()
+            .parse()
+            .unwrap_or(0.0);
+        let name = read("comm")
+            .trim_end_matches(|c: char| !c.is_alphabetic())
+            .to_owned();
         *seconds.entry(name).or_default() += nanoseconds / 1e9;
     }
     seconds
@@ -49,43 +63,89 @@ pub fn measure_churn(database: &mut Database) {
         database.apply(batch);
         let search_start = Instant::now();
         for (vector, number) in queries.by_ref().take(12) {
-            let view = database.open_view(&(number % database.arguments.collections).to_string(), false);
-            assert_eq!(view.search(&SearchQuery { vector, k: 10, own_rows: &own_rows, ..SearchQuery::default() }).unwrap().count(), 10);
+            let view = database.open_view(
+                &(number % database.arguments.collections).to_string(),
+                false,
+            );
+            assert_eq!(
+                view.search(&SearchQuery {
+                    vector,
+                    k: 10,
+                    own_rows: &own_rows,
+                    ..SearchQuery::default()
+                })
+                .unwrap()
+                .count(),
+                10
+            );
         }
         apply_time += search_start - apply_start;
         search_time += search_start.elapsed();
     }
     let seconds = start_time.elapsed().as_secs_f64();
     println!("| Work | Cores |\n|---|---|");
-    println!("| searches | {:.3} |\n| apply | {:.3} |", search_time.as_secs_f64() / seconds, apply_time.as_secs_f64() / seconds);
-    for (name, total) in read_thread_seconds().iter().filter(|(name, _)| name.starts_with("index")) {
-        println!("| {name} thread | {:.3} |", (total - start_seconds[name]) / seconds);
+    println!(
+        "| searches | {:.3} |\n| apply | {:.3} |",
+        search_time.as_secs_f64() / seconds,
+        apply_time.as_secs_f64() / seconds
+    );
+    for (name, total) in read_thread_seconds()
+        .iter()
+        .filter(|(name, _)| name.starts_with("index"))
+    {
+        println!(
+            "| {name} thread | {:.3} |",
+            (total - start_seconds[name]) / seconds
+        );
     }
     let status = database.engine.get_status();
-    println!("\n{seconds:.1} s. {:?}\n{:?}\n", status.indexes[0], status.indexes[1]);
+    println!(
+        "\n{seconds:.1} s. {:?}\n{:?}\n",
+        status.indexes[0], status.indexes[1]
+    );
 }
 
 /// Restarts, replays a backlog as fast as the store applies it, and waits until it is searchable.
 pub fn measure_catch_up(mut database: Database) -> Database {
     /// Longer backlogs repeat these commands, which still replaces the rows that they name.
     const MAX_DISTINCT_COMMANDS: u64 = 6_000_000;
-    println!("| Backlog | Rows loaded | Log applied | Searchable | Rows inserted |\n|---|---|---|---|---|");
+    println!(
+        "| Backlog | Rows loaded | Log applied | Searchable | Rows inserted |\n|---|---|---|---|---|"
+    );
     for backlog in [100_000, database.arguments.backlog] {
-        let commands = generate_overwrites(&database, 200 + backlog % 7, backlog.min(MAX_DISTINCT_COMMANDS));
+        let commands = generate_overwrites(
+            &database,
+            200 + backlog % 7,
+            backlog.min(MAX_DISTINCT_COMMANDS),
+        );
         database.writer.write_checkpoint(Vec::new()).unwrap();
-        let Database { arguments, directory, engine, writer, store, .. } = database;
+        let Database {
+            arguments,
+            directory,
+            engine,
+            writer,
+            store,
+            ..
+        } = database;
         drop((engine, writer, store));
 
         let start_time = Instant::now();
         database = Database::open(&arguments, directory);
         let load_time = start_time.elapsed();
-        for batch in commands.chunks(1_000).cycle().take(backlog as usize / 1_000) {
+        for batch in commands
+            .chunks(1_000)
+            .cycle()
+            .take(backlog as usize / 1_000)
+        {
             database.apply(batch);
         }
         let apply_time = start_time.elapsed();
         database.wait_until_searchable();
         let inserted_rows = database.engine.get_status().inserted_rows;
-        println!("| {backlog} | {load_time:.1?} | {apply_time:.1?} | {:.1?} | {inserted_rows} |", start_time.elapsed());
+        println!(
+            "| {backlog} | {load_time:.1?} | {apply_time:.1?} | {:.1?} | {inserted_rows} |",
+            start_time.elapsed()
+        );
     }
     println!();
     database

@@ -10,6 +10,7 @@ use super::{AttributeIndex, RowPosition};
 use crate::context::EngineContext;
 use crate::engine::EngineState;
 use crate::pipeline::tracked_index::DerivedIndex;
+use crate::slot_set::SlotSet;
 
 pub(crate) struct ManagedAttributeIndex {
     pub index: AttributeIndex,
@@ -66,7 +67,7 @@ impl DerivedIndex for ManagedAttributeIndex {
         );
     }
 
-    fn maintain(&self, _table: TableView<'_>) -> bool {
+    fn maintain(&self, _table: TableView<'_>, _indexed_slots: &SlotSet) -> bool {
         if self.index.is_compaction_due() {
             self.context.compactor_signal.wake();
         }

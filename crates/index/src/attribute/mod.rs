@@ -6,6 +6,7 @@
 //! Readers work on an immutable list of runs and take no lock.
 
 mod managed;
+mod reader;
 mod run;
 mod selection;
 mod term;
@@ -21,6 +22,7 @@ use tidegate_core::Timestamp;
 use tidegate_filter::Filter;
 
 pub(crate) use self::managed::{ManagedAttributeIndex, run_compactor};
+pub(crate) use self::reader::{AttributeReader, Candidates};
 use self::run::{Run, RunBuilder};
 pub(crate) use self::selection::Selection;
 use self::selection::Selector;

@@ -7,17 +7,19 @@ use tidegate_core::Metric;
 use tidegate_kernels::{compute_dot, compute_dot_matrix, normalize, run_vectorized};
 use tidegate_store::TableView;
 
-use crate::read::top_hits::TopHits;
+use crate::read::top_hits::{PREFETCH_DISTANCE, TopHits};
+use crate::slot_set::SlotSet;
 use crate::vector_index::Reranker;
 
 const BLOCK_ROWS: usize = 256;
 /// Bounds the rounding error of an estimate, relative to the squared norms of the two vectors.
 const RELATIVE_ERROR: f32 = 1e-5;
 
-/// Submits to each of `searches` every row of `table` that can be among its hits. Returns `false`
+/// Submits to each of `searches` every row in `slots` that can be among its hits. Returns `false`
 /// if `is_cancelled` ended the pass.
 pub(super) fn find_true_neighbors(
     table: TableView<'_>,
+    slots: &SlotSet,
     searches: &mut [TopHits<'_>],
     is_cancelled: impl Fn() -> bool,
 ) -> bool {
@@ -59,13 +61,17 @@ pub(super) fn find_true_neighbors(
         .map(|(hits, term)| hits.get_distance_bound() - term)
         .collect();
 
-    let mut slots = table.scan_slots();
+    let mut upcoming_slots = slots.iter().skip(PREFETCH_DISTANCE);
+    let mut slots = slots.iter();
     let (mut block, mut rows) = (Vec::new(), Vec::new());
     let mut dots = vec![0.0; BLOCK_ROWS * searches.len()];
     while !is_cancelled() {
         block.clear();
         rows.clear();
         for slot in slots.by_ref().take(BLOCK_ROWS) {
+            upcoming_slots
+                .next()
+                .inspect(|&slot| table.prefetch_vector(slot));
             let start = rows.len();
             rows.extend_from_slice(table.get_vector(slot).expect("a scanned slot is visible"));
             block.push((slot, norm_weight * prepare(&mut rows[start..])));

@@ -13,17 +13,20 @@ mod round;
 
 use std::cell::Cell;
 use std::collections::VecDeque;
-use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tidegate_store::TableView;
 
 use self::ladder::{EffortLadder, MAX_EFFORT};
 use crate::engine::EngineState;
-use crate::managed_vector_index::ManagedVectorIndex;
-use crate::pipeline::tracked_index::TrackedIndex;
+use crate::partial::PartialIndex;
 
+/// The `k` of the promised recall.
+pub(crate) const PROMISED_K: usize = 10;
 /// Queries of each kind in one round.
 const SAMPLE_SIZE: usize = 128;
 /// Fewer new real queries than this wait for a later round.
@@ -32,6 +35,8 @@ const MIN_QUERY_COUNT: usize = 32;
 const QUERY_SAMPLING_PERIOD: u32 = 61;
 /// The effort for a collection that is too large to scan before the first round.
 const UNCALIBRATED_EFFORT: f32 = 4.0;
+/// The margin until real queries have been sampled, since they can be harder than stored rows.
+const UNKNOWN_QUERIES_MARGIN: f32 = 1.5;
 /// A collection that has grown by this factor is calibrated at once, outside the CPU budget. The
 /// rounds of a bulk load add up to a constant cost per row.
 const GROWTH_FACTOR: f32 = 1.5;
@@ -43,6 +48,30 @@ const MAX_IDLE_RATIO: u32 = 100;
 const MIN_ROUND_DURATION: Duration = Duration::from_millis(50);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
+/// How affordable an exact scan of a table is.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum TableSize {
+    /// It is as fast as an index search.
+    Small,
+    /// It is acceptable until the effort is calibrated.
+    Medium,
+    Large,
+}
+
+impl TableSize {
+    pub fn classify(table: TableView<'_>, exact_scan_bytes: usize) -> Self {
+        const MEDIUM_RATIO: usize = 32;
+        match table.get_slot_count() as usize
+            * table.get_collection().settings.dimension
+            * size_of::<f32>()
+        {
+            bytes if bytes <= exact_scan_bytes => Self::Small,
+            bytes if bytes / MEDIUM_RATIO < exact_scan_bytes => Self::Medium,
+            _ => Self::Large,
+        }
+    }
+}
+
 /// The outcome of the last round.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct CalibrationResult {
@@ -51,6 +80,8 @@ pub(crate) struct CalibrationResult {
     pub recall: f32,
     /// The size of the collection in that round, or zero if there was none.
     pub row_count: usize,
+    /// Whether any round has included real queries.
+    pub has_real_queries: bool,
 }
 
 /// The calibration of one vector index.
@@ -59,6 +90,7 @@ pub(crate) struct Calibration {
     effort_bits: AtomicU32,
     recall_bits: AtomicU32,
     row_count: AtomicUsize,
+    has_real_queries: AtomicBool,
     queries: Mutex<VecDeque<Box<[f32]>>>,
     query_count: AtomicUsize,
     history: Mutex<History>,
@@ -79,6 +111,7 @@ impl Calibration {
     pub fn get_result(&self) -> CalibrationResult {
         CalibrationResult {
             row_count: self.row_count.load(Ordering::Acquire),
+            has_real_queries: self.has_real_queries.load(Ordering::Relaxed),
             effort: f32::from_bits(self.effort_bits.load(Ordering::Relaxed)),
             recall: f32::from_bits(self.recall_bits.load(Ordering::Relaxed)),
         }
@@ -89,6 +122,8 @@ impl Calibration {
             .store(result.effort.to_bits(), Ordering::Relaxed);
         self.recall_bits
             .store(result.recall.to_bits(), Ordering::Relaxed);
+        self.has_real_queries
+            .store(result.has_real_queries, Ordering::Relaxed);
         self.row_count.store(result.row_count, Ordering::Release);
     }
 
@@ -102,10 +137,15 @@ impl Calibration {
             .max(1.0)
             .powi(2);
         if result.row_count > 0 && growth <= UNCALIBRATED_EFFORT {
+            let margin = if result.has_real_queries {
+                1.0
+            } else {
+                UNKNOWN_QUERIES_MARGIN
+            };
             return result
                 .effort
                 .is_finite()
-                .then(|| (result.effort * growth).min(MAX_EFFORT));
+                .then(|| (result.effort * growth * margin).min(MAX_EFFORT));
         }
         let effort = (UNCALIBRATED_EFFORT * result.effort.max(1.0)).min(MAX_EFFORT);
         (!can_scan).then_some(effort)
@@ -146,69 +186,92 @@ impl Calibration {
         queries
     }
 
-    fn is_outgrown(&self, row_count: usize) -> bool {
-        row_count as f32 >= self.get_result().row_count as f32 * GROWTH_FACTOR
+    /// Returns whether a round is due for an index of `row_count` rows after `change_count` changes.
+    fn find_urgency(&self, row_count: usize, change_count: u64, can_scan: bool) -> Option<Urgency> {
+        let result = self.get_result();
+        let history = self.history.lock();
+        let has_queries = self.query_count.load(Ordering::Relaxed) >= MIN_QUERY_COUNT;
+        // Until a small collection has been searched often, scans cost less than a round.
+        let is_rarely_searched = can_scan
+            && !result.has_real_queries
+            && self.query_count.load(Ordering::Relaxed) < SAMPLE_SIZE;
+        if row_count <= round::MIN_ROW_COUNT || is_rarely_searched {
+            None
+        } else if row_count as f32 >= result.row_count as f32 * GROWTH_FACTOR
+            || has_queries && !result.has_real_queries
+        {
+            Some(Urgency::Immediate)
+        } else {
+            let has_changed = change_count - history.change_count > row_count as u64 / 8
+                || row_count > result.row_count * 33 / 32;
+            let due_time = history.next_round_time.unwrap_or_else(Instant::now);
+            ((has_changed || has_queries) && due_time <= Instant::now())
+                .then_some(Urgency::Budgeted { due_time })
+        }
     }
 }
 
-fn is_round_due(
-    index: &TrackedIndex<ManagedVectorIndex>,
-    row_count: usize,
-    is_budget_available: bool,
-) -> bool {
-    let calibration = &index.structure.calibration;
-    let history = calibration.history.lock();
-    let change_count = index.structure.get_change_count() - history.change_count;
-    let has_news = change_count > row_count as u64 / 8
-        || row_count > calibration.get_result().row_count * 33 / 32
-        || calibration.query_count.load(Ordering::Relaxed) >= MIN_QUERY_COUNT;
-    calibration.is_outgrown(row_count)
-        || has_news
-            && is_budget_available
-            && history
-                .next_round_time
-                .is_none_or(|time| time <= Instant::now())
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Urgency {
+    /// The effort is unknown, and searches pay a margin for that.
+    Immediate,
+    /// The round waits for its share of the CPU budget.
+    Budgeted { due_time: Instant },
+}
+
+/// Lists the indexes that are due for a round, by collection name, most urgent first. It also drops
+/// unused partial indexes, which needs the same periodic visit.
+fn list_due_indexes(engine: &EngineState) -> Vec<(Urgency, Arc<str>, Option<Arc<PartialIndex>>)> {
+    let mut due_indexes = Vec::new();
+    let collections = engine.pipeline.load().feed.collections.load_full();
+    for table in engine.store.pin_latest().list_tables() {
+        let collection = table.get_collection();
+        let size = TableSize::classify(table, engine.context.options.exact_scan_bytes);
+        let Some(indexes) = collections
+            .get(&collection.id)
+            .filter(|_| size != TableSize::Small)
+        else {
+            continue;
+        };
+        let managed = &indexes.vectors.structure;
+        let urgency = managed.calibration.find_urgency(
+            table.get_row_count(),
+            managed.get_change_count(),
+            size == TableSize::Medium,
+        );
+        due_indexes.extend(urgency.map(|urgency| (urgency, Arc::clone(&indexes.name), None)));
+        managed
+            .partial_indexes
+            .drop_unused_indexes(table.get_row_count());
+        for partial in managed.partial_indexes.list_indexes() {
+            let urgency = partial.calibration.find_urgency(
+                partial.get_row_count(),
+                partial.get_change_count(),
+                true,
+            );
+            due_indexes
+                .extend(urgency.map(|urgency| (urgency, Arc::clone(&indexes.name), Some(partial))));
+        }
+    }
+    due_indexes.sort_by_key(|(urgency, ..)| *urgency);
+    due_indexes
 }
 
 /// Calibrates the vector indexes until the engine stops.
 pub(crate) fn run_calibrator(engine: &EngineState) {
-    /// Keeps the rounds of all collections together within a tenth of a core.
-    const SHARED_IDLE_RATIO: u32 = 9;
-    let context = &engine.context;
+    /// Keeps the budgeted rounds of all indexes together within 3% of a core.
+    const SHARED_IDLE_RATIO: u32 = 32;
     let mut next_round_time = Instant::now();
-    while !context.is_stopping() {
-        let mut due_collections = Vec::new();
-        let collections = engine.pipeline.load().feed.collections.load_full();
-        let is_budget_available = next_round_time <= Instant::now();
-        for table in engine.store.pin_latest().list_tables() {
-            let collection = table.get_collection();
-            let bytes =
-                table.get_slot_count() as usize * collection.settings.dimension * size_of::<f32>();
-            if let Some(indexes) = collections.get(&collection.id)
-                && bytes > context.options.exact_scan_bytes
-                && table.get_row_count() > round::MIN_ROW_COUNT
-                && is_round_due(&indexes.vectors, table.get_row_count(), is_budget_available)
-            {
-                let calibration = &indexes.vectors.structure.calibration;
-                let is_outgrown = calibration.is_outgrown(table.get_row_count());
-                due_collections.push((
-                    calibration.history.lock().next_round_time,
-                    is_outgrown,
-                    collection.name.to_string(),
-                ));
-            }
-        }
-        drop(collections);
-        due_collections.sort_unstable();
-        for (_, is_outgrown, name) in due_collections {
+    while !engine.context.is_stopping() {
+        for (urgency, name, partial) in list_due_indexes(engine) {
             let start_time = Instant::now();
-            if is_outgrown {
-                round::run_round(engine, &name);
+            if urgency == Urgency::Immediate {
+                round::run_round(engine, &name, partial.as_deref());
             } else if next_round_time <= start_time {
-                round::run_round(engine, &name);
+                round::run_round(engine, &name, partial.as_deref());
                 next_round_time = Instant::now() + start_time.elapsed() * SHARED_IDLE_RATIO;
             }
         }
-        context.calibrator_signal.wait_for(POLL_INTERVAL);
+        engine.context.calibrator_signal.wait_for(POLL_INTERVAL);
     }
 }

@@ -9,88 +9,98 @@ use tidegate_store::TableView;
 
 use super::ground_truth::find_true_neighbors;
 use super::ladder::RecallSample;
-use super::{CalibrationResult, MAX_IDLE_RATIO, MIN_IDLE_RATIO, MIN_ROUND_DURATION, SAMPLE_SIZE};
+use super::{
+    Calibration, CalibrationResult, MAX_IDLE_RATIO, MIN_IDLE_RATIO, MIN_ROUND_DURATION, PROMISED_K,
+    SAMPLE_SIZE,
+};
 use crate::engine::EngineState;
-use crate::read::search::VectorReader;
+use crate::partial::PartialIndex;
+use crate::read::search::Structure;
 use crate::read::top_hits::{Criteria, TopHits};
 use crate::read::{ReadTarget, ReadView};
+use crate::slot_set::SlotSet;
 use crate::vector_index::Reranker;
 
-/// The `k` of the promised recall.
-const K: usize = 10;
-/// A collection needs more rows than this for a meaningful sample.
+/// An index needs more rows than this for a meaningful sample.
 pub(super) const MIN_ROW_COUNT: usize = 2 * SAMPLE_SIZE;
 /// An effort that changes by more than this factor is not stable.
 const STABLE_EFFORT_RATIO: f32 = 1.5;
 
-/// Calibrates the vector index of the collection `name`, unless it cannot serve now.
-pub(super) fn run_round(engine: &EngineState, name: &str) -> Option<()> {
+/// Calibrates `partial`, or else the vector index, of the collection `name`. It does nothing and
+/// returns `None` if the index cannot serve now or holds too few of the rows.
+pub(super) fn run_round(
+    engine: &EngineState,
+    name: &str,
+    partial: Option<&PartialIndex>,
+) -> Option<()> {
     let start_time = Instant::now();
+    let filter = partial.map(|partial| &*partial.filter);
     let target = ReadTarget::Search {
         collection: name,
-        has_filter: false,
+        has_filter: filter.is_some(),
     };
     let view = ReadView::open(engine, target, Timestamp::ZERO).ok()?;
-    let (table, index) = (view.get_table().ok()?, &*view.get_indexes()?.vectors);
-    let watermark = view.get_watermark().0;
-    let calibration = &index.structure.calibration;
-    let change_count = index.structure.get_change_count();
-    let metric = table.get_collection().settings.metric;
-
-    let (visible_count, sampled_slots) =
-        sample_slots(table, &mut calibration.history.lock().round_count)?;
+    let (table, indexes) = (view.get_table().ok()?, view.get_indexes()?);
+    let managed = &indexes.vectors.structure;
+    let (structure, calibration, change_count) = match partial {
+        Some(partial) => (
+            Structure::Partial(partial),
+            &partial.calibration,
+            partial.get_change_count(),
+        ),
+        None => (
+            Structure::UNFILTERED,
+            &managed.calibration,
+            managed.get_change_count(),
+        ),
+    };
+    let slots: SlotSet = match filter {
+        Some(filter) => {
+            let candidates = view.read_attributes()?.select(filter).to_slot_set()?;
+            let matches = table
+                .read_rows(candidates.iter())
+                .filter(|(_, row)| filter.matches(row.attributes));
+            matches.map(|(slot, _)| slot).collect()
+        }
+        None => table.scan_slots().collect(),
+    };
     // Rows in the tail are always found, and say nothing about the main structure.
-    let tail = index.backlog.copy_tail(watermark);
-    let row_count = visible_count - tail.iter().filter(|&&slot| table.is_visible(slot)).count();
+    let mut tail = indexes.vectors.backlog.copy_tail(table.get_timestamp());
+    tail.retain(|&slot| slots.contains(slot));
+    let visible_count = slots.count_slots();
+    let row_count = visible_count - tail.len();
     if row_count < MIN_ROW_COUNT.max(visible_count / 2) {
         return None;
     }
-    let stored_queries = sampled_slots
-        .into_iter()
-        .filter_map(|slot| Some((ExactQuery::new(metric, table.get_vector(slot)?), Some(slot))));
-    let real_queries = calibration
-        .take_queries()
-        .into_iter()
-        .map(|vector| (ExactQuery::new(metric, &vector), None));
-    let queries: Vec<_> = stored_queries.chain(real_queries).collect();
-    let build_criteria = |index: usize| {
+
+    let queries = sample_queries(calibration, table, &slots);
+    let start_search = |index: usize| {
         let (query, excluded_slot) = &queries[index];
-        Criteria {
+        TopHits::new(Criteria {
             table,
             query,
-            k: K,
-            filter: None,
+            k: PROMISED_K,
+            filter,
             excluded_slot: *excluded_slot,
-        }
+        })
     };
-    let mut exact_searches: Vec<_> = (0..queries.len())
-        .map(build_criteria)
-        .map(TopHits::new)
-        .collect();
-    find_true_neighbors(table, &mut exact_searches, || engine.context.is_stopping())
-        .then_some(())?;
+    let mut exact_searches: Vec<_> = (0..queries.len()).map(start_search).collect();
+    let is_stopping = || engine.context.is_stopping();
+    find_true_neighbors(table, &slots, &mut exact_searches, is_stopping).then_some(())?;
 
-    let miss_weight = visible_count as f64 / (row_count * K) as f64;
+    let miss_weight = visible_count as f64 / (row_count * PROMISED_K) as f64;
     let measure = |effort| {
         let mut samples = [RecallSample::default(); 2];
-        for exact in exact_searches
-            .iter()
-            .take_while(|_| !engine.context.is_stopping())
-        {
+        for exact in exact_searches.iter().take_while(|_| !is_stopping()) {
             let mut hits = TopHits::new(exact.criteria);
-            VectorReader {
-                index,
-                watermark,
-                effort,
-            }
-            .search(None, 1.0, &mut hits);
+            structure.search(indexes, &tail, effort, &mut hits);
             // A row as near as the true k-th neighbor counts, whichever of several ties it is.
             let found_count = hits
                 .into_neighbors()
                 .partition_point(|hit| hit.distance <= exact.get_distance_bound());
             let is_real_query = exact.criteria.excluded_slot.is_none();
             samples[usize::from(is_real_query)]
-                .add_recall(1.0 - (K - found_count) as f64 * miss_weight);
+                .add_recall(1.0 - (PROMISED_K - found_count) as f64 * miss_weight);
         }
         samples
     };
@@ -101,13 +111,15 @@ pub(super) fn run_round(engine: &EngineState, name: &str) -> Option<()> {
         history.ladder.clear_samples();
     }
     let (effort, recall) = history.ladder.choose_effort(measure);
-    if engine.context.is_stopping() {
+    if is_stopping() {
         return None;
     }
+    let has_real_queries = previous.has_real_queries || queries.len() > SAMPLE_SIZE;
     calibration.set_result(CalibrationResult {
         effort,
         recall,
         row_count,
+        has_real_queries,
     });
 
     let is_stable = !is_outgrown
@@ -120,6 +132,7 @@ pub(super) fn run_round(engine: &EngineState, name: &str) -> Option<()> {
         Some(Instant::now() + duration.max(MIN_ROUND_DURATION) * history.idle_ratio);
     tracing::debug!(
         collection = name,
+        is_partial = partial.is_some(),
         row_count,
         effort,
         recall,
@@ -129,17 +142,26 @@ pub(super) fn run_round(engine: &EngineState, name: &str) -> Option<()> {
     Some(())
 }
 
-/// Returns the number of visible rows and a uniform sample of them, if there are enough.
-fn sample_slots(table: TableView<'_>, round_count: &mut u64) -> Option<(usize, Vec<u32>)> {
-    let row_count = Some(table.scan_slots().count()).filter(|&count| count > MIN_ROW_COUNT)?;
-    *round_count += 1;
-    let mut rng = SmallRng::seed_from_u64(*round_count);
-    let mut ranks = rand::seq::index::sample(&mut rng, row_count, SAMPLE_SIZE).into_vec();
+/// Returns a uniform sample of the rows in `slots`, each with its slot, and the sampled real queries.
+fn sample_queries(
+    calibration: &Calibration,
+    table: TableView<'_>,
+    slots: &SlotSet,
+) -> Vec<(ExactQuery, Option<u32>)> {
+    let metric = table.get_collection().settings.metric;
+    let mut history = calibration.history.lock();
+    history.round_count += 1;
+    let mut rng = SmallRng::seed_from_u64(history.round_count);
+    let mut ranks = rand::seq::index::sample(&mut rng, slots.count_slots(), SAMPLE_SIZE).into_vec();
     ranks.sort_unstable();
-    let mut slots = table.scan_slots().enumerate();
-    let sample = ranks
+    let mut ranked_slots = slots.iter().enumerate();
+    let stored_queries = ranks.into_iter().filter_map(|rank| {
+        let (_, slot) = ranked_slots.find(|&(index, _)| index == rank)?;
+        Some((ExactQuery::new(metric, table.get_vector(slot)?), Some(slot)))
+    });
+    let real_queries = calibration
+        .take_queries()
         .into_iter()
-        .filter_map(|rank| slots.find(|&(index, _)| index == rank))
-        .map(|(_, slot)| slot);
-    Some((row_count, sample.collect()))
+        .map(|vector| (ExactQuery::new(metric, &vector), None));
+    stored_queries.chain(real_queries).collect()
 }

@@ -46,7 +46,12 @@ pub(crate) trait DerivedIndex: Send + Sync {
     fn remove(&self, slots: &[u32], table: TableView<'_>, thread_pool: Option<&ThreadPool>);
 
     /// Does or schedules deferred work, and returns whether to call it again.
-    fn maintain(&self, table: TableView<'_>) -> bool;
+    fn maintain(&self, table: TableView<'_>, indexed_slots: &SlotSet) -> bool;
+
+    /// Returns whether there is deferred work that no insertion or removal caused.
+    fn is_maintenance_requested(&self) -> bool {
+        false
+    }
 
     fn get_memory_bytes(&self) -> usize;
 }
@@ -161,8 +166,9 @@ impl<I: DerivedIndex + ?Sized> TrackedIndex<I> {
         } else {
             self.index_backlog(progress, step)
         };
-        if progress.is_maintenance_due {
-            progress.is_maintenance_due = self.structure.maintain(step.table);
+        if progress.is_maintenance_due || self.structure.is_maintenance_requested() {
+            progress.is_maintenance_due =
+                self.structure.maintain(step.table, &progress.indexed_slots);
         }
         let is_building = !matches!(progress.phase, Phase::Streaming);
         let workload = match self.backlog.get_row_count() {

@@ -1,158 +1,187 @@
 //! Chooses how to answer a search, and runs it.
 //!
-//! | Rows that may match | Method |
+//! | Filter | Method |
 //! |---|---|
-//! | few | score them all |
-//! | a small share | search the vector index, which skips rows outside a bitmap |
-//! | a large share | search the vector index, and test the attributes of the candidates |
+//! | none | search the vector index |
+//! | frequently used | search its partial index |
+//! | matches few rows | score them all |
+//! | matches a small share | search the vector index, which skips rows outside a bitmap |
+//! | matches a large share | search the vector index, and test the attributes of the candidates |
 
-use std::sync::Arc;
-
-use tidegate_core::Timestamp;
 use tidegate_filter::Filter;
 
 use super::exact::{ScanInput, scan_exactly};
 use super::top_hits::TopHits;
-use crate::attribute::{AttributeSnapshot, ManagedAttributeIndex, Selection};
-use crate::managed_vector_index::ManagedVectorIndex;
-use crate::pipeline::tracked_index::TrackedIndex;
+use crate::attribute::{AttributeReader, Candidates};
+use crate::calibration::PROMISED_K;
+use crate::collection::CollectionIndexes;
+use crate::partial::PartialIndex;
 use crate::slot_set::SlotSet;
 use crate::vector_index::{IndexQuery, Reranker};
 
 /// Up to this many matching rows, plus [`SCAN_ROWS_PER_HIT`] times `k`, are scored exactly.
-const MAX_SCAN_ROWS: usize = 6_000;
+const MAX_SCAN_ROWS: usize = 16_000;
 const SCAN_ROWS_PER_HIT: usize = 20;
 /// Above this share of matching rows, testing candidates is cheaper than building a bitmap.
 const MAX_BITMAP_FRACTION: f32 = 0.05;
+/// The effort is calibrated without a filter and for one `k`. These margins cover other searches.
+const FILTER_EFFORT_MARGIN: f32 = 2.5;
+const LARGE_K_EFFORT_MARGIN: f32 = 1.5;
 
-/// The attribute index at one watermark: its tail, and the runs as they were after the tail was
-/// copied.
-pub(crate) struct AttributeReader {
-    tail: Vec<u32>,
-    snapshot: Arc<AttributeSnapshot>,
-}
-
-impl AttributeReader {
-    pub fn new(index: &TrackedIndex<ManagedAttributeIndex>, watermark: Timestamp) -> Self {
-        let tail = index.backlog.copy_tail(watermark);
-        Self {
-            tail,
-            snapshot: index.structure.index.get_snapshot(),
-        }
-    }
-
-    pub fn select(&self, filter: &Filter) -> Candidates<'_> {
-        Candidates {
-            selection: self.snapshot.select(filter),
-            reader: self,
-        }
-    }
-}
-
-/// A superset of the rows that pass a filter.
-pub(crate) struct Candidates<'a> {
-    selection: Selection<'a>,
-    reader: &'a AttributeReader,
-}
-
-impl Candidates<'_> {
-    /// Returns an upper bound of the number of candidates.
-    pub fn get_max_count(&self) -> usize {
-        self.selection
-            .get_list_length()
-            .saturating_add(self.reader.tail.len())
-    }
-
-    fn estimate_fraction(&self) -> f32 {
-        self.selection
-            .estimate_fraction(self.reader.snapshot.get_row_count())
-    }
-
-    /// Returns the candidates, unless the index cannot exclude any row.
-    pub fn to_slot_set(&self) -> Option<SlotSet> {
-        (!matches!(self.selection, Selection::All)).then(|| {
-            let mut slots = SlotSet::default();
-            self.selection.collect_into(&mut slots);
-            slots.extend(self.reader.tail.iter().copied());
-            slots
-        })
-    }
-
-    /// Returns the candidates, some perhaps twice. There must be a bounded number of them.
-    fn to_list(&self) -> Vec<u32> {
-        let mut slots = Vec::with_capacity(self.get_max_count());
-        self.selection
-            .visit_lists(&mut |list| slots.extend_from_slice(list));
-        slots.extend_from_slice(&self.reader.tail);
-        slots
-    }
-}
-
-/// A vector index at one watermark, and the effort to search it with.
+/// The structure that an approximate search uses.
 #[derive(Clone, Copy)]
-pub(crate) struct VectorReader<'a> {
-    pub index: &'a TrackedIndex<ManagedVectorIndex>,
-    pub watermark: Timestamp,
-    pub effort: f32,
+pub(crate) enum Structure<'a> {
+    /// The full index, with the rows that may pass the filter and their share of all rows.
+    Full(Option<&'a SlotSet>, f32),
+    Partial(&'a PartialIndex),
 }
 
-impl VectorReader<'_> {
-    /// Searches the tail and the main structure.
+impl Structure<'_> {
+    pub const UNFILTERED: Self = Self::Full(None, 1.0);
+
+    /// Scans `tail`, then searches the structure.
     pub fn search(
         self,
-        allowed_slots: Option<&SlotSet>,
-        match_fraction: f32,
+        indexes: &CollectionIndexes,
+        tail: &[u32],
+        effort: f32,
         hits: &mut TopHits<'_>,
     ) {
-        let mut tail = self.index.backlog.copy_tail(self.watermark);
-        if let Some(allowed_slots) = allowed_slots {
-            tail.retain(|&slot| allowed_slots.contains(slot));
-        }
-        hits.rerank(&tail);
+        hits.rerank(tail);
         let criteria = hits.criteria;
         let query = IndexQuery {
             vector: criteria.query.get_vector(),
             k: criteria.k + usize::from(criteria.excluded_slot.is_some()),
-            effort: self.effort,
-            allowed_slots,
-            match_fraction,
+            effort: effort
+                * if criteria.k > PROMISED_K {
+                    LARGE_K_EFFORT_MARGIN
+                } else {
+                    1.0
+                },
+            allowed_slots: None,
+            match_fraction: 1.0,
         };
-        self.index.structure.get_index().search(&query, hits);
+        match self {
+            Self::Full(allowed_slots, match_fraction) => {
+                let query = IndexQuery {
+                    allowed_slots,
+                    match_fraction,
+                    ..query
+                };
+                indexes.vectors.structure.get_index().search(&query, hits);
+            }
+            Self::Partial(index) => index.search(&query, hits),
+        }
     }
 }
 
-/// Fills `hits` with min(k, matching rows) rows. They are the nearest if `vectors` is absent.
-pub(crate) fn run_search(
-    vectors: Option<VectorReader<'_>>,
-    candidates: Option<Candidates<'_>>,
-    hits: &mut TopHits<'_>,
-) {
-    let max_scan_rows = MAX_SCAN_ROWS + SCAN_ROWS_PER_HIT * hits.criteria.k;
-    let mut allowed_slots = None;
-    let mut match_fraction = 1.0;
-    let mut vectors = vectors;
-    if let Some(candidates) = &candidates {
-        if candidates.get_max_count() <= max_scan_rows {
-            return scan_exactly(ScanInput::Slots(&candidates.to_list()), hits);
-        }
-        match_fraction = candidates.estimate_fraction();
-        if match_fraction <= MAX_BITMAP_FRACTION {
-            allowed_slots = candidates.to_slot_set();
-        }
-        if let Some(match_count) = allowed_slots.as_ref().map(SlotSet::count_slots) {
-            match_fraction =
-                (match_count as f32 / hits.criteria.table.get_row_count() as f32).min(1.0);
-            vectors = vectors.filter(|_| match_count > max_scan_rows);
-        }
-    }
-    if let Some(vectors) = vectors {
-        vectors.search(allowed_slots.as_ref(), match_fraction, hits);
-        if hits.is_full() {
+/// The indexes that a search may use. Without any, it scans all rows.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Planner<'a> {
+    /// Present if the attribute index covers the watermark.
+    pub attributes: Option<&'a CollectionIndexes>,
+    /// Present, with the effort, if the vector index covers it and the search need not be exact.
+    pub vectors: Option<(&'a CollectionIndexes, f32)>,
+}
+
+impl Planner<'_> {
+    /// Fills `hits` with min(k, matching rows) rows.
+    pub fn search(self, hits: &mut TopHits<'_>) {
+        let watermark = hits.criteria.table.get_timestamp();
+        let filter = hits.criteria.filter;
+        let tail = self.vectors.map_or_else(Vec::new, |(indexes, _)| {
+            indexes.vectors.backlog.copy_tail(watermark)
+        });
+        let has_searched = self.search_own_index(&tail, hits);
+        if has_searched && hits.is_full() {
             return;
         }
+        let (Some(filter), Some(indexes)) = (filter, self.attributes) else {
+            return scan_exactly(ScanInput::AllSlots, hits);
+        };
+        let reader = AttributeReader::new(&indexes.attributes, watermark);
+        let planner = Self {
+            vectors: self.vectors.filter(|_| !has_searched),
+            ..self
+        };
+        planner.search_candidates(filter, &reader.select(filter), tail, hits);
     }
-    match allowed_slots.or_else(|| candidates?.to_slot_set()) {
-        Some(slots) => scan_exactly(ScanInput::Slots(&slots.iter().collect::<Vec<_>>()), hits),
-        None => scan_exactly(ScanInput::AllSlots, hits),
+
+    /// Searches the index that holds exactly the matching rows, and returns whether there is one.
+    fn search_own_index(self, tail: &[u32], hits: &mut TopHits<'_>) -> bool {
+        let Some((indexes, effort)) = self.vectors else {
+            return false;
+        };
+        let managed = &indexes.vectors.structure;
+        let Some(filter) = hits.criteria.filter else {
+            Structure::UNFILTERED.search(indexes, tail, effort, hits);
+            return true;
+        };
+        let Some(partial) = managed.partial_indexes.find_index(filter) else {
+            return false;
+        };
+        partial.record_search();
+        partial
+            .calibration
+            .offer_query(hits.criteria.query.get_vector());
+        let effort = partial
+            .calibration
+            .get_effort(partial.get_row_count(), false);
+        effort
+            .inspect(|&effort| Structure::Partial(&partial).search(indexes, tail, effort, hits))
+            .is_some()
+    }
+
+    fn search_candidates(
+        self,
+        filter: &Filter,
+        candidates: &Candidates<'_>,
+        mut tail: Vec<u32>,
+        hits: &mut TopHits<'_>,
+    ) {
+        let row_count = hits.criteria.table.get_row_count().max(1);
+        let max_scan_rows = MAX_SCAN_ROWS + SCAN_ROWS_PER_HIT * hits.criteria.k;
+        let is_list_short = candidates.get_max_count() <= max_scan_rows;
+        let estimated_fraction = candidates.estimate_fraction();
+        let allowed_slots = (!is_list_short && estimated_fraction <= MAX_BITMAP_FRACTION)
+            .then(|| candidates.to_slot_set())
+            .flatten();
+        let match_count = allowed_slots.as_ref().map_or(
+            (estimated_fraction * row_count as f32) as usize,
+            SlotSet::count_slots,
+        );
+        if let Some((indexes, _)) = self.vectors {
+            indexes.vectors.structure.record_filter_use(
+                filter,
+                match_count,
+                row_count,
+                &indexes.attributes,
+            );
+        }
+        if is_list_short {
+            return scan_exactly(ScanInput::Slots(&candidates.to_list()), hits);
+        }
+        if let Some((indexes, effort)) = self
+            .vectors
+            .filter(|_| allowed_slots.is_none() || match_count > max_scan_rows)
+        {
+            if let Some(allowed_slots) = &allowed_slots {
+                tail.retain(|&slot| allowed_slots.contains(slot));
+            }
+            let match_fraction = (match_count as f32 / row_count as f32).min(1.0);
+            Structure::Full(allowed_slots.as_ref(), match_fraction).search(
+                indexes,
+                &tail,
+                effort * FILTER_EFFORT_MARGIN,
+                hits,
+            );
+            if hits.is_full() {
+                return;
+            }
+        }
+        match allowed_slots.or_else(|| candidates.to_slot_set()) {
+            Some(slots) => scan_exactly(ScanInput::Slots(&slots.iter().collect::<Vec<_>>()), hits),
+            None => scan_exactly(ScanInput::AllSlots, hits),
+        }
     }
 }

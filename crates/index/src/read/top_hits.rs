@@ -4,6 +4,9 @@ use std::cmp::Ordering;
 use std::collections::BinaryHeap;
 
 use rustc_hash::{FxBuildHasher, FxHashSet};
+use smallvec::SmallVec;
+use tidegate_core::RowKey;
+use tidegate_core::limits::MAX_OWN_ROWS;
 use tidegate_filter::Filter;
 use tidegate_kernels::ExactQuery;
 use tidegate_store::TableView;
@@ -11,7 +14,7 @@ use tidegate_store::TableView;
 use crate::vector_index::Reranker;
 
 /// How many rows ahead to prefetch. A core tracks only a few dozen cache misses.
-const PREFETCH_DISTANCE: usize = 12;
+pub(crate) const PREFETCH_DISTANCE: usize = 12;
 
 /// A row and its distance from the query. The nearer row is the lesser.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -87,6 +90,17 @@ impl<'a> TopHits<'a> {
         }
     }
 
+    /// Scores the visible rows that have `keys`.
+    pub fn submit_rows(&mut self, keys: &[RowKey]) {
+        let table = self.criteria.table;
+        keys.iter().for_each(|&key| table.prefetch_key(key));
+        let slots: SmallVec<[u32; MAX_OWN_ROWS]> = keys
+            .iter()
+            .filter_map(|&key| table.find_by_key(key))
+            .collect();
+        self.rerank(&slots);
+    }
+
     /// Adds the hits of another search with the same criteria.
     pub fn merge(&mut self, other: Self) {
         for neighbor in other.hits {
@@ -142,7 +156,7 @@ impl Reranker for TopHits<'_> {
     }
 }
 
-/// Returns whether `slot` holds a visible row that passes `filter`.
+/// Returns whether `slot` holds a readable row that passes `filter`.
 #[inline]
 pub(crate) fn is_match(table: TableView<'_>, slot: u32, filter: &Filter) -> bool {
     table

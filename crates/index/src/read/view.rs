@@ -14,8 +14,10 @@ use tidegate_kernels::ExactQuery;
 use tidegate_store::{Row, Snapshot, TableView};
 
 use super::exact::{ScanInput, count_matches};
-use super::search::{AttributeReader, VectorReader, run_search};
+use super::search::Planner;
 use super::top_hits::{Criteria, Neighbor, TopHits};
+use crate::attribute::AttributeReader;
+use crate::calibration::{PROMISED_K, TableSize};
 use crate::collection::CollectionIndexes;
 use crate::engine::EngineState;
 use crate::pipeline::Pipeline;
@@ -24,10 +26,6 @@ use crate::pipeline::Pipeline;
 const MAX_CHEAP_READ_BYTES: usize = 3 << 20;
 /// The largest product of `k`, effort and dimension for which an index search is as cheap.
 const MAX_CHEAP_SEARCH_SIZE: f32 = 32_768.0;
-
-/// Until the search effort is calibrated, a collection may be this many times larger than usual
-/// and still be scanned exactly.
-const UNCALIBRATED_SCAN_RATIO: usize = 64;
 
 /// What a read needs. Its watermark is the lowest among the indexes that it uses.
 #[derive(Clone, Copy, Debug)]
@@ -216,14 +214,26 @@ impl ReadView {
         if !is_long_scan(table.get_slot_count() as usize) {
             return false;
         }
-        if let Some(filter) = query.filter.filter(|filter| !filter.is_empty()) {
-            // Rows that are scattered cost about three times as much as consecutive ones.
-            return self.read_attributes().is_none_or(|reader| {
-                is_long_scan(reader.select(filter).get_max_count().saturating_mul(3))
-            });
+        let vectors = self.create_planner(query, table).vectors;
+        let is_cheap_search = vectors.is_some_and(|(_, effort)| {
+            (query.k.max(PROMISED_K) * dimension) as f32 * effort <= MAX_CHEAP_SEARCH_SIZE
+        });
+        let Some(filter) = query.filter.filter(|filter| !filter.is_empty()) else {
+            return !is_cheap_search;
+        };
+        if vectors.is_some_and(|(indexes, _)| {
+            indexes
+                .vectors
+                .structure
+                .partial_indexes
+                .find_index(filter)
+                .is_some()
+        }) {
+            return !is_cheap_search;
         }
-        self.read_vectors(query, table).is_none_or(|reader| {
-            (query.k.max(10) * dimension) as f32 * reader.effort > MAX_CHEAP_SEARCH_SIZE
+        // Rows that are scattered cost about three times as much as consecutive ones.
+        self.read_attributes().is_none_or(|reader| {
+            is_long_scan(reader.select(filter).get_max_count().saturating_mul(3))
         })
     }
 
@@ -249,27 +259,19 @@ impl ReadView {
             filter,
             excluded_slot,
         });
-        let vectors = self.read_vectors(query, table);
-        if let Some(indexes) = self.indexes.as_ref().filter(|_| self.has_vector_index) {
+        if let Some(indexes) = self
+            .indexes
+            .as_ref()
+            .filter(|_| self.has_vector_index && filter.is_none())
+        {
             indexes
                 .vectors
                 .structure
                 .calibration
                 .offer_query(exact_query.get_vector());
         }
-        for slot in query
-            .own_rows
-            .iter()
-            .filter_map(|&key| table.find_by_key(key))
-        {
-            hits.submit(slot);
-        }
-        let attributes = filter.and_then(|_| self.read_attributes());
-        let candidates = attributes
-            .as_ref()
-            .zip(filter)
-            .map(|(reader, filter)| reader.select(filter));
-        run_search(vectors, candidates, &mut hits);
+        hits.submit_rows(query.own_rows);
+        self.create_planner(query, table).search(&mut hits);
 
         let mut neighbors = hits.into_neighbors();
         if let Some(threshold) = query.score_threshold {
@@ -311,7 +313,7 @@ impl ReadView {
         self.indexes.as_deref()
     }
 
-    pub(super) fn read_attributes(&self) -> Option<AttributeReader> {
+    pub(crate) fn read_attributes(&self) -> Option<AttributeReader> {
         let indexes = self.indexes.as_ref().filter(|_| self.has_attribute_index)?;
         Some(AttributeReader::new(
             &indexes.attributes,
@@ -319,30 +321,23 @@ impl ReadView {
         ))
     }
 
-    /// Returns the vector index, unless an exact scan is required or is the better method.
-    fn read_vectors(
-        &self,
-        query: &SearchQuery<'_>,
-        table: TableView<'_>,
-    ) -> Option<VectorReader<'_>> {
-        let index = &*self
-            .indexes
-            .as_ref()
-            .filter(|_| self.has_vector_index && !query.is_exact)?
-            .vectors;
-        let row_bytes = table.get_collection().settings.dimension * size_of::<f32>();
-        let table_bytes = table.get_slot_count() as usize * row_bytes;
-        if table_bytes <= self.exact_scan_bytes {
-            return None;
+    fn create_planner(&self, query: &SearchQuery<'_>, table: TableView<'_>) -> Planner<'_> {
+        let Some(indexes) = self.indexes.as_deref() else {
+            return Planner::default();
+        };
+        let size = TableSize::classify(table, self.exact_scan_bytes);
+        let is_approximate = self.has_vector_index && !query.is_exact && size != TableSize::Small;
+        let effort = indexes
+            .vectors
+            .structure
+            .calibration
+            .get_effort(table.get_row_count(), size == TableSize::Medium);
+        Planner {
+            attributes: self.has_attribute_index.then_some(indexes),
+            vectors: effort
+                .filter(|_| is_approximate)
+                .map(|effort| (indexes, effort)),
         }
-        Some(VectorReader {
-            index,
-            watermark: self.snapshot.get_timestamp(),
-            effort: index.structure.calibration.get_effort(
-                table.get_row_count(),
-                table_bytes / UNCALIBRATED_SCAN_RATIO < self.exact_scan_bytes,
-            )?,
-        })
     }
 }
 

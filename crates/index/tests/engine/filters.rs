@@ -6,11 +6,14 @@ use tidegate_index::{ReadTarget, ScanCursor, SearchQuery};
 
 use crate::fixture::*;
 
-test_each_kind!(recall_holds_at_every_selectivity);
+test_each_kind!(
+    recall_holds_at_every_selectivity,
+    a_frequent_filter_gets_a_partial_index_that_follows_writes
+);
 
 fn recall_holds_at_every_selectivity(kind: IndexKind) {
     let mut fixture = Fixture::new(kind, Metric::Cosine);
-    let mut rows = generate_rows(0..20_000);
+    let mut rows = generate_rows(0..30_000);
     for row in &mut rows {
         row.attributes = format!(
             r#"{{"group":{},"number":{},"x":{}}}"#,
@@ -27,9 +30,9 @@ fn recall_holds_at_every_selectivity(kind: IndexKind) {
         r#"{"number": {"$lt": 3}}"#,
         r#"{"number": {"$gte": 500, "$lt": 700}}"#,
         r#"{"group": 3}"#,
-        r#"{"group": {"$lt": 4}}"#,
+        r#"{"group": {"$lt": 6}}"#,
         r#"{"group": {"$ne": 0}}"#,
-        r#"{"x": {"$gt": 0.05}}"#,
+        r#"{"x": {"$gt": -0.05}}"#,
         r#"{"x": {"$lt": -0.2}}"#,
         r#"{"x": {"$gt": 0}, "number": {"$gt": 5000}}"#,
         r#"{"$or": [{"number": {"$lt": 5000}}, {"x": {"$gt": 0.2}}]}"#,
@@ -147,4 +150,58 @@ fn a_scan_returns_each_row_once_across_replicas_and_concurrent_writes() {
             .scan_rows(None, ScanCursor::default(), 0)
             .is_err()
     );
+}
+
+fn a_frequent_filter_gets_a_partial_index_that_follows_writes(kind: IndexKind) {
+    let mut fixture = Fixture::new(kind, Metric::Cosine);
+    let mut rows = generate_rows(0..8_000);
+    fixture.load(&rows);
+    fixture.wait_until_indexed();
+    let filter = Filter::parse(r#"{"group": {"$in": [1, 2, 3]}}"#).unwrap();
+    let template = SearchQuery {
+        filter: Some(&filter),
+        ..build_query(&[], 10)
+    };
+    let queries = generate_queries(200);
+    let mut versions = 100_000..;
+    // Each round moves rows into and out of the subset, the first ones during the build.
+    let mut change_rows = |fixture: &mut Fixture, round: usize| {
+        let changed_rows = &mut rows[round * 100 % 8_000..][..100];
+        for (row, version) in changed_rows.iter_mut().zip(&mut versions) {
+            *row = TestRow {
+                number: row.number,
+                ..TestRow::new(version + 1, generate_vector(version))
+            };
+        }
+        fixture.write(changed_rows, &[]);
+    };
+    let mut rounds = 0..;
+    wait_until("the partial index is built", || {
+        change_rows(&mut fixture, rounds.next()?);
+        fixture.assert_recall(&queries[..10], template);
+        (fixture.engine.get_status().indexes[0].partial_index_count == 1).then_some(())
+    });
+    rounds
+        .take(50)
+        .for_each(|round| change_rows(&mut fixture, round));
+    fixture.wait_until_indexed();
+
+    fixture.assert_recall(&queries, template);
+    let view = fixture.open_view();
+    for row in &rows[..3_000] {
+        let numbers = search_numbers(
+            &view,
+            &SearchQuery {
+                vector: &row.vector,
+                k: 1,
+                ..template
+            },
+        );
+        assert_eq!(
+            numbers == [row.number],
+            filter.matches(&row.attributes),
+            "row {}",
+            row.number
+        );
+    }
 }

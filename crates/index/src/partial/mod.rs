@@ -1,0 +1,320 @@
+//! Partial indexes: vector indexes over the rows that pass one frequently used filter.
+//!
+//! In the full index, the 10 nearest rows of a 1% subset are among the nearest 1,000 rows at best,
+//! and arbitrarily far away if the subset is correlated with the vectors. In an index of that subset
+//! they cost no more than an unfiltered search. Such indexes are created on demand, within a budget,
+//! and dropped when they no longer pay for their maintenance.
+//!
+//! A partial index takes each batch together with the full index, so it shares that index's tail
+//! and watermark. It is not saved.
+
+mod demand;
+mod subset;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use arc_swap::ArcSwap;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tidegate_core::{IndexKind, Timestamp};
+use tidegate_filter::Filter;
+use tidegate_store::TableView;
+
+use self::demand::Demand;
+use self::subset::SubsetIndex;
+use crate::attribute::{AttributeIndex, AttributeReader, ManagedAttributeIndex, Selection};
+use crate::calibration::Calibration;
+use crate::managed_vector_index::create_index;
+use crate::pipeline::tracked_index::TrackedIndex;
+use crate::read::top_hits::is_match;
+use crate::slot_set::SlotSet;
+use crate::vector_index::{IndexQuery, Reranker};
+
+/// Fewer matching rows are scanned as fast as an index is searched.
+const MIN_MATCH_COUNT: usize = 2_000;
+/// Above this share of matching rows, the full index is nearly as fast.
+const MAX_MATCH_FRACTION: f32 = 0.35;
+/// The partial indexes of a collection together hold at most this many times its rows, which
+/// bounds their memory and their cost for each write.
+const ROW_BUDGET_RATIO: f32 = 1.1;
+const MAX_INDEX_COUNT: usize = 512;
+/// The rows that one maintenance step adds to an index that is being built.
+const BUILD_STEP_ROWS: usize = 1_024;
+/// An index is reviewed at this interval, and kept if it served one search for this many changes.
+const REVIEW_INTERVAL: Duration = Duration::from_secs(60);
+const MAX_CHANGES_PER_SEARCH: u64 = 100;
+
+/// The index of the rows that pass one filter.
+pub(crate) struct PartialIndex {
+    pub filter: Arc<Filter>,
+    pub calibration: Calibration,
+    subset: SubsetIndex,
+    is_built: AtomicBool,
+    is_maintenance_due: AtomicBool,
+    search_count: AtomicU64,
+    change_count: AtomicU64,
+    /// The time of the last review, and the change count then.
+    last_review: Mutex<(Instant, u64)>,
+}
+
+impl PartialIndex {
+    pub fn get_row_count(&self) -> usize {
+        self.subset.get_row_count()
+    }
+
+    pub fn get_change_count(&self) -> u64 {
+        self.change_count.load(Ordering::Relaxed)
+    }
+
+    pub fn record_search(&self) {
+        self.search_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    pub fn search(&self, query: &IndexQuery<'_>, reranker: &mut dyn Reranker) {
+        self.subset.search(query, reranker);
+    }
+
+    fn is_worth_keeping(&self, now: Instant) -> bool {
+        let (time, change_count) = &mut *self.last_review.lock();
+        if now - *time < REVIEW_INTERVAL {
+            return true;
+        }
+        *time = now;
+        let new_change_count =
+            self.get_change_count() - std::mem::replace(change_count, self.get_change_count());
+        self.search_count.swap(0, Ordering::Relaxed) * MAX_CHANGES_PER_SEARCH > new_change_count
+    }
+}
+
+/// A filter that needs an index, and the attribute index that finds its rows.
+struct Request {
+    filter: Arc<Filter>,
+    match_count: usize,
+    attributes: Arc<TrackedIndex<ManagedAttributeIndex>>,
+}
+
+type IndexMap = FxHashMap<Arc<Filter>, Arc<PartialIndex>>;
+
+/// The partial indexes of one vector index.
+#[derive(Default)]
+pub(crate) struct PartialIndexes {
+    indexes: ArcSwap<IndexMap>,
+    demand: Mutex<Demand>,
+    requests: Mutex<Vec<Request>>,
+    /// The index being built, and the slots that it has yet to examine.
+    build: Mutex<Option<(Arc<PartialIndex>, std::vec::IntoIter<u32>)>>,
+}
+
+impl PartialIndexes {
+    /// Returns the complete index of `filter`. It holds every matching row that left the tail before
+    /// this call, so a search must copy the tail first.
+    pub fn find_index(&self, filter: &Filter) -> Option<Arc<PartialIndex>> {
+        self.indexes
+            .load()
+            .get(filter)
+            .filter(|index| index.is_built.load(Ordering::Acquire))
+            .cloned()
+    }
+
+    pub fn list_indexes(&self) -> Vec<Arc<PartialIndex>> {
+        let indexes = self.indexes.load();
+        indexes
+            .values()
+            .filter(|index| index.is_built.load(Ordering::Acquire))
+            .cloned()
+            .collect()
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        self.indexes
+            .load()
+            .values()
+            .map(|index| index.subset.get_memory_bytes())
+            .sum()
+    }
+
+    /// Counts a search that found no index for `filter`, and returns whether it requested one.
+    pub fn record_miss(
+        &self,
+        filter: &Filter,
+        match_count: usize,
+        row_count: usize,
+        attributes: &Arc<TrackedIndex<ManagedAttributeIndex>>,
+    ) -> bool {
+        let is_suitable = match_count >= MIN_MATCH_COUNT
+            && match_count as f32 <= row_count as f32 * MAX_MATCH_FRACTION;
+        if !is_suitable
+            || !self
+                .demand
+                .lock()
+                .record_use(filter, match_count, Instant::now())
+        {
+            return false;
+        }
+        let mut requests = self.requests.lock();
+        let is_new = requests.len() < MAX_INDEX_COUNT
+            && !requests.iter().any(|request| *request.filter == *filter);
+        if is_new {
+            requests.push(Request {
+                filter: Arc::new(filter.clone()),
+                match_count,
+                attributes: Arc::clone(attributes),
+            });
+        }
+        is_new
+    }
+
+    pub fn has_requests(&self) -> bool {
+        !self.requests.lock().is_empty()
+    }
+
+    /// Drops the indexes that are rarely used, and all of them if they have outgrown the budget.
+    pub fn drop_unused_indexes(&self, row_count: usize) {
+        let (indexes, now) = (self.indexes.load(), Instant::now());
+        let is_over_budget = count_rows(&indexes) > 2 * get_row_budget(row_count);
+        for index in indexes
+            .values()
+            .filter(|index| is_over_budget || !index.is_worth_keeping(now))
+        {
+            self.indexes.rcu(|indexes| {
+                let mut indexes = IndexMap::clone(indexes);
+                indexes.remove(&index.filter);
+                indexes
+            });
+        }
+    }
+
+    pub fn insert(&self, slots: &[u32], table: TableView<'_>) {
+        self.distribute_rows(slots, table, |subset, slots| subset.insert(slots, &table));
+    }
+
+    pub fn remove(&self, slots: &[u32], table: TableView<'_>) {
+        self.distribute_rows(slots, table, |subset, slots| subset.remove(slots, &table));
+    }
+
+    /// Passes each index the slots that match its filter. A temporary attribute index of the batch
+    /// finds them, so the cost for each row does not grow with the number of filters.
+    fn distribute_rows(
+        &self,
+        slots: &[u32],
+        table: TableView<'_>,
+        update: impl Fn(&SubsetIndex, &[u32]),
+    ) {
+        let indexes = self.indexes.load();
+        if indexes.is_empty() {
+            return;
+        }
+        let batch_index = AttributeIndex::default();
+        let rows = table
+            .read_rows(slots.iter().copied())
+            .map(|(slot, row)| (slot, row.attributes));
+        batch_index.insert(rows, (Timestamp::ZERO, 0));
+        let batch_index = batch_index.get_snapshot();
+        let mut matching_slots = Vec::new();
+        for index in indexes.values() {
+            matching_slots.clear();
+            match batch_index.select(&index.filter) {
+                Selection::All => matching_slots.extend(slots),
+                selection => selection.visit_lists(&mut |list| matching_slots.extend(list)),
+            }
+            matching_slots.retain(|&slot| is_match(table, slot, &index.filter));
+            if !matching_slots.is_empty() {
+                update(&index.subset, &matching_slots);
+                index
+                    .change_count
+                    .fetch_add(matching_slots.len() as u64, Ordering::Relaxed);
+                index.is_maintenance_due.store(true, Ordering::Relaxed);
+            }
+        }
+    }
+
+    /// Does one step of building and maintenance, and returns whether more is due. `indexed_slots`
+    /// are those of the full index.
+    pub fn maintain(&self, table: TableView<'_>, indexed_slots: &SlotSet) -> bool {
+        let mut build = self.build.lock();
+        if build.is_none() {
+            *build = self.start_build(table);
+        }
+        // An index that was dropped misses removals, so it must not be touched again.
+        let indexes = self.indexes.load();
+        build.take_if(|(index, _)| !indexes.contains_key(&index.filter));
+        if let Some((index, candidates)) = &mut *build {
+            let slots: Vec<u32> = candidates
+                .take(BUILD_STEP_ROWS)
+                .filter(|&slot| indexed_slots.contains(slot))
+                .collect();
+            let rows = table
+                .read_rows(slots.into_iter())
+                .filter(|(_, row)| index.filter.matches(row.attributes));
+            index
+                .subset
+                .insert(&rows.map(|(slot, _)| slot).collect::<Vec<_>>(), &table);
+            index.is_maintenance_due.store(true, Ordering::Relaxed);
+            if candidates.len() == 0 {
+                index.is_built.store(true, Ordering::Release);
+                *build = None;
+            }
+        }
+        let mut is_more_due = build.is_some() || self.has_requests();
+        for index in indexes
+            .values()
+            .filter(|index| index.is_maintenance_due.load(Ordering::Relaxed))
+        {
+            let is_due = index.subset.maintain(&table);
+            index.is_maintenance_due.store(is_due, Ordering::Relaxed);
+            is_more_due |= is_due;
+        }
+        is_more_due
+    }
+
+    /// Publishes an empty index for the newest request if the budget allows, and lists its candidates.
+    fn start_build(
+        &self,
+        table: TableView<'_>,
+    ) -> Option<(Arc<PartialIndex>, std::vec::IntoIter<u32>)> {
+        let Request {
+            filter,
+            match_count,
+            attributes,
+        } = self.requests.lock().pop()?;
+        let indexes = self.indexes.load();
+        if indexes.len() >= MAX_INDEX_COUNT
+            || indexes.contains_key(&filter)
+            || count_rows(&indexes) + match_count > get_row_budget(table.get_row_count())
+        {
+            return None;
+        }
+        let candidates = AttributeReader::new(&attributes, Timestamp::MAX)
+            .select(&filter)
+            .to_slot_set()?;
+        let index = Arc::new(PartialIndex {
+            filter,
+            calibration: Calibration::default(),
+            subset: SubsetIndex::new(create_index(
+                IndexKind::Partitioned,
+                table.get_collection().settings,
+            )),
+            is_built: AtomicBool::new(false),
+            is_maintenance_due: AtomicBool::new(false),
+            search_count: AtomicU64::new(0),
+            change_count: AtomicU64::new(0),
+            last_review: Mutex::new((Instant::now(), 0)),
+        });
+        self.indexes.rcu(|indexes| {
+            let mut indexes = IndexMap::clone(indexes);
+            indexes.insert(Arc::clone(&index.filter), Arc::clone(&index));
+            indexes
+        });
+        Some((index, candidates.iter().collect::<Vec<_>>().into_iter()))
+    }
+}
+
+fn count_rows(indexes: &IndexMap) -> usize {
+    indexes.values().map(|index| index.get_row_count()).sum()
+}
+
+fn get_row_budget(row_count: usize) -> usize {
+    (row_count as f32 * ROW_BUDGET_RATIO) as usize
+}
