@@ -5,28 +5,19 @@
 //! clock only while that agrees with the median of the voters' clocks.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use parking_lot::Mutex;
-use rustix::time::{ClockId, clock_gettime};
+
 use tidegate_core::Timestamp;
 use tokio::sync::watch;
 
 use crate::config::ReplicaId;
 use crate::faults::LogFaults;
+use crate::host::read_boot_time;
 
 /// The largest difference from the median at which the local clock is trusted.
 const MAX_DEVIATION_MS: u64 = 250;
-
-/// Returns the time since boot. Unlike [`std::time::Instant`], it advances during a suspend.
-pub(crate) fn read_boot_time() -> Duration {
-    #[cfg(target_os = "linux")]
-    const CLOCK: ClockId = ClockId::Boottime;
-    #[cfg(not(target_os = "linux"))]
-    const CLOCK: ClockId = ClockId::Monotonic;
-    let time = clock_gettime(CLOCK);
-    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
-}
 
 /// The local wall clock and estimates of the peers' clocks.
 pub(crate) struct ClusterClock {

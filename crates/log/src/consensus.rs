@@ -86,7 +86,7 @@ impl OpenLog {
     /// Opens the log after a failure, verifying every entry.
     pub(crate) async fn reopen(context: &Arc<Context>, applier: &Arc<Applier>) -> io::Result<Self> {
         let (context, applier) = (context.clone(), applier.clone());
-        tokio::task::spawn_blocking(move || Self::open(&context, &applier, true)).await?
+        crate::host::spawn_blocking(move || Self::open(&context, &applier, true)).await?
     }
 }
 

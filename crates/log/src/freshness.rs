@@ -13,8 +13,8 @@ use parking_lot::Mutex;
 use tidegate_core::{Error, ErrorCode, Result, Timestamp};
 use tokio::sync::{Notify, oneshot};
 
-use crate::clock::read_boot_time;
 use crate::context::Context;
+use crate::host::read_boot_time;
 use crate::transport::{Lane, Request, Response};
 
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);

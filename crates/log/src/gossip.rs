@@ -11,8 +11,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use crate::clock::read_boot_time;
 use crate::config::ReplicaId;
+use crate::host::read_boot_time;
 use crate::status::{NodeReport, PeerReport};
 use crate::view::ClusterView;
 

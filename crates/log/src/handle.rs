@@ -14,7 +14,7 @@ use crate::faults::LogFaults;
 use crate::runtime::LogThread;
 use crate::status::{LogStatus, NodeReport, PeerReport};
 use crate::transport::MembershipChange;
-use crate::{admin, membership, transport};
+use crate::{admin, host, membership, transport};
 
 /// One node's part of the replicated log.
 ///
@@ -38,7 +38,19 @@ impl ReplicatedLog {
     /// Takes over a connection whose first byte, still unread, is [`crate::PEER_PREAMBLE`].
     pub fn accept_peer_connection(&self, stream: std::net::TcpStream) {
         let context = self.context.clone();
-        self.thread.spawn(transport::serve(context, stream));
+        let address = stream.peer_addr().ok();
+        self.thread.spawn(async move {
+            match host::adopt_stream(stream) {
+                Ok(socket) => transport::serve(context, socket, address).await,
+                Err(error) => tracing::debug!(%error, ?address, "refused a peer connection"),
+            }
+        });
+    }
+
+    /// Does the same as [`Self::accept_peer_connection`] for a [`host::Simulator`]'s connection.
+    pub fn accept_simulated_connection(&self, socket: Box<dyn host::Socket>) {
+        let context = self.context.clone();
+        self.thread.spawn(transport::serve(context, socket, None));
     }
 
     /// Queues `command`, an encoded [`tidegate_core::Command`], and returns its future result.

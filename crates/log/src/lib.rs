@@ -30,6 +30,7 @@ mod faults;
 mod freshness;
 mod gossip;
 mod handle;
+pub mod host;
 mod identity;
 mod membership;
 mod proposer;

@@ -35,9 +35,22 @@ impl LogThread {
             Err(error) if error.kind() != io::ErrorKind::StorageFull => return Err(error),
             opened => opened,
         };
-        let (runtime_sender, runtime_receiver) = std::sync::mpsc::channel();
+
         let (stop_signal, stop) = watch::channel(false);
         let (exit_sender, exit_signal) = watch::channel(());
+        if crate::host::get_simulator().is_some() {
+            tokio::spawn(async move {
+                run_log(&context, applier, opened, stop).await;
+                drop(exit_sender);
+            });
+            return Ok(Self {
+                runtime: tokio::runtime::Handle::current(),
+                stop_signal,
+                thread: Mutex::new(None),
+                exit_signal,
+            });
+        }
+        let (runtime_sender, runtime_receiver) = std::sync::mpsc::channel();
         let run = move || {
             let mut builder = tokio::runtime::Builder::new_current_thread();
             let runtime = builder.enable_all().thread_name("log-apply").build();
@@ -140,7 +153,7 @@ async fn run_consensus(
         _ = run_tasks => Ok(()),
     };
     stop_consensus(context).await;
-    tokio::task::spawn_blocking(|| drop(guard)).await?;
+    crate::host::spawn_blocking(|| drop(guard)).await?;
     result
 }
 

@@ -100,7 +100,7 @@ impl Applier {
         operation: impl FnOnce(&Self) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         let applier = self.clone();
-        tokio::task::spawn_blocking(move || operation(&applier)).await?
+        crate::host::spawn_blocking(move || operation(&applier)).await?
     }
 
     pub(crate) fn get_last_applied(&self) -> Option<LogId> {

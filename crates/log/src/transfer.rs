@@ -19,12 +19,12 @@ use serde::{Deserialize, Serialize};
 use tidegate_core::Error;
 use tidegate_store::file::{check_disk_space, create_directory, sync_directory};
 use tidegate_store::{Checkpoint, Store};
-use tokio::task::spawn_blocking;
 
 use crate::catch_up::{FETCH_TIMEOUT, get_leader_vote};
 use crate::config::{Member, format_node_id};
 use crate::consensus::Consensus;
 use crate::context::Context;
+use crate::host::spawn_blocking;
 use crate::raft_types::{LogId, Vote};
 use crate::state_machine::{AppliedState, Snapshot};
 use crate::status::TransferProgress;

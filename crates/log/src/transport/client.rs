@@ -9,15 +9,16 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
-use tokio::net::TcpStream;
+
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::Instant;
 
 use super::PEER_PREAMBLE;
-use super::link::{self, HANDSHAKE_TIMEOUT, Link, Socket};
+use super::link::{self, HANDSHAKE_TIMEOUT, Link};
 use super::message::{Lane, NodeDescription, Request, RequestError, Response};
 use crate::config::{Member, ReplicaId, parse_socket_address};
 use crate::context::Context;
+use crate::host::{self, Socket};
 
 /// The timeout of requests that a healthy peer answers at once.
 pub(crate) const CONTROL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -128,8 +129,7 @@ impl Peer {
 
     async fn open(&self, lane: Lane) -> io::Result<Connection> {
         let address = parse_socket_address(&self.url).map_err(io::Error::other)?;
-        let mut stream = TcpStream::connect(address).await?;
-        link::configure_socket(&stream)?;
+        let mut stream = host::connect(address).await?;
         stream.write_u8(PEER_PREAMBLE).await?;
         let (socket, peer) = self.greet(stream, lane).await.map_err(|error| {
             let hint = "the node may be stopping, or have another cluster secret";
@@ -153,12 +153,12 @@ impl Peer {
 
     async fn greet(
         &self,
-        stream: TcpStream,
+        stream: Box<dyn Socket>,
         lane: Lane,
     ) -> io::Result<(Box<dyn Socket>, ReplicaId)> {
         let mut socket: Box<dyn Socket> = match &self.context.tls {
             Some(tls) => Box::new(tls.connect(stream).await?),
-            None => Box::new(stream),
+            None => stream,
         };
         link::write_greeting(&mut socket, &self.context, lane).await?;
         let greeting = link::read_greeting(&mut socket).await?;

@@ -8,7 +8,7 @@ use futures::{Stream, StreamExt, TryStreamExt};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::TcpStream;
+
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
@@ -17,6 +17,7 @@ use super::message::{Envelope, Greeting, Lane, PROTOCOL_VERSION};
 use crate::config::ReplicaId;
 use crate::context::Context;
 use crate::faults::LogFaults;
+use crate::host::Socket;
 use crate::queue::MAX_COMMAND_BYTES;
 
 /// Covers connecting, the TLS handshake and the greetings.
@@ -30,14 +31,6 @@ const READ_BUFFER_BYTES: usize = 256 << 10;
 const WRITE_BUFFER_BYTES: usize = 2 << 20;
 /// Frames that are read ahead while an injected fault holds the first.
 const MAX_HELD_FRAMES: usize = 8192;
-
-pub(super) trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
-impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
-
-pub(super) fn configure_socket(stream: &TcpStream) -> io::Result<()> {
-    stream.set_nodelay(true)?;
-    Ok(rustix::net::sockopt::set_socket_keepalive(stream, true)?)
-}
 
 pub(super) async fn write_greeting(
     socket: &mut dyn Socket,

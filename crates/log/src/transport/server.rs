@@ -1,23 +1,28 @@
 //! Serves the requests on one incoming connection.
 
 use std::io;
+use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::io::AsyncReadExt;
-use tokio::net::TcpStream;
+
 use tokio::sync::mpsc;
 
-use super::link::{self, HANDSHAKE_TIMEOUT, Link, Socket};
+use super::link::{self, HANDSHAKE_TIMEOUT, Link};
 use super::message::{Envelope, Request, RequestError, Response};
 use crate::context::Context;
+use crate::host::Socket;
 use crate::service;
 
-/// Serves `stream` until the peer closes it.
-pub(crate) async fn serve(context: Arc<Context>, stream: std::net::TcpStream) {
-    let address = stream.peer_addr().ok();
+/// Serves `stream`, which comes from `address`, until the peer closes it.
+pub(crate) async fn serve(
+    context: Arc<Context>,
+    stream: Box<dyn Socket>,
+    address: Option<SocketAddr>,
+) {
     let accepted = tokio::time::timeout(HANDSHAKE_TIMEOUT, accept(context, stream)).await;
     match accepted.unwrap_or_else(|elapsed| Err(elapsed.into())) {
         Ok((link, socket)) => {
@@ -31,15 +36,12 @@ pub(crate) async fn serve(context: Arc<Context>, stream: std::net::TcpStream) {
 
 async fn accept(
     context: Arc<Context>,
-    stream: std::net::TcpStream,
+    mut stream: Box<dyn Socket>,
 ) -> io::Result<(Link, Box<dyn Socket>)> {
-    stream.set_nonblocking(true)?;
-    let mut stream = TcpStream::from_std(stream)?;
-    link::configure_socket(&stream)?;
     let _preamble = stream.read_u8().await?;
     let mut socket: Box<dyn Socket> = match &context.tls {
         Some(tls) => Box::new(tls.accept(stream).await?),
-        None => Box::new(stream),
+        None => stream,
     };
     let greeting = link::read_greeting(&mut socket).await?;
     link::write_greeting(&mut socket, &context, greeting.lane).await?;

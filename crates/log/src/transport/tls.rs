@@ -21,10 +21,10 @@ use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, ServerConfig,
     SignatureScheme,
 };
-use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 
 use crate::config::ClusterSecret;
+use crate::host::Socket;
 
 /// The PKCS #8 encoding of an Ed25519 private key, up to its 32-byte seed (RFC 8410).
 const PKCS8_PREFIX: [u8; 16] = [
@@ -95,8 +95,8 @@ impl PeerTls {
 
     pub(super) async fn connect(
         &self,
-        stream: TcpStream,
-    ) -> io::Result<client::TlsStream<TcpStream>> {
+        stream: Box<dyn Socket>,
+    ) -> io::Result<client::TlsStream<Box<dyn Socket>>> {
         // The key identifies the cluster, so the name is not used; an address is not sent.
         let name = ServerName::from(Ipv4Addr::UNSPECIFIED);
         self.connector.connect(name, stream).await
@@ -104,8 +104,8 @@ impl PeerTls {
 
     pub(super) async fn accept(
         &self,
-        stream: TcpStream,
-    ) -> io::Result<server::TlsStream<TcpStream>> {
+        stream: Box<dyn Socket>,
+    ) -> io::Result<server::TlsStream<Box<dyn Socket>>> {
         self.acceptor.accept(stream).await
     }
 }

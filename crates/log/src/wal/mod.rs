@@ -109,12 +109,16 @@ impl Wal {
             flush_requested: Condvar::new(),
         });
         let writer = Writer::create(shared.clone(), options, log.segments)?;
-        let thread = std::thread::Builder::new()
-            .name("log-writer".into())
-            .spawn(move || writer.run())?;
+        let thread = if let Some(simulator) = crate::host::get_simulator() {
+            tokio::spawn(writer.run_simulated(simulator));
+            None
+        } else {
+            let builder = std::thread::Builder::new().name("log-writer".into());
+            Some(builder.spawn(move || writer.run())?)
+        };
         let guard = WalGuard {
             shared: shared.clone(),
-            thread: Some(thread),
+            thread,
         };
         Ok((Self { shared }, guard))
     }
@@ -175,7 +179,7 @@ impl Wal {
     pub(crate) async fn read(&self, range: Range<u64>, max_bytes: usize) -> io::Result<Vec<Entry>> {
         let sources = (self.shared.state.lock().index).find_entries(range, max_bytes);
         if matches!(sources.first(), Some(EntrySource::Disk(_))) {
-            tokio::task::spawn_blocking(|| load_entries(sources)).await?
+            crate::host::spawn_blocking(|| load_entries(sources)).await?
         } else {
             load_entries(sources)
         }

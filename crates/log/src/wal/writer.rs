@@ -9,7 +9,8 @@ use openraft::LogIdOptionExt;
 
 use super::frame::Frame;
 use super::segment::Segment;
-use super::{Shared, WalOptions};
+use super::{FlushCallback, Shared, WalOptions};
+use crate::host::Simulator;
 
 /// A larger buffer is released after its frame is written.
 const RETAINED_BUFFER_BYTES: usize = 4 << 20;
@@ -31,6 +32,7 @@ pub(super) struct Writer {
     /// A purged segment, kept for the next one to reuse.
     reusable: Option<Segment>,
     buffer: Vec<u8>,
+    failure: Option<io::Error>,
 }
 
 impl Writer {
@@ -56,35 +58,55 @@ impl Writer {
             active_end_index: 0,
             reusable: None,
             buffer: Vec::new(),
+            failure: None,
         };
         writer.write_frame()?;
         Ok(writer)
     }
 
-    /// Flushes on request until the log is closed. After one failure every request fails, because
-    /// a later fsync can succeed although the failed write's data is gone.
+    /// Flushes on request until the log is closed.
     pub(super) fn run(mut self) {
-        let mut failure: Option<io::Error> = None;
         loop {
-            let callbacks = {
-                let mut state = self.shared.state.lock();
-                let flush_requested = &self.shared.flush_requested;
-                flush_requested.wait_while(&mut state, |s| s.callbacks.is_empty() && !s.is_closed);
-                mem::take(&mut state.callbacks)
-            };
+            let mut state = self.shared.state.lock();
+            let flush_requested = &self.shared.flush_requested;
+            flush_requested.wait_while(&mut state, |s| s.callbacks.is_empty() && !s.is_closed);
+            let callbacks = mem::take(&mut state.callbacks);
+            drop(state);
             if callbacks.is_empty() {
                 return;
             }
-            failure = failure.or_else(|| self.write_frame().err());
-            for callback in callbacks {
-                callback(match &failure {
-                    Some(error) => Err(io::Error::new(error.kind(), error.to_string())),
-                    None => Ok(()),
-                });
+            self.flush(callbacks);
+        }
+    }
+
+    /// Does the work of [`Self::run`] as a task. Closing the log discards the requested flushes.
+    pub(super) async fn run_simulated(mut self, simulator: &dyn Simulator) {
+        loop {
+            tokio::time::sleep(simulator.draw_flush_delay()).await;
+            let mut state = self.shared.state.lock();
+            if state.is_closed {
+                return;
             }
-            if failure.is_none() {
-                failure = self.remove_purged_segments().err();
+            let callbacks = mem::take(&mut state.callbacks);
+            drop(state);
+            if !callbacks.is_empty() {
+                self.flush(callbacks);
             }
+        }
+    }
+
+    /// After one failure every request fails, because a later fsync can succeed although the
+    /// failed write's data is gone.
+    fn flush(&mut self, callbacks: Vec<FlushCallback>) {
+        self.failure = self.failure.take().or_else(|| self.write_frame().err());
+        for callback in callbacks {
+            callback(match &self.failure {
+                Some(error) => Err(io::Error::new(error.kind(), error.to_string())),
+                None => Ok(()),
+            });
+        }
+        if self.failure.is_none() {
+            self.failure = self.remove_purged_segments().err();
         }
     }
 

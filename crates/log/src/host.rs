@@ -1,0 +1,86 @@
+//! The log's use of sockets, threads and the boot clock, which a simulator can replace.
+//!
+//! Once [`install_simulator`] has been called on a thread, a log that is started there runs
+//! entirely on the caller's tokio runtime. Its schedule then depends on no other thread, so a
+//! simulation of a whole cluster can be deterministic.
+
+use std::cell::Cell;
+use std::io;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use rustix::time::{ClockId, clock_gettime};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpStream;
+use tokio::task::JoinError;
+
+/// A connection to a peer.
+pub trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
+
+/// A simulated network, disk latency and clock.
+pub trait Simulator: Sync {
+    /// Connects the current node to `address`, which is `host:port`.
+    fn connect(&self, address: String) -> BoxFuture<'static, io::Result<Box<dyn Socket>>>;
+
+    /// Returns how long the next flush of the log takes. A crash in that time loses its data.
+    fn draw_flush_delay(&self) -> Duration;
+
+    /// Returns the current node's time since boot.
+    fn read_boot_time(&self) -> Duration;
+}
+
+thread_local! {
+    static SIMULATOR: Cell<Option<&'static dyn Simulator>> = const { Cell::new(None) };
+}
+
+/// Makes every log that this thread starts use `simulator`.
+pub fn install_simulator(simulator: &'static dyn Simulator) {
+    SIMULATOR.set(Some(simulator));
+}
+
+pub(crate) fn get_simulator() -> Option<&'static dyn Simulator> {
+    SIMULATOR.get()
+}
+
+/// Returns the time since boot. Unlike [`std::time::Instant`], it advances during a suspend.
+pub(crate) fn read_boot_time() -> Duration {
+    #[cfg(target_os = "linux")]
+    const CLOCK: ClockId = ClockId::Boottime;
+    #[cfg(not(target_os = "linux"))]
+    const CLOCK: ClockId = ClockId::Monotonic;
+    if let Some(simulator) = get_simulator() {
+        return simulator.read_boot_time();
+    }
+    let time = clock_gettime(CLOCK);
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
+/// Runs `operation` on the blocking pool, or in a simulation after the other ready tasks.
+pub(crate) async fn spawn_blocking<T: Send + 'static>(
+    operation: impl FnOnce() -> T + Send + 'static,
+) -> Result<T, JoinError> {
+    match get_simulator() {
+        Some(_) => tokio::spawn(async { operation() }).await,
+        None => tokio::task::spawn_blocking(operation).await,
+    }
+}
+
+pub(crate) async fn connect(address: &str) -> io::Result<Box<dyn Socket>> {
+    match get_simulator() {
+        Some(simulator) => simulator.connect(address.into()).await,
+        None => configure_socket(TcpStream::connect(address).await?),
+    }
+}
+
+/// Moves an accepted `stream` to the current runtime.
+pub(crate) fn adopt_stream(stream: std::net::TcpStream) -> io::Result<Box<dyn Socket>> {
+    stream.set_nonblocking(true)?;
+    configure_socket(TcpStream::from_std(stream)?)
+}
+
+fn configure_socket(stream: TcpStream) -> io::Result<Box<dyn Socket>> {
+    stream.set_nodelay(true)?;
+    rustix::net::sockopt::set_socket_keepalive(&stream, true)?;
+    Ok(Box::new(stream))
+}
