@@ -1,0 +1,127 @@
+//! HTTP calls to one node, for the administrative commands.
+
+use std::io;
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, bail};
+use clap::Args;
+use reqwest::{Certificate, Method, RequestBuilder};
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+use tidegate_client::CredentialArgs;
+use tidegate_server::NodeStatus;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// A node did not answer, but may do so later.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Unreachable(String);
+
+/// The flags that select a node.
+#[derive(Args)]
+pub struct NodeArgs {
+    /// URL of any node
+    #[arg(long, env = "TIDEGATE_URL", default_value = "http://127.0.0.1:7420")]
+    pub url: String,
+    #[command(flatten)]
+    pub credentials: CredentialArgs,
+}
+
+impl NodeArgs {
+    pub fn create_client(&self) -> anyhow::Result<AdminClient> {
+        AdminClient::new(&self.url, &self.credentials)
+    }
+}
+
+/// Sends requests to one node.
+pub struct AdminClient {
+    http: reqwest::Client,
+    url: String,
+    api_key: Option<String>,
+}
+
+impl AdminClient {
+    pub fn new(url: &str, credentials: &CredentialArgs) -> anyhow::Result<Self> {
+        #[expect(
+            deprecated,
+            reason = "ring is small and builds everywhere; it lacks post-quantum key exchange"
+        )]
+        let provider = rustls::crypto::ring::default_provider();
+        // An error means that an earlier call has installed it.
+        provider.install_default().ok();
+        let options = credentials.load_options()?;
+        let builder = reqwest::Client::builder()
+            .no_proxy()
+            .connect_timeout(CONNECT_TIMEOUT);
+        let builder = match (url.split_once("://"), options.ca_certificate_pem) {
+            // Plain HTTP must work on a machine without a trust store.
+            (Some(("http", _)), _) => builder.tls_certs_only([]),
+            (Some(("https", _)), None) => builder,
+            (Some(("https", _)), Some(pem)) => {
+                builder.tls_certs_only(Certificate::from_pem_bundle(&pem)?)
+            }
+            _ => bail!("a URL must start with http:// or https://, got {url:?}"),
+        };
+        Ok(Self {
+            http: builder.build()?,
+            url: url.trim_end_matches('/').to_owned(),
+            api_key: options.api_key,
+        })
+    }
+
+    /// Returns the node's status as `T`: [`NodeStatus`], or [`Value`] to keep unknown fields.
+    pub async fn get_status_as<T: DeserializeOwned>(&self) -> anyhow::Result<T> {
+        let request = self.create_request(Method::GET, "/v1/status");
+        self.send(request.timeout(STATUS_TIMEOUT)).await
+    }
+
+    pub async fn get_status(&self) -> anyhow::Result<NodeStatus> {
+        self.get_status_as().await
+    }
+
+    /// Sends `body`, and waits as long as the node works on it.
+    pub async fn call(&self, method: Method, path: &str, body: Value) -> anyhow::Result<Value> {
+        self.send(self.create_request(method, path).json(&body))
+            .await
+    }
+
+    fn create_request(&self, method: Method, path: &str) -> RequestBuilder {
+        let request = self.http.request(method, format!("{}{path}", self.url));
+        match &self.api_key {
+            Some(api_key) => request.bearer_auth(api_key),
+            None => request,
+        }
+    }
+
+    async fn send<T: DeserializeOwned>(&self, request: RequestBuilder) -> anyhow::Result<T> {
+        let url = &self.url;
+        let response = request.send().await.map_err(|error| {
+            let error = anyhow::Error::from(error);
+            let cause = error.root_cause();
+            let message = format!("cannot reach {url}: {cause}");
+            match cause.downcast_ref::<io::Error>().map(io::Error::kind) {
+                // rustls reports a refused certificate as one of these.
+                Some(io::ErrorKind::InvalidData | io::ErrorKind::Other) => anyhow!(message),
+                _ => Unreachable(message).into(),
+            }
+        })?;
+        let status = response.status();
+        let describe_response = || format!("{url} sent an unexpected response (HTTP {status})");
+        if status.is_success() {
+            return response.json().await.with_context(describe_response);
+        }
+        let body: Value = response.json().await.with_context(describe_response)?;
+        match (
+            body["error"]["code"].as_str(),
+            body["error"]["message"].as_str(),
+        ) {
+            (Some(code @ "UNAUTHENTICATED"), Some(message)) => {
+                bail!("{code}: {message}; set TIDEGATE_API_KEY")
+            }
+            (Some(code), Some(message)) => bail!("{code}: {message}"),
+            _ => bail!(describe_response()),
+        }
+    }
+}

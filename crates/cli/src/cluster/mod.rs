@@ -1,0 +1,100 @@
+//! `tidegate cluster`: starting, founding and recovering a cluster.
+
+mod local;
+mod up;
+
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use clap::{Args, Subcommand};
+use reqwest::Method;
+use serde_json::json;
+use tidegate_client::CredentialArgs;
+use tokio::time::Instant;
+
+pub use self::local::{LocalCluster, NodeSpec};
+use crate::admin_client::{AdminClient, NodeArgs, Unreachable};
+use crate::member::normalize_node_id;
+
+/// How long `cluster init` waits for the nodes to listen.
+const START_TIMEOUT: Duration = Duration::from_secs(30);
+const POLL_INTERVAL: Duration = Duration::from_millis(25);
+
+#[derive(Subcommand)]
+pub enum ClusterCommand {
+    /// Run a cluster on this machine, one process a node, until SIGINT or SIGTERM
+    Up(up::UpArgs),
+    /// Found a cluster of running nodes that were started with --seeds
+    Init(InitArgs),
+    /// Recover from a majority outage without the members that are still missing
+    ProceedWithout(ProceedArgs),
+}
+
+#[derive(Args)]
+pub struct InitArgs {
+    /// Advertised URLs of all nodes
+    #[arg(long, required = true, value_name = "URL,...", value_delimiter = ',')]
+    url: Vec<String>,
+    #[command(flatten)]
+    credentials: CredentialArgs,
+}
+
+#[derive(Args)]
+pub struct ProceedArgs {
+    /// Exactly the members that `tidegate status` reports as missing
+    #[arg(required = true, value_parser = normalize_node_id, value_delimiter = ',')]
+    node_ids: Vec<String>,
+    /// Confirm that writes which only those members hold may be lost
+    #[arg(long)]
+    accept_data_loss: bool,
+    #[command(flatten)]
+    node: NodeArgs,
+}
+
+pub async fn run(command: ClusterCommand) -> anyhow::Result<()> {
+    match command {
+        ClusterCommand::Up(args) => up::run(args).await,
+        ClusterCommand::Init(args) => {
+            found_cluster(&args.url, &args.credentials).await?;
+            println!("the cluster of {} replicas accepts writes", args.url.len());
+            Ok(())
+        }
+        ClusterCommand::ProceedWithout(args) => proceed_without_members(args).await,
+    }
+}
+
+/// Waits until the nodes at `urls` listen, and sends the one-time founding request.
+async fn found_cluster(urls: &[String], credentials: &CredentialArgs) -> anyhow::Result<()> {
+    let deadline = Instant::now() + START_TIMEOUT;
+    for url in urls {
+        let client = AdminClient::new(url, credentials)?;
+        while let Err(error) = client.get_status().await {
+            if Instant::now() > deadline || !error.is::<Unreachable>() {
+                return Err(error);
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+    let urls: Vec<_> = urls.iter().map(|url| url.trim_end_matches('/')).collect();
+    AdminClient::new(urls[0], credentials)?
+        .call(Method::POST, "/v1/cluster/init", json!({"urls": urls}))
+        .await
+        .context("cannot found the cluster")?;
+    Ok(())
+}
+
+async fn proceed_without_members(args: ProceedArgs) -> anyhow::Result<()> {
+    let names = args.node_ids.join(", ");
+    ensure!(
+        args.accept_data_loss,
+        "if any running member lost or rolled back its disk, writes that only {names} still hold \
+         will be lost; start {names} if possible, or else repeat with --accept-data-loss"
+    );
+    let body = json!({"node_ids": args.node_ids});
+    let client = args.node.create_client()?;
+    let response = client
+        .call(Method::POST, "/v1/cluster/proceed-without", body)
+        .await?;
+    println!("started epoch {} without {names}", response["epoch"]);
+    Ok(())
+}

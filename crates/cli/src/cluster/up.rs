@@ -1,0 +1,153 @@
+//! `tidegate cluster up`.
+
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{self, Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use clap::{Args, Parser};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use super::{LocalCluster, NodeSpec};
+use crate::process::{StopSignals, lock_directory};
+use crate::serve::{SECRETS_HELP, Settings, SharedSettings};
+
+const CLUSTER_FILE_NAME: &str = "cluster.json";
+const LAYOUT_FILE_NAME: &str = "layout.json";
+
+#[derive(Args)]
+#[command(after_help = SECRETS_HELP)]
+pub struct UpArgs {
+    /// Number of replicas
+    #[arg(long, default_value_t = 3, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=99))]
+    replicas: u16,
+    /// Number of shards in each replica
+    #[arg(long, default_value_t = 1, value_name = "S", value_parser = clap::value_parser!(u16).range(1..=1))]
+    shards: u16,
+    /// Directory of the nodes' data and logs, and of cluster.json. An existing cluster restarts
+    #[arg(long, value_name = "DIR")]
+    data_dir: PathBuf,
+    /// Port of the first node; the others follow
+    #[arg(long, default_value_t = 7420, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..))]
+    base_port: u16,
+    #[command(flatten, next_help_heading = "Settings of every node")]
+    shared: SharedSettings,
+    /// The settings of every node may also follow --
+    #[arg(last = true, value_name = "SERVE FLAGS")]
+    serve_flags: Vec<OsString>,
+}
+
+#[derive(Parser)]
+#[command(name = "tidegate cluster up ... --", no_binary_name = true)]
+struct ServeFlags {
+    #[command(flatten)]
+    shared: SharedSettings,
+}
+
+/// The flags with which a directory's cluster was founded. The file exists only after founding.
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Layout {
+    replicas: u16,
+    shards: u16,
+    base_port: u16,
+    scheme: String,
+}
+
+pub async fn run(args: UpArgs) -> anyhow::Result<()> {
+    let mut shared = ServeFlags::parse_from(args.serve_flags)
+        .shared
+        .merge(args.shared);
+    let settings = Settings::load(Default::default(), shared.clone())?;
+    let api_keys = &settings.credentials.api_keys;
+    ensure!(
+        api_keys.is_empty() || !api_keys.admin.is_empty(),
+        "founding a cluster with API keys needs an admin key: set TIDEGATE_ADMIN_KEY"
+    );
+    // A node whose command is run again without the environment must not start unprotected.
+    shared.require_api_key |= !api_keys.is_empty();
+    let layout = Layout {
+        replicas: args.replicas,
+        shards: args.shards,
+        base_port: args.base_port,
+        scheme: settings.get_scheme().to_owned(),
+    };
+    let last_port = args.base_port.checked_add(args.replicas - 1);
+    let last_port = last_port.context("--base-port leaves too few ports below 65536")?;
+    let ports: Vec<_> = (args.base_port..=last_port).collect();
+
+    let directory = path::absolute(&args.data_dir)?;
+    let _lock = lock_directory(&directory).await?;
+    let is_new = !check_existing_layout(&directory, &layout)?;
+    let nodes = NodeSpec::plan_nodes(&directory, &layout.scheme, &ports, &shared.to_arguments()?)?;
+    let cluster_file = directory.join(CLUSTER_FILE_NAME);
+    if cluster_file.exists() {
+        fs::remove_file(&cluster_file)?;
+    }
+
+    let mut signals = StopSignals::install()?;
+    let mut cluster = LocalCluster::spawn(nodes, &[])?;
+    let supervise = async {
+        print_line(format!(
+            "starting {} nodes; logs are in {directory:?}",
+            ports.len()
+        ));
+        cluster
+            .start(is_new, &settings.get_admin_credentials())
+            .await?;
+        write_atomically(&directory.join(LAYOUT_FILE_NAME), &layout)?;
+        write_atomically(&cluster_file, &json!({"nodes": cluster.nodes}))?;
+        for node in &cluster.nodes {
+            print_line(format!("{:<4} {}  pid {}", node.id, node.url, node.pid));
+        }
+        print_line("the cluster accepts writes; Ctrl-C stops it".to_owned());
+        loop {
+            let (node, status) = cluster.wait_for_exit().await?;
+            print_line(format!("{} stopped ({status})", node.id));
+        }
+    };
+    let result = tokio::select! {
+        biased;
+        () = signals.receive() => Ok(()),
+        result = supervise => result,
+    };
+    cluster.stop().await?;
+    result
+}
+
+/// Unlike `println!`, survives a closed standard output, which must not orphan the nodes.
+fn print_line(line: String) {
+    writeln!(io::stdout(), "{line}").ok();
+}
+
+/// Returns whether `directory` holds a founded cluster, and fails if that has another layout.
+fn check_existing_layout(directory: &Path, layout: &Layout) -> anyhow::Result<bool> {
+    let path = directory.join(LAYOUT_FILE_NAME);
+    if !path.exists() {
+        return Ok(false);
+    }
+    let existing: Layout = serde_json::from_slice(&fs::read(&path)?)
+        .with_context(|| format!("cannot parse {path:?}"))?;
+    ensure!(
+        existing == *layout,
+        "{directory:?} holds a cluster with --replicas {} --shards {} --base-port {} and {}:// URLs; \
+         use those settings or another --data-dir",
+        existing.replicas,
+        existing.shards,
+        existing.base_port,
+        existing.scheme
+    );
+    Ok(true)
+}
+
+fn write_atomically(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
+    let temporary_path = path.with_extension("tmp");
+    let write = || {
+        let mut file = File::create(&temporary_path)?;
+        writeln!(file, "{}", serde_json::to_string_pretty(value)?)?;
+        file.sync_all()?;
+        fs::rename(&temporary_path, path)
+    };
+    write().with_context(|| format!("cannot write {path:?}"))
+}

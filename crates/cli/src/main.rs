@@ -1,0 +1,71 @@
+//! The `tidegate` command.
+
+mod admin_client;
+mod cluster;
+mod demo;
+mod member;
+mod process;
+mod serve;
+mod status;
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A replicated vector database whose searches always cover the caller's own writes.
+#[derive(Parser)]
+#[command(name = "tidegate", version, max_term_width = 100)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Show the session guarantees on a temporary 3-replica cluster
+    Demo,
+    /// Run one node
+    Serve(serve::ServeArgs),
+    /// Start, found or recover a cluster
+    #[command(subcommand)]
+    Cluster(cluster::ClusterCommand),
+    /// Add, remove or replace a replica
+    #[command(subcommand)]
+    Member(member::MemberCommand),
+    /// Show members, roles, watermarks, lag and catch-up progress
+    Status(status::StatusArgs),
+    /// Load rows, run the main job against a cluster and check the answers
+    Bench(Box<tidegate_bench::BenchArgs>),
+    /// Inject faults into a temporary cluster under load and check every promise
+    Check(Box<tidegate_check::CheckArgs>),
+}
+
+fn main() -> ExitCode {
+    process::raise_open_file_limit();
+    let result = match Cli::parse().command {
+        Command::Demo => run_async(demo::run()),
+        Command::Serve(args) => run_async(serve::run(args)),
+        Command::Cluster(command) => run_async(cluster::run(command)),
+        Command::Member(command) => run_async(member::run(command)),
+        Command::Status(args) => run_async(status::run(args)),
+        Command::Bench(args) => tidegate_bench::run(*args),
+        Command::Check(args) => tidegate_check::run(*args),
+    };
+    result.unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
+}
+
+/// Runs `command` on a single-threaded runtime.
+fn run_async(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<ExitCode> {
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()?;
+    let result = runtime.block_on(command);
+    runtime.shutdown_background();
+    result.map(|()| ExitCode::SUCCESS)
+}

@@ -1,0 +1,67 @@
+//! Signals, resource limits and directory locks.
+
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use rustix::process::{Resource, getrlimit, setrlimit};
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::time::Instant;
+
+/// A killed process keeps its locks until the kernel has freed its memory.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
+const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Receives SIGINT and SIGTERM from its creation on.
+pub struct StopSignals {
+    interrupt: Signal,
+    terminate: Signal,
+}
+
+impl StopSignals {
+    pub fn install() -> io::Result<Self> {
+        Ok(Self {
+            interrupt: signal(SignalKind::interrupt())?,
+            terminate: signal(SignalKind::terminate())?,
+        })
+    }
+
+    pub async fn receive(&mut self) {
+        tokio::select! {
+            _ = self.interrupt.recv() => {}
+            _ = self.terminate.recv() => {}
+        }
+    }
+}
+
+/// Raises the soft limit on open files, often 1,024, to the hard limit.
+pub fn raise_open_file_limit() {
+    let mut limit = getrlimit(Resource::Nofile);
+    limit.current = limit.maximum;
+    // Some systems refuse an unlimited value. The old limit then stays.
+    setrlimit(Resource::Nofile, limit).ok();
+}
+
+/// Creates `directory` if needed, and locks it until the returned file is closed.
+pub async fn lock_directory(directory: &Path) -> anyhow::Result<File> {
+    let file = fs::create_dir_all(directory)
+        .and_then(|()| File::create(directory.join("LOCK")))
+        .with_context(|| format!("cannot write to the data directory {directory:?}"))?;
+    let deadline = Instant::now() + LOCK_TIMEOUT;
+    loop {
+        match file.try_lock() {
+            Ok(()) => return Ok(file),
+            Err(TryLockError::WouldBlock) if Instant::now() < deadline => {
+                tokio::time::sleep(LOCK_RETRY_INTERVAL).await;
+            }
+            Err(TryLockError::WouldBlock) => {
+                bail!("the data directory {directory:?} is in use by another process")
+            }
+            Err(TryLockError::Error(error)) => {
+                return Err(error).with_context(|| format!("cannot lock {directory:?}"));
+            }
+        }
+    }
+}

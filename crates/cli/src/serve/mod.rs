@@ -1,0 +1,151 @@
+//! `tidegate serve`: one node.
+
+mod settings;
+
+use std::io::{self, IsTerminal};
+use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
+use std::num::NonZeroUsize;
+
+use anyhow::{Context, bail, ensure};
+use clap::Args;
+use tidegate_client::ConnectionOptions;
+use tidegate_log::{LogConfig, Member, format_node_id};
+use tidegate_node::NodeConfig;
+use tidegate_server::{Server, ServerConfig};
+use tracing_subscriber::EnvFilter;
+
+use self::settings::LogFormat;
+pub use self::settings::{MemberSettings, Settings, SharedSettings};
+use crate::process::{StopSignals, lock_directory};
+
+const DEFAULT_LISTEN_ADDRESS: &str = "127.0.0.1:7420";
+const LISTEN_BACKLOG: i32 = 4096;
+const DEFAULT_ZONE: &str = "a";
+const DEFAULT_LOG_FILTER: &str = "warn,openraft=off,tidegate=info";
+
+/// The help text about the settings that have no flag.
+pub const SECRETS_HELP: &str = "Secrets have no flags. Set TIDEGATE_READ_KEY, TIDEGATE_WRITE_KEY, \
+    TIDEGATE_ADMIN_KEY and TIDEGATE_CLUSTER_SECRET, or read_key, write_key, admin_key and \
+    cluster_secret in the --config file. TIDEGATE_LOG sets the log level.";
+
+#[derive(Args)]
+#[command(after_help = SECRETS_HELP)]
+pub struct ServeArgs {
+    #[command(flatten)]
+    member: MemberSettings,
+    #[command(flatten)]
+    shared: SharedSettings,
+}
+
+/// Runs a node until SIGINT or SIGTERM. A second signal skips the graceful shutdown.
+pub async fn run(args: ServeArgs) -> anyhow::Result<()> {
+    let settings = Settings::load(args.member, args.shared)?;
+    start_logging(settings.shared.log_format);
+    let data_directory = settings.member.data_dir.as_ref();
+    let data_directory = data_directory.context("--data-dir is required")?.clone();
+    let _lock = lock_directory(&data_directory).await?;
+
+    let listener = bind_listener(&settings)?;
+    let member = Member {
+        replica: settings.member.replica.unwrap_or(0),
+        url: get_advertised_url(&settings, listener.local_addr()?)?,
+        zone: settings
+            .member
+            .zone
+            .as_deref()
+            .unwrap_or(DEFAULT_ZONE)
+            .to_owned(),
+    };
+    let thread_count = settings
+        .shared
+        .threads
+        .or(std::thread::available_parallelism().ok());
+    let log_retention_bytes = settings
+        .shared
+        .log_retention_mib
+        .map(|size| u64::from(size) << 20);
+    let config = ServerConfig {
+        tls: settings.get_tls_files()?,
+        node: NodeConfig {
+            data_directory,
+            member: member.clone(),
+            thread_count: thread_count.map_or(1, NonZeroUsize::get),
+            log_retention_bytes: log_retention_bytes.unwrap_or(LogConfig::DEFAULT_RETENTION_BYTES),
+            cluster_secret: None,
+            forwarding: ConnectionOptions {
+                api_key: None,
+                ..settings.get_admin_credentials().load_options()?
+            },
+            seed_urls: settings.member.seeds.unwrap_or_default(),
+        },
+        credentials: settings.credentials,
+        is_fault_injection_enabled: settings.shared.enable_fault_injection,
+    };
+
+    let mut signals = StopSignals::install()?;
+    let server = tokio::select! {
+        server = Server::start(listener, config) => server?,
+        () = signals.receive() => return Ok(()),
+    };
+    let node_id = format_node_id(member.replica);
+    tracing::info!(node_id, url = member.url, zone = member.zone, "listening");
+    signals.receive().await;
+    tracing::info!("shutting down");
+    tokio::select! {
+        () = server.shutdown() => Ok(()),
+        () = signals.receive() => bail!("a second signal interrupted the shutdown"),
+    }
+}
+
+fn bind_listener(settings: &Settings) -> anyhow::Result<TcpListener> {
+    let listen = settings
+        .member
+        .listen
+        .as_deref()
+        .unwrap_or(DEFAULT_LISTEN_ADDRESS);
+    let addresses = listen.to_socket_addrs();
+    let addresses: Vec<_> = addresses
+        .with_context(|| format!("--listen {listen:?} is not HOST:PORT"))?
+        .collect();
+    for address in &addresses {
+        settings.credentials.check_listen_address(*address)?;
+    }
+    let listener =
+        TcpListener::bind(&*addresses).with_context(|| format!("cannot listen on {listen}"))?;
+    // The standard library's backlog of 128 is too short for a pool of clients that reconnect.
+    rustix::net::listen(&listener, LISTEN_BACKLOG)?;
+    Ok(listener)
+}
+
+fn get_advertised_url(settings: &Settings, address: SocketAddr) -> anyhow::Result<String> {
+    let scheme = settings.get_scheme();
+    if let Some(url) = &settings.member.advertise_url {
+        ensure!(
+            url.starts_with(&format!("{scheme}://")),
+            "--advertise-url must start with {scheme}:// (https:// needs --tls-cert), got {url:?}"
+        );
+        return Ok(url.trim_end_matches('/').to_owned());
+    }
+    if !address.ip().is_unspecified() {
+        return Ok(format!("{scheme}://{address}"));
+    }
+    ensure!(
+        settings.member.seeds.is_none(),
+        "--advertise-url is required, because peers cannot connect to --listen {address}"
+    );
+    Ok(format!("{scheme}://localhost:{}", address.port()))
+}
+
+fn start_logging(format: Option<LogFormat>) {
+    let filter = EnvFilter::try_from_env("TIDEGATE_LOG").unwrap_or(DEFAULT_LOG_FILTER.into());
+    let builder = tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(io::stderr)
+        // Reporting a failed write would panic, and a full disk must not stop the node.
+        .log_internal_errors(false)
+        .with_ansi(io::stderr().is_terminal());
+    match format {
+        Some(LogFormat::Json) => builder.json().flatten_event(true).init(),
+        Some(LogFormat::Text) | None => builder.init(),
+    }
+}

@@ -1,0 +1,5 @@
+//! The commands of the `tidegate` binary, run as real processes.
+
+mod cluster;
+mod harness;
+mod serve;

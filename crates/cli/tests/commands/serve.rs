@@ -1,0 +1,76 @@
+//! `serve` and `demo`.
+
+use rustix::process::Signal;
+
+use crate::harness::*;
+
+#[test]
+fn demo_succeeds_and_deletes_its_files() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut command = create_command("demo");
+    command
+        .env("TMPDIR", directory.path())
+        .env("TIDEGATE_ADMIN_KEY", "ignored");
+    assert!(expect_success(&mut command).contains("Every answer was correct"));
+    assert_eq!(directory.path().read_dir().unwrap().count(), 0);
+}
+
+#[tokio::test]
+async fn single_node_locks_its_directory_and_keeps_rows_across_restarts() {
+    let directory = tempfile::tempdir().unwrap();
+    let port = find_free_ports(1);
+    let url = format!("http://127.0.0.1:{port}");
+    let mut serve = create_command(&format!("serve --listen 127.0.0.1:{port} --data-dir data"));
+    serve.current_dir(&directory);
+    let mut process = Process::spawn(&mut serve);
+    wait_until_ready(&url);
+    let token = save_note(&connect(&url, Default::default()).await).await;
+
+    let mut second = create_command("serve --listen 127.0.0.1:0 --data-dir data");
+    expect_failure(second.current_dir(&directory), "in use by another process");
+    let mut second = create_command(&format!("serve --listen 127.0.0.1:{port} --data-dir other"));
+    expect_failure(
+        second.current_dir(&directory),
+        &format!("cannot listen on 127.0.0.1:{port}"),
+    );
+
+    for signal in [Signal::KILL, Signal::TERM] {
+        assert_eq!(process.stop(signal).success(), signal == Signal::TERM);
+        process = Process::spawn(&mut serve);
+        wait_until_ready(&url);
+        assert_note_is_found(&url, "r0", &token).await;
+    }
+}
+
+#[test]
+fn bad_settings_are_named() {
+    let directory = tempfile::tempdir().unwrap();
+    for (arguments, expected) in [
+        ("serve", "--data-dir"),
+        (
+            "serve --data-dir d --listen 0.0.0.0:0",
+            "without credentials",
+        ),
+        ("serve --data-dir d --listen 7420", "HOST:PORT"),
+        (
+            "serve --data-dir d --listen 127.0.0.1:0 --seeds nowhere",
+            "nowhere",
+        ),
+        (
+            "serve --data-dir d --listen 127.0.0.1:0 --tls-cert c.pem",
+            "--tls-key",
+        ),
+        (
+            "serve --data-dir d --listen 127.0.0.1:0 --tls-cert c.pem --tls-key k.pem",
+            "c.pem",
+        ),
+        ("serve --config absent.toml", "absent.toml"),
+        ("cluster up --data-dir d --replicas 0", "--replicas"),
+        ("cluster up --data-dir d --base-port 65535", "--base-port"),
+        ("cluster proceed-without r2", "--accept-data-loss"),
+        ("member remove 2", "node id"),
+        ("status --url localhost:1", "http://"),
+    ] {
+        expect_failure(create_command(arguments).current_dir(&directory), expected);
+    }
+}

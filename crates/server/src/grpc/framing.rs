@@ -1,0 +1,173 @@
+//! gRPC's length-prefixed messages.
+//!
+//! tonic's codec buffers and decodes a message before the service sees it. Reading the prefix here
+//! lets gRPC share the HTTP interface's memory budget and timeout, and keeps the decoding of large
+//! messages off the I/O threads.
+
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use axum::body::Body;
+use bytes::{BufMut, Bytes};
+use http_body::Body as _;
+use prost::Message;
+use tidegate_core::{Error, Result};
+use tokio::time::Sleep;
+
+use crate::payload::{
+    MemoryBudget, PAYLOAD_TIMEOUT, Payload, create_size_error, create_timeout_error,
+};
+
+/// A compression flag and a big-endian 32-bit length.
+const PREFIX_BYTES: usize = 5;
+
+/// Returns `message` with its prefix.
+pub(super) fn encode_message(message: &impl Message) -> Bytes {
+    let length = message.encoded_len();
+    let mut buffer = Vec::with_capacity(PREFIX_BYTES + length);
+    buffer.put_u8(0);
+    buffer.put_u32(length as u32);
+    message.encode_raw(&mut buffer);
+    buffer.into()
+}
+
+/// Splits a request body into messages.
+pub(super) struct MessageReader {
+    body: Body,
+    budget: MemoryBudget,
+    max_message_bytes: usize,
+    unread_chunk: Bytes,
+    prefix: Vec<u8>,
+    payload: Payload,
+    /// Runs while a message has arrived in part.
+    timeout: Option<Pin<Box<Sleep>>>,
+}
+
+impl MessageReader {
+    pub(super) fn new(body: Body, budget: MemoryBudget, max_message_bytes: usize) -> Self {
+        Self {
+            body,
+            budget,
+            max_message_bytes,
+            unread_chunk: Bytes::new(),
+            prefix: Vec::with_capacity(PREFIX_BYTES),
+            payload: Payload::default(),
+            timeout: None,
+        }
+    }
+
+    /// Polls for the next message. `None` marks the end of the body.
+    pub(super) fn poll_message(&mut self, context: &mut Context) -> Poll<Result<Option<Payload>>> {
+        loop {
+            if let Some(payload) = self.consume_chunk()? {
+                self.timeout = None;
+                return Poll::Ready(Ok(Some(payload)));
+            }
+            let is_between_messages = self.prefix.is_empty();
+            match Pin::new(&mut self.body).poll_frame(context) {
+                Poll::Ready(Some(Ok(frame))) => {
+                    self.unread_chunk = frame.into_data().unwrap_or_default();
+                }
+                Poll::Ready(None) if is_between_messages => return Poll::Ready(Ok(None)),
+                Poll::Ready(_) => {
+                    return Poll::Ready(Err(Error::invalid_argument(
+                        "request body ended before its gRPC message was complete",
+                    )));
+                }
+                Poll::Pending if is_between_messages => return Poll::Pending,
+                Poll::Pending => {
+                    let start_timeout = || Box::pin(tokio::time::sleep(PAYLOAD_TIMEOUT));
+                    let timeout = self.timeout.get_or_insert_with(start_timeout);
+                    ready!(timeout.as_mut().poll(context));
+                    return Poll::Ready(Err(create_timeout_error()));
+                }
+            }
+        }
+    }
+
+    /// Moves bytes from `unread_chunk` to the current message, and returns it once complete.
+    fn consume_chunk(&mut self) -> Result<Option<Payload>> {
+        let prefix_bytes = self.take_bytes(PREFIX_BYTES - self.prefix.len());
+        self.prefix.extend_from_slice(&prefix_bytes);
+        let Ok([compression_flag, length @ ..]) = <[u8; PREFIX_BYTES]>::try_from(&*self.prefix)
+        else {
+            return Ok(None);
+        };
+        if compression_flag != 0 {
+            return Err(Error::invalid_argument(format!(
+                "gRPC compression is not supported, got compression flag {compression_flag}"
+            )));
+        }
+        let length = u32::from_be_bytes(length) as usize;
+        if length > self.max_message_bytes {
+            return Err(create_size_error(length, self.max_message_bytes));
+        }
+        let chunk = self.take_bytes(length - self.payload.as_slice().len());
+        if !chunk.is_empty() {
+            self.payload.append(chunk, &self.budget)?;
+        }
+        if self.payload.as_slice().len() < length {
+            return Ok(None);
+        }
+        self.prefix.clear();
+        Ok(Some(std::mem::take(&mut self.payload)))
+    }
+
+    fn take_bytes(&mut self, max_length: usize) -> Bytes {
+        let length = max_length.min(self.unread_chunk.len());
+        self.unread_chunk.split_to(length)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::convert::Infallible;
+    use std::future::poll_fn;
+
+    use super::*;
+
+    async fn read_messages(bytes: &[u8], chunk_size: usize) -> Result<Vec<String>> {
+        let chunks: Vec<Result<_, Infallible>> = bytes
+            .chunks(chunk_size)
+            .map(|chunk| Ok(chunk.to_vec()))
+            .collect();
+        let body = Body::from_stream(futures::stream::iter(chunks));
+        let mut reader = MessageReader::new(body, MemoryBudget::default(), 100);
+        let mut messages = Vec::new();
+        while let Some(payload) = poll_fn(|context| reader.poll_message(context)).await? {
+            messages.push(String::decode(payload.as_slice()).unwrap());
+        }
+        Ok(messages)
+    }
+
+    #[tokio::test]
+    async fn messages_are_independent_of_chunk_boundaries() {
+        let expected = ["first", "", "third message", ""].map(String::from);
+        let bytes: Vec<u8> = expected.iter().flat_map(encode_message).collect();
+        for chunk_size in 1..=bytes.len() {
+            assert_eq!(read_messages(&bytes, chunk_size).await.unwrap(), expected);
+        }
+    }
+
+    #[tokio::test]
+    async fn truncated_compressed_and_oversized_messages_are_refused() {
+        for (bytes, expected) in [
+            (&[0, 0, 0][..], "ended"),
+            (&[0, 0, 0, 0, 2, 10], "ended"),
+            (&[1, 0, 0, 0, 0], "compression"),
+            (&[0, 0, 0, 0, 101], "limit of 100 bytes"),
+        ] {
+            let error = read_messages(bytes, 2).await.unwrap_err();
+            assert!(error.message.contains(expected), "{error}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn stalled_message_times_out() {
+        use futures::stream::{StreamExt, iter, pending};
+        let chunks = iter([Ok::<_, Infallible>(vec![0, 0, 0, 0, 2])]).chain(pending());
+        let mut reader = MessageReader::new(Body::from_stream(chunks), MemoryBudget::default(), 9);
+        let result = poll_fn(|context| reader.poll_message(context)).await;
+        assert_eq!(result.err(), Some(create_timeout_error()));
+    }
+}

@@ -1,0 +1,138 @@
+//! The gRPC interface: unary calls, the `Multiplex` stream, health and reflection.
+
+mod decode;
+mod framing;
+mod health;
+mod multiplex;
+
+use std::convert::Infallible;
+use std::future::poll_fn;
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::Request;
+use axum::http::header::CONTENT_TYPE;
+use axum::http::{HeaderMap, HeaderValue};
+use axum::response::{IntoResponse, Response};
+use futures::FutureExt;
+use futures::future::{BoxFuture, ready};
+use http_body::Frame;
+use http_body_util::StreamBody;
+use tidegate_core::limits::MAX_REQUEST_BYTES;
+use tidegate_core::{Error, Result};
+use tidegate_proto::{FILE_DESCRIPTOR_SET, convert_error_to_status};
+use tonic::Status;
+use tonic::service::Routes;
+use tonic_health::pb::health_server::HealthServer;
+use tonic_reflection::server::Builder as ReflectionBuilder;
+use tower::ServiceExt;
+
+use self::decode::decode_message;
+use self::framing::{MessageReader, encode_message};
+use self::health::HealthService;
+use self::multiplex::MultiplexStream;
+use crate::endpoint::{Endpoint, start_unary};
+use crate::payload::{PAYLOAD_TIMEOUT, create_timeout_error};
+use crate::security::Role;
+use crate::service::Service;
+
+const SERVICE_NAME: &str = tidegate_proto::tidegate_server::SERVICE_NAME;
+
+/// Dispatches gRPC calls by their path.
+pub(crate) struct GrpcRouter {
+    service: Arc<Service>,
+    /// Health and reflection, which need no API key. Any other path gets `UNIMPLEMENTED`.
+    standard_services: axum::Router,
+}
+
+impl GrpcRouter {
+    pub(crate) fn new(service: Arc<Service>) -> anyhow::Result<Self> {
+        let configure_reflection = || {
+            ReflectionBuilder::configure()
+                .register_encoded_file_descriptor_set(FILE_DESCRIPTOR_SET)
+                .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
+        };
+        let standard_services = Routes::new(HealthServer::new(HealthService(service.clone())))
+            .add_service(configure_reflection().build_v1()?)
+            .add_service(configure_reflection().build_v1alpha()?)
+            .prepare()
+            .into_axum_router();
+        Ok(Self {
+            service,
+            standard_services,
+        })
+    }
+
+    pub(crate) fn route(&self, request: Request) -> BoxFuture<'static, Response> {
+        let uri = request.uri().clone();
+        let Some((SERVICE_NAME, method)) = uri.path().trim_start_matches('/').split_once('/')
+        else {
+            let response = self.standard_services.clone().oneshot(request);
+            return response.map(IntoResponse::into_response).boxed();
+        };
+        let role = match self.service.authenticate(request.headers()) {
+            Ok(role) => role,
+            Err(error) => return ready(create_error_response(error)).boxed(),
+        };
+        let (service, body) = (self.service.clone(), request.into_body());
+        if method == "Multiplex" {
+            let stream = MultiplexStream::new(service, role, body);
+            return ready(create_response(Body::new(stream))).boxed();
+        }
+        start_unary(method, service, role, body).unwrap_or_else(|| {
+            let status = Status::unimplemented(format!("{SERVICE_NAME} has no method {method:?}"));
+            ready(status.into_http()).boxed()
+        })
+    }
+}
+
+/// Serves a unary call of the operation `E`.
+pub(crate) async fn serve_unary<E: Endpoint>(
+    service: Arc<Service>,
+    role: Role,
+    body: Body,
+) -> Response {
+    let result = async {
+        role.authorize(E::KIND.get_role())?;
+        let mut reader = MessageReader::new(body, service.budget.clone(), MAX_REQUEST_BYTES);
+        let message = poll_fn(|context| reader.poll_message(context));
+        let payload = tokio::time::timeout(PAYLOAD_TIMEOUT, message)
+            .await
+            .map_err(|_| create_timeout_error())??
+            .ok_or_else(|| Error::invalid_argument("request body has no gRPC message"))?;
+        let decode = |bytes: &[u8]| decode_message::<E>(E::MESSAGE_NAME, bytes);
+        let encode = |response| encode_message(&response);
+        service.execute_payload(role, payload, decode, encode).await
+    };
+    match result.await {
+        Ok(message) => {
+            let frames = [
+                Frame::data(message),
+                Frame::trailers(create_trailers(Ok(()))),
+            ];
+            let frames = futures::stream::iter(frames.map(Ok::<_, Infallible>));
+            create_response(Body::new(StreamBody::new(frames)))
+        }
+        Err(error) => create_error_response(error),
+    }
+}
+
+pub(crate) fn create_error_response(error: Error) -> Response {
+    convert_error_to_status(error).into_http()
+}
+
+fn create_response(body: Body) -> Response {
+    let mut response = Response::new(body);
+    let content_type = HeaderValue::from_static("application/grpc");
+    response.headers_mut().insert(CONTENT_TYPE, content_type);
+    response
+}
+
+fn create_trailers(outcome: Result<()>) -> HeaderMap {
+    let status = outcome.map_or_else(convert_error_to_status, |()| Status::ok(""));
+    let mut trailers = HeaderMap::new();
+    status
+        .add_header(&mut trailers)
+        .expect("a percent-encoded message is a valid header value");
+    trailers
+}

@@ -1,0 +1,280 @@
+//! The `Multiplex` stream, which carries the main job.
+//!
+//! Each request is polled once where it is decoded. A cheap search finishes there, with no task and
+//! no thread switch. All responses that are ready leave in one frame. A stream holds its I/O thread
+//! for at most [`TIME_SLICE`]. When the thread is busy, the node moves reads to its worker pool.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
+
+use axum::body::Body;
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use http_body::Frame;
+use prost::Message;
+use tidegate_core::limits::MAX_REQUEST_BYTES;
+use tidegate_core::{Error, Result};
+use tidegate_proto::{Request, RequestFrame, Response, ResponseFrame, response};
+use tokio::sync::OwnedSemaphorePermit;
+
+use super::create_trailers;
+use super::decode::decode_message;
+use super::framing::{MessageReader, encode_message};
+use crate::payload::{LARGE_PAYLOAD_BYTES, Payload, create_size_error};
+use crate::security::Role;
+use crate::service::Service;
+
+/// Leaves room for other requests beside one of the largest size.
+const MAX_FRAME_BYTES: usize = MAX_REQUEST_BYTES + (4 << 20);
+/// At either limit the stream stops reading, and HTTP/2 flow control slows the client.
+const MAX_IN_FLIGHT_COUNT: usize = 4096;
+const MAX_IN_FLIGHT_BYTES: usize = MAX_REQUEST_BYTES;
+/// A response frame takes no further response once it has this size.
+const RESPONSE_FRAME_BYTES: usize = 1 << 20;
+const TIME_SLICE: Duration = Duration::from_millis(1);
+
+/// A request that has been decoded and not yet started.
+struct QueuedRequest {
+    request: Request,
+    /// The encoded size. It is computed only within large frames, and is 0 otherwise.
+    size: usize,
+    reservation: Option<Arc<OwnedSemaphorePermit>>,
+}
+
+struct Completion {
+    response: Response,
+    request_size: usize,
+}
+
+/// A request after its first poll.
+#[expect(
+    clippy::large_enum_variant,
+    reason = "the large variant is the common one"
+)]
+enum Started {
+    Complete(Completion),
+    Pending(BoxFuture<'static, Completion>),
+}
+
+impl Started {
+    async fn finish(self) -> Completion {
+        match self {
+            Self::Complete(completion) => completion,
+            Self::Pending(future) => future.await,
+        }
+    }
+}
+
+/// The response body of a `Multiplex` call. Polling it drives the requests.
+pub(super) struct MultiplexStream {
+    service: Arc<Service>,
+    role: Role,
+    reader: MessageReader,
+    /// A large frame on the compute pool.
+    decoding: Option<BoxFuture<'static, Result<Vec<QueuedRequest>>>>,
+    queued: VecDeque<QueuedRequest>,
+    pending: FuturesUnordered<BoxFuture<'static, Completion>>,
+    responses: VecDeque<Response>,
+    in_flight_count: usize,
+    in_flight_bytes: usize,
+    is_state_requested: bool,
+    must_yield: bool,
+    /// Completes when the server starts to shut down.
+    shutdown: BoxFuture<'static, ()>,
+    /// Set once no more requests are read. It becomes the status after the last response.
+    outcome: Option<Result<()>>,
+    is_finished: bool,
+}
+
+impl MultiplexStream {
+    pub(super) fn new(service: Arc<Service>, role: Role, body: Body) -> Self {
+        Self {
+            reader: MessageReader::new(body, service.budget.clone(), MAX_FRAME_BYTES),
+            shutdown: service.shutdown.child_token().cancelled_owned().boxed(),
+            service,
+            role,
+            decoding: None,
+            queued: VecDeque::new(),
+            pending: FuturesUnordered::new(),
+            responses: VecDeque::new(),
+            in_flight_count: 0,
+            in_flight_bytes: 0,
+            is_state_requested: true,
+            must_yield: false,
+            outcome: None,
+            is_finished: false,
+        }
+    }
+
+    /// Queues the requests of every frame that has arrived, within the in-flight limits.
+    fn read_requests(&mut self, context: &mut Context) -> Result<()> {
+        while self.in_flight_count < MAX_IN_FLIGHT_COUNT
+            && self.in_flight_bytes < MAX_IN_FLIGHT_BYTES
+        {
+            let requests = if let Some(decoding) = &mut self.decoding {
+                let Poll::Ready(requests) = decoding.poll_unpin(context) else {
+                    break;
+                };
+                self.decoding = None;
+                requests?
+            } else {
+                match self.reader.poll_message(context)? {
+                    Poll::Ready(Some(payload)) if payload.is_large() => {
+                        let decoding = async { decode_frame(payload) };
+                        self.decoding = Some(self.service.pool.spawn_compute(decoding).boxed());
+                        continue;
+                    }
+                    Poll::Ready(Some(payload)) => decode_frame(payload)?,
+                    Poll::Ready(None) => {
+                        self.outcome = Some(Ok(()));
+                        return Ok(());
+                    }
+                    Poll::Pending => break,
+                }
+            };
+            self.is_state_requested |= requests.is_empty();
+            self.in_flight_count += requests.len();
+            self.in_flight_bytes += requests.iter().map(|queued| queued.size).sum::<usize>();
+            self.queued.extend(requests);
+        }
+        match self.shutdown.poll_unpin(context) {
+            Poll::Ready(()) => Err(Error::unavailable("the node is shutting down")),
+            Poll::Pending => Ok(()),
+        }
+    }
+
+    /// Starts queued requests for one time slice. Large ones start on the compute pool.
+    fn start_requests(&mut self) {
+        if self.queued.is_empty() {
+            return;
+        }
+        let deadline = Instant::now() + TIME_SLICE;
+        while let Some(queued) = self.queued.pop_front() {
+            if queued.size > LARGE_PAYLOAD_BYTES {
+                let (service, role) = (self.service.clone(), self.role);
+                let start = async move { start_request(&service, role, queued) };
+                let task = self.service.pool.spawn_compute(start);
+                self.pending.push(task.then(Started::finish).boxed());
+                continue;
+            }
+            match start_request(&self.service, self.role, queued) {
+                Started::Complete(completion) => self.record_completion(completion),
+                Started::Pending(future) => self.pending.push(future),
+            }
+            if !self.queued.is_empty() && Instant::now() > deadline {
+                self.must_yield = true;
+                return;
+            }
+        }
+    }
+
+    fn record_completion(&mut self, completion: Completion) {
+        self.in_flight_count -= 1;
+        self.in_flight_bytes -= completion.request_size;
+        self.responses.push_back(completion.response);
+    }
+
+    fn collect_responses(&mut self, context: &mut Context) {
+        while let Poll::Ready(Some(completion)) = self.pending.poll_next_unpin(context) {
+            self.record_completion(completion);
+        }
+    }
+
+    fn encode_responses(&mut self) -> Bytes {
+        let mut frame_size = 0;
+        let has_room = |response: &&Response| {
+            let has_room = frame_size < RESPONSE_FRAME_BYTES;
+            frame_size += response.encoded_len();
+            has_room
+        };
+        let response_count = match self.responses.len() {
+            1 => 1,
+            _ => self.responses.iter().take_while(has_room).count(),
+        };
+        self.is_state_requested = false;
+        encode_message(&ResponseFrame {
+            responses: self.responses.drain(..response_count).collect(),
+            state: Some(self.service.node.get_state()),
+        })
+    }
+}
+
+impl http_body::Body for MultiplexStream {
+    type Data = Bytes;
+    type Error = Infallible;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+    ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
+        if self.is_finished {
+            return Poll::Ready(None);
+        }
+        if self.responses.is_empty() && !self.must_yield {
+            if self.outcome.is_none()
+                && let Err(error) = self.read_requests(context)
+            {
+                self.outcome = Some(Err(error));
+            }
+            self.start_requests();
+            self.collect_responses(context);
+        }
+        if !self.responses.is_empty() || self.is_state_requested {
+            return Poll::Ready(Some(Ok(Frame::data(self.encode_responses()))));
+        }
+        if std::mem::take(&mut self.must_yield) {
+            // Unlike an immediate wake-up, this lets the runtime poll for I/O first.
+            return pin!(tokio::task::yield_now()).poll(context).map(|()| None);
+        }
+        if self.in_flight_count == 0
+            && let Some(outcome) = self.outcome.take()
+        {
+            self.is_finished = true;
+            return Poll::Ready(Some(Ok(Frame::trailers(create_trailers(outcome)))));
+        }
+        Poll::Pending
+    }
+}
+
+fn decode_frame(payload: Payload) -> Result<Vec<QueuedRequest>> {
+    let frame: RequestFrame = decode_message("RequestFrame", payload.as_slice())?;
+    let reservation = payload.into_reservation().map(Arc::new);
+    let queue = |request: Request| QueuedRequest {
+        size: reservation.as_ref().map_or(0, |_| request.encoded_len()),
+        reservation: reservation.clone(),
+        request,
+    };
+    Ok(frame.requests.into_iter().map(queue).collect())
+}
+
+fn start_request(service: &Arc<Service>, role: Role, queued: QueuedRequest) -> Started {
+    let QueuedRequest {
+        request: Request { id, body },
+        size: request_size,
+        reservation,
+    } = queued;
+    let complete = move |body| {
+        drop(reservation);
+        let body = Some(body);
+        Completion {
+            response: Response { id, body },
+            request_size,
+        }
+    };
+    if request_size > MAX_REQUEST_BYTES {
+        let error = create_size_error(request_size, MAX_REQUEST_BYTES);
+        return Started::Complete(complete(response::Body::Error(error.into())));
+    }
+    let service = service.clone();
+    let mut future = async move { service.execute(role, body).await }.boxed();
+    match (&mut future).now_or_never() {
+        Some(result) => Started::Complete(complete(result)),
+        None => Started::Pending(future.map(complete).boxed()),
+    }
+}

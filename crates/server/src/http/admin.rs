@@ -1,0 +1,195 @@
+//! Founding a cluster, changing its membership, and injecting faults. All need the admin role.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidegate_core::Result;
+use tidegate_log::{LogFaults, ReplicaId, parse_node_id};
+use utoipa::{IntoParams, ToSchema};
+use utoipa_axum::routes;
+
+use super::ApiRouter;
+use super::call::{Call, PathParameter};
+use super::error::HttpResult;
+use super::json::{BoundedList, Json, NoFields};
+use super::monitoring::{SUCCESS, Success};
+
+const MAX_MEMBER_COUNT: usize = 1000;
+
+type MemberList = BoundedList<String, MAX_MEMBER_COUNT>;
+
+pub(super) fn create_routes(is_fault_injection_enabled: bool) -> ApiRouter {
+    let router = ApiRouter::new()
+        .routes(routes!(found_cluster))
+        .routes(routes!(add_member))
+        .routes(routes!(replace_member, remove_member))
+        .routes(routes!(proceed_without_members));
+    if is_fault_injection_enabled {
+        return router.routes(routes!(set_faults));
+    }
+    router
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct FoundClusterRequest {
+    /// The advertised URLs of all founding nodes, this one included.
+    #[schema(value_type = Vec<String>, min_items = 1, max_items = 1000)]
+    urls: MemberList,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct MemberRequest {
+    /// The advertised URL of a running node that was started with seeds.
+    url: String,
+}
+
+#[derive(IntoParams)]
+#[into_params(parameter_in = Path)]
+#[expect(dead_code, reason = "only the schema is used")]
+struct MemberPath {
+    /// The id of a member.
+    #[param(pattern = "^r[0-9]{1,9}$", example = "r2")]
+    node_id: String,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct ProceedRequest {
+    /// Exactly the members that do not answer.
+    #[schema(value_type = Vec<String>, min_items = 1, max_items = 1000)]
+    node_ids: MemberList,
+}
+
+#[derive(Serialize, ToSchema)]
+struct ProceedResponse {
+    /// The new epoch, which refuses tokens beyond the recovered log.
+    epoch: u32,
+}
+
+/// The faults of one node. An absent field turns its fault off.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Faults {
+    /// Ids of the peers from which the node receives nothing.
+    #[schema(value_type = Option<Vec<String>>)]
+    blocked_inbound: Option<MemberList>,
+    /// Ids of the peers to which the node sends nothing.
+    #[schema(value_type = Option<Vec<String>>)]
+    blocked_outbound: Option<MemberList>,
+    /// Delays every message from a peer.
+    #[serde(default)]
+    peer_delay_ms: u32,
+    /// Delays log entries, but not heartbeats.
+    #[serde(default)]
+    log_delay_ms: u32,
+    /// Delays indexing.
+    #[serde(default)]
+    index_delay_ms: u32,
+    /// Shifts the wall clock.
+    #[serde(default)]
+    clock_offset_ms: i64,
+    /// Makes writes to the disk fail.
+    #[serde(default)]
+    is_disk_full: bool,
+}
+
+fn parse_node_ids(node_ids: Vec<String>) -> Result<BTreeSet<ReplicaId>> {
+    node_ids.iter().map(|id| parse_node_id(id)).collect()
+}
+
+/// Found a cluster of running nodes.
+///
+/// Returns once the cluster accepts writes. Repeating the request with the same nodes succeeds.
+#[utoipa::path(post, path = "/v1/cluster/init", tag = "admin", request_body = FoundClusterRequest,
+    responses((status = OK, description = "The cluster accepts writes", body = Success)))]
+async fn found_cluster(mut call: Call) -> HttpResult<Json<Success>> {
+    let FoundClusterRequest { urls } = call.parse_admin_body().await?;
+    call.service.node.get_log().found_cluster(urls.0).await?;
+    Ok(SUCCESS)
+}
+
+/// Add a replica.
+#[utoipa::path(post, path = "/v1/cluster/members", tag = "admin", request_body = MemberRequest,
+    responses((status = OK, description = "The replica has caught up and votes", body = Success)))]
+async fn add_member(mut call: Call) -> HttpResult<Json<Success>> {
+    let MemberRequest { url } = call.parse_admin_body().await?;
+    tracing::info!(?url, "adding a member");
+    call.service.node.get_log().add_member(url).await?;
+    Ok(SUCCESS)
+}
+
+/// Exchange a replica for a new one in one step.
+#[utoipa::path(put, path = "/v1/cluster/members/{node_id}", tag = "admin", params(MemberPath),
+    request_body = MemberRequest,
+    responses((status = OK, description = "The new replica votes", body = Success)))]
+async fn replace_member(
+    PathParameter(node_id): PathParameter,
+    mut call: Call,
+) -> HttpResult<Json<Success>> {
+    let MemberRequest { url } = call.parse_admin_body().await?;
+    let replica = parse_node_id(&node_id)?;
+    tracing::info!(node_id, ?url, "replacing a member");
+    call.service
+        .node
+        .get_log()
+        .replace_member(replica, url)
+        .await?;
+    Ok(SUCCESS)
+}
+
+/// Remove a replica.
+#[utoipa::path(delete, path = "/v1/cluster/members/{node_id}", tag = "admin", params(MemberPath),
+    responses((status = OK, description = "The replica is removed", body = Success)))]
+async fn remove_member(
+    PathParameter(node_id): PathParameter,
+    mut call: Call,
+) -> HttpResult<Json<Success>> {
+    let NoFields {} = call.parse_admin_body().await?;
+    let replica = parse_node_id(&node_id)?;
+    tracing::info!(node_id, "removing a member");
+    call.service.node.get_log().remove_member(replica).await?;
+    Ok(SUCCESS)
+}
+
+/// Recover from a majority outage without the members that are still missing.
+///
+/// Writes that only those members hold are lost.
+#[utoipa::path(post, path = "/v1/cluster/proceed-without", tag = "admin",
+    request_body = ProceedRequest,
+    responses((status = OK, description = "A new epoch has begun", body = ProceedResponse)))]
+async fn proceed_without_members(mut call: Call) -> HttpResult<Json<ProceedResponse>> {
+    let ProceedRequest { node_ids } = call.parse_admin_body().await?;
+    let replicas = parse_node_ids(node_ids.0)?;
+    tracing::warn!(?replicas, "proceeding without members");
+    let epoch = call
+        .service
+        .node
+        .get_log()
+        .proceed_without(replicas)
+        .await?;
+    Ok(Json(ProceedResponse { epoch }))
+}
+
+/// Replace the node's injected faults.
+///
+/// Exists only on a node that was started with `--enable-fault-injection`.
+#[utoipa::path(put, path = "/v1/faults", tag = "admin", request_body = Faults,
+    responses((status = OK, description = "The faults are active", body = Success)))]
+async fn set_faults(mut call: Call) -> HttpResult<Json<Success>> {
+    let faults: Faults = call.parse_admin_body().await?;
+    let convert_delay = |milliseconds: u32| Duration::from_millis(milliseconds.into());
+    let log_faults = LogFaults {
+        blocked_inbound: parse_node_ids(MemberList::into_elements(faults.blocked_inbound))?,
+        blocked_outbound: parse_node_ids(MemberList::into_elements(faults.blocked_outbound))?,
+        peer_delay: convert_delay(faults.peer_delay_ms),
+        log_delivery_delay: convert_delay(faults.log_delay_ms),
+        clock_offset_ms: faults.clock_offset_ms,
+        is_disk_full: faults.is_disk_full,
+    };
+    let indexing_delay = convert_delay(faults.index_delay_ms);
+    call.service.node.set_faults(log_faults, indexing_delay);
+    Ok(SUCCESS)
+}

@@ -1,0 +1,149 @@
+//! Creating, describing and deleting collections.
+
+use serde::Serialize;
+use tidegate_proto as proto;
+use utoipa::{IntoParams, ToSchema};
+use utoipa_axum::routes;
+
+use super::ApiRouter;
+use super::call::{Call, PathParameter};
+use super::error::HttpResult;
+use super::openapi::{CollectionPath, Metric};
+use super::options::{
+    ReadReceipt, WriteResponse, convert_all, define_read_request, define_write_request,
+};
+
+pub(super) fn create_routes() -> ApiRouter {
+    ApiRouter::new()
+        .routes(routes!(list_collections))
+        .routes(routes!(
+            create_collection,
+            get_collection,
+            delete_collection
+        ))
+}
+
+define_write_request! {
+    struct CreateCollectionRequest {
+        /// The length of every vector.
+        #[schema(minimum = 1, maximum = 4096, example = 3)]
+        dimension: u32,
+        #[schema(value_type = Metric)]
+        metric: String,
+    }
+}
+
+define_write_request! {
+    #[derive(IntoParams)]
+    #[into_params(parameter_in = Query)]
+    struct WriteQuery {}
+}
+
+define_read_request! {
+    #[derive(IntoParams)]
+    #[into_params(parameter_in = Query)]
+    struct ReadQuery {}
+}
+
+#[derive(Serialize, ToSchema)]
+struct Collection {
+    name: String,
+    dimension: u32,
+    #[schema(value_type = Metric)]
+    metric: String,
+}
+
+impl From<proto::Collection> for Collection {
+    fn from(collection: proto::Collection) -> Self {
+        Self {
+            name: collection.name,
+            dimension: collection.dimension,
+            metric: collection.metric,
+        }
+    }
+}
+
+#[derive(Serialize, ToSchema)]
+struct GetCollectionResponse {
+    #[serde(flatten)]
+    collection: Collection,
+    #[serde(flatten)]
+    receipt: ReadReceipt,
+}
+
+impl From<proto::GetCollectionResponse> for GetCollectionResponse {
+    fn from(response: proto::GetCollectionResponse) -> Self {
+        Self {
+            collection: response.collection.unwrap_or_default().into(),
+            receipt: response.receipt.into(),
+        }
+    }
+}
+
+#[derive(Serialize, ToSchema)]
+struct ListCollectionsResponse {
+    collections: Vec<Collection>,
+    #[serde(flatten)]
+    receipt: ReadReceipt,
+}
+
+impl From<proto::ListCollectionsResponse> for ListCollectionsResponse {
+    fn from(response: proto::ListCollectionsResponse) -> Self {
+        Self {
+            collections: convert_all(response.collections),
+            receipt: response.receipt.into(),
+        }
+    }
+}
+
+/// Create a collection.
+///
+/// Repeating the request with the same settings succeeds. Other settings give `ALREADY_EXISTS`.
+#[utoipa::path(put, path = "/v1/collections/{name}", tag = "collections", params(CollectionPath),
+    request_body = CreateCollectionRequest,
+    responses((status = OK, description = "The collection exists", body = WriteResponse)))]
+async fn create_collection(PathParameter(collection): PathParameter, call: Call) -> HttpResult {
+    let convert = |mut body: CreateCollectionRequest| proto::CreateCollectionRequest {
+        options: body.take_options(),
+        collection,
+        dimension: body.dimension,
+        metric: body.metric,
+    };
+    call.execute_body::<_, _, WriteResponse>(convert).await
+}
+
+/// Delete a collection and its rows.
+#[utoipa::path(delete, path = "/v1/collections/{name}", tag = "collections",
+    params(CollectionPath, WriteQuery),
+    responses((status = OK, description = "The deletion is committed", body = WriteResponse)))]
+async fn delete_collection(PathParameter(collection): PathParameter, call: Call) -> HttpResult {
+    let convert = |mut query: WriteQuery| proto::DeleteCollectionRequest {
+        options: query.take_options(),
+        collection,
+    };
+    call.execute_query::<_, _, WriteResponse>(convert).await
+}
+
+/// Get the settings of a collection.
+#[utoipa::path(get, path = "/v1/collections/{name}", tag = "collections",
+    params(CollectionPath, ReadQuery),
+    responses((status = OK, description = "The settings", body = GetCollectionResponse)))]
+async fn get_collection(PathParameter(collection): PathParameter, call: Call) -> HttpResult {
+    let convert = |mut query: ReadQuery| proto::GetCollectionRequest {
+        options: query.take_options(),
+        collection,
+    };
+    call.execute_query::<_, _, GetCollectionResponse>(convert)
+        .await
+}
+
+/// List the collections.
+#[utoipa::path(get, path = "/v1/collections", tag = "collections", params(ReadQuery),
+    responses((status = OK, description = "The collections", body = ListCollectionsResponse)))]
+async fn list_collections(call: Call) -> HttpResult {
+    let convert = |mut query: ReadQuery| proto::ListCollectionsRequest {
+        options: query.take_options(),
+    };
+    call.execute_query::<_, _, ListCollectionsResponse>(convert)
+        .await
+}

@@ -1,0 +1,226 @@
+//! JSON and query string parsing with errors that name the field and the value, and the JSON
+//! forms of timestamps, attributes and bounded lists.
+
+use std::fmt;
+use std::marker::PhantomData;
+
+use axum::http::HeaderValue;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use serde::de::value::MapAccessDeserializer;
+use serde::de::{self, DeserializeOwned, IgnoredAny, MapAccess, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde_json::error::Category;
+use serde_json::value::RawValue;
+use tidegate_core::validation::quote;
+use tidegate_core::{Error, Result};
+use utoipa::ToSchema;
+
+/// Bytes on each side of a syntax error that its message repeats.
+const EXCERPT_RADIUS: usize = 16;
+/// Most characters of a parser's message, which may repeat a whole value.
+const MAX_MESSAGE_CHARACTERS: usize = 400;
+const RESPONSE_CAPACITY: usize = 2048;
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+
+/// Parses a request body, which must be a JSON object. An empty body stands for `{}`.
+pub(super) fn parse_body<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
+    let body = match body.strip_prefix(BYTE_ORDER_MARK).unwrap_or(body) {
+        b"" => b"{}",
+        body => body,
+    };
+    let error = match serde_json::from_slice(body) {
+        Ok(Object(value)) => return Ok(value),
+        Err(error) => error,
+    };
+    // Tracking the path slows parsing, so only a body that failed is parsed with it.
+    let mut deserializer = serde_json::Deserializer::from_slice(body);
+    let field = match serde_path_to_error::deserialize::<_, Object<T>>(&mut deserializer) {
+        Err(error) if error.path().iter().len() > 0 => error.path().to_string(),
+        _ => String::new(),
+    };
+    let field = match field.trim_end_matches(['.', '?']) {
+        "" => "request body",
+        field => field,
+    };
+    let mut message = format!(
+        "{field:.100}: {:.MAX_MESSAGE_CHARACTERS$}",
+        error.to_string()
+    );
+    if error.classify() != Category::Data {
+        message += &format!(", near {}", quote(&get_excerpt(body, &error)));
+    }
+    Err(Error::invalid_argument(message))
+}
+
+fn get_excerpt(body: &[u8], error: &serde_json::Error) -> String {
+    let mut lines = body.split(|byte| *byte == b'\n');
+    let line = lines
+        .nth(error.line().saturating_sub(1))
+        .unwrap_or_default();
+    let column = error.column().min(line.len());
+    let range = column.saturating_sub(EXCERPT_RADIUS)..line.len().min(column + EXCERPT_RADIUS);
+    String::from_utf8_lossy(&line[range]).into_owned()
+}
+
+/// Parses a query string.
+pub(super) fn parse_query<T: DeserializeOwned>(query: &str) -> Result<T> {
+    let pairs = form_urlencoded::parse(query.as_bytes());
+    serde_path_to_error::deserialize(serde_urlencoded::Deserializer::new(pairs)).map_err(|error| {
+        let name = error.path().to_string();
+        let value = { pairs }.find_map(|(key, value)| (key == name).then_some(value));
+        Error::invalid_argument(match value {
+            // The value of an unknown parameter could be a credential.
+            Some(value) if !error.inner().to_string().starts_with("unknown field") => {
+                format!(
+                    "query parameter {name}={}: {:.400}",
+                    quote(&value),
+                    error.inner().to_string()
+                )
+            }
+            _ => format!("query string: {:.400}", error.inner().to_string()),
+        })
+    })
+}
+
+pub(super) fn encode_json(value: &impl Serialize) -> Bytes {
+    let mut buffer = Vec::with_capacity(RESPONSE_CAPACITY);
+    serde_json::to_writer(&mut buffer, value).expect("response types always serialize");
+    buffer.push(b'\n');
+    buffer.into()
+}
+
+pub(super) fn create_json_response(body: Bytes) -> Response {
+    let mut response = Response::new(body.into());
+    let content_type = HeaderValue::from_static("application/json");
+    response.headers_mut().insert(CONTENT_TYPE, content_type);
+    response
+}
+
+/// A JSON response.
+pub(super) struct Json<T>(pub T);
+
+impl<T: Serialize> IntoResponse for Json<T> {
+    fn into_response(self) -> Response {
+        create_json_response(encode_json(&self.0))
+    }
+}
+
+/// A 64-bit hybrid logical clock value as a decimal string.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize, ToSchema)]
+#[serde(try_from = "String")]
+#[schema(value_type = String, pattern = "^[0-9]{1,20}$", example = "1886797248921600000")]
+pub struct Timestamp(pub u64);
+
+impl Serialize for Timestamp {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(&self.0)
+    }
+}
+
+impl TryFrom<String> for Timestamp {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        let create_error = |_| format!("expected a decimal timestamp, got {}", quote(&text));
+        text.parse().map(Self).map_err(create_error)
+    }
+}
+
+/// JSON text that passes through unparsed. The node validates it.
+#[derive(Serialize, Deserialize)]
+#[serde(transparent)]
+pub(super) struct RawJson(Box<RawValue>);
+
+impl RawJson {
+    /// Returns `None` for empty text, which is how protobuf messages leave out a value.
+    pub(super) fn from_text(text: String) -> Option<Self> {
+        if text.is_empty() {
+            return None;
+        }
+        let value = RawValue::from_string(text).expect("the node stores only valid JSON");
+        Some(Self(value))
+    }
+
+    /// Returns empty text for `None`.
+    pub(super) fn into_text(json: Option<Self>) -> String {
+        json.map_or_else(String::new, |json| Box::<str>::from(json.0).into())
+    }
+}
+
+/// A struct that must be written as a JSON object. serde would also accept an array of its fields.
+pub(super) struct Object<T>(pub T);
+
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for Object<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        struct ObjectVisitor<T>(PhantomData<T>);
+
+        impl<'de, T: Deserialize<'de>> Visitor<'de> for ObjectVisitor<T> {
+            type Value = Object<T>;
+
+            fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+                formatter.write_str("a JSON object")
+            }
+
+            fn visit_map<A: MapAccess<'de>>(self, map: A) -> Result<Object<T>, A::Error> {
+                T::deserialize(MapAccessDeserializer::new(map)).map(Object)
+            }
+        }
+
+        deserializer.deserialize_map(ObjectVisitor(PhantomData))
+    }
+}
+
+/// A list that is refused while it is parsed, so that excess elements are never allocated.
+pub(super) struct BoundedList<T, const LIMIT: usize>(pub Vec<T>);
+
+impl<T, const LIMIT: usize> BoundedList<T, LIMIT> {
+    /// Returns no elements for `None`.
+    pub(super) fn into_elements(list: Option<Self>) -> Vec<T> {
+        list.map(|list| list.0).unwrap_or_default()
+    }
+}
+
+impl<'de, T: Deserialize<'de>, const LIMIT: usize> Deserialize<'de> for BoundedList<T, LIMIT> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        struct ListVisitor<T, const LIMIT: usize>(PhantomData<T>);
+
+        impl<'de, T: Deserialize<'de>, const LIMIT: usize> Visitor<'de> for ListVisitor<T, LIMIT> {
+            type Value = Vec<T>;
+
+            fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+                formatter.write_str("an array")
+            }
+
+            fn visit_seq<A: SeqAccess<'de>>(self, mut sequence: A) -> Result<Vec<T>, A::Error> {
+                let mut elements = Vec::with_capacity(256 / size_of::<T>());
+                while elements.len() < LIMIT {
+                    match sequence.next_element()? {
+                        Some(element) => elements.push(element),
+                        None => return Ok(elements),
+                    }
+                }
+                let mut length = LIMIT;
+                while sequence.next_element::<IgnoredAny>()?.is_some() {
+                    length += 1;
+                }
+                if length == LIMIT {
+                    return Ok(elements);
+                }
+                Err(de::Error::custom(format_args!(
+                    "length must be at most the limit of {LIMIT}, got {length}"
+                )))
+            }
+        }
+
+        deserializer
+            .deserialize_seq(ListVisitor::<T, LIMIT>(PhantomData))
+            .map(Self)
+    }
+}
+
+/// The body or query string of an endpoint that takes none.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct NoFields {}

@@ -1,0 +1,66 @@
+//! The HTTP/JSON interface. Its OpenAPI document is generated from the handlers and their types.
+
+mod admin;
+mod call;
+mod collections;
+mod error;
+mod json;
+mod monitoring;
+mod openapi;
+mod options;
+mod rows;
+mod search;
+pub(crate) mod status;
+mod status_page;
+
+use std::sync::Arc;
+
+use axum::http::header::CONTENT_TYPE;
+use axum::http::{Method, StatusCode, Uri};
+use axum::routing::get;
+use bytes::Bytes;
+use tidegate_core::validation::quote;
+use tidegate_core::{Error, ErrorCode};
+use utoipa_axum::router::OpenApiRouter;
+
+pub(crate) use self::error::HttpError;
+use crate::service::Service;
+
+type ApiRouter = OpenApiRouter<Arc<Service>>;
+
+/// Returns the router of all HTTP endpoints.
+pub(crate) fn create_router(service: Arc<Service>) -> axum::Router {
+    let (router, document) = OpenApiRouter::with_openapi(openapi::create_document())
+        .merge(collections::create_routes())
+        .merge(rows::create_routes())
+        .merge(search::create_routes())
+        .merge(status::create_routes())
+        .merge(monitoring::create_routes())
+        .merge(admin::create_routes(service.is_fault_injection_enabled))
+        .split_for_parts();
+    let document = Bytes::from(openapi::finish_document(document));
+    let get_document = async move || ([(CONTENT_TYPE, "application/json")], document);
+    router
+        .route("/openapi.json", get(get_document))
+        .merge(status_page::create_routes())
+        .method_not_allowed_fallback(refuse_method)
+        .fallback(refuse_path)
+        .with_state(service)
+}
+
+async fn refuse_method(method: Method, uri: Uri) -> HttpError {
+    let message = format!(
+        "method {} is not allowed for path {}",
+        quote(method.as_str()),
+        quote(uri.path())
+    );
+    HttpError::from(Error::invalid_argument(message)).with_status(StatusCode::METHOD_NOT_ALLOWED)
+}
+
+async fn refuse_path(uri: Uri) -> HttpError {
+    let message = format!(
+        "path {} does not exist; /openapi.json lists the endpoints",
+        quote(uri.path())
+    );
+    Error::new(ErrorCode::NotFound, message).into()
+}

@@ -1,0 +1,69 @@
+//! Probes and metrics.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use serde::Serialize;
+use tidegate_core::{Error, ErrorCode, Timestamp, Watermark};
+use utoipa::ToSchema;
+use utoipa_axum::routes;
+
+use super::ApiRouter;
+use super::call::Call;
+use super::error::HttpResult;
+use super::json::Json;
+use crate::metrics::encode_metrics;
+use crate::service::Service;
+
+const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const READINESS_RETRY_AFTER_MS: u32 = 1000;
+
+pub(super) fn create_routes() -> ApiRouter {
+    ApiRouter::new()
+        .routes(routes!(check_health))
+        .routes(routes!(check_readiness))
+        .routes(routes!(get_metrics))
+}
+
+/// The response of a request that has no result.
+#[derive(Serialize, ToSchema)]
+pub(super) struct Success {
+    #[schema(example = "ok")]
+    status: &'static str,
+}
+
+pub(super) const SUCCESS: Json<Success> = Json(Success { status: "ok" });
+
+/// Check that the process is running.
+#[utoipa::path(get, path = "/healthz", tag = "monitoring", security(()),
+    responses((status = OK, description = "The process is running", body = Success)))]
+async fn check_health() -> Json<Success> {
+    SUCCESS
+}
+
+/// Check that the node is caught up and serves reads.
+#[utoipa::path(get, path = "/readyz", tag = "monitoring", security(()),
+    responses((status = OK, description = "The node serves reads", body = Success)))]
+async fn check_readiness(State(service): State<Arc<Service>>) -> HttpResult<Json<Success>> {
+    if service.is_ready() {
+        return Ok(SUCCESS);
+    }
+    let message = "the node is catching up, cut off or shutting down; see /v1/status";
+    Err(Error::new(ErrorCode::NotReady, message)
+        .with_watermark(Watermark(Timestamp(service.node.get_state().watermark)))
+        .with_retry_after_ms(READINESS_RETRY_AFTER_MS)
+        .into())
+}
+
+/// Get the node's Prometheus metrics.
+#[utoipa::path(get, path = "/metrics", tag = "monitoring",
+    responses((status = OK, description = "The metrics", body = String,
+        content_type = "application/openmetrics-text")))]
+async fn get_metrics(call: Call) -> impl IntoResponse {
+    (
+        [(CONTENT_TYPE, METRICS_CONTENT_TYPE)],
+        encode_metrics(&call.service),
+    )
+}

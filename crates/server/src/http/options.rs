@@ -1,0 +1,144 @@
+//! The fields that all reads share, and those that all writes share.
+//!
+//! `#[serde(flatten)]` can neither refuse unknown fields nor carry raw JSON, so macros add the
+//! shared fields to each request type.
+
+use serde::{Deserialize, Serialize};
+use tidegate_core::limits::{MAX_DIMENSION, MAX_IDS_PER_REQUEST};
+use tidegate_proto as proto;
+use utoipa::ToSchema;
+
+use super::json::{BoundedList, Timestamp};
+
+pub(super) type Vector = BoundedList<f32, MAX_DIMENSION>;
+pub(super) type RowList<T> = BoundedList<T, MAX_IDS_PER_REQUEST>;
+
+/// What a node does with a read that its indexes do not cover yet: `auto` (default) waits briefly
+/// or forwards, `wait` never forwards, and `fail` returns `NOT_READY` at once.
+#[derive(Clone, Copy, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub(super) enum OnLag {
+    Auto = proto::OnLag::Auto as isize,
+    Wait = proto::OnLag::Wait as isize,
+    Fail = proto::OnLag::Fail as isize,
+}
+
+/// `session` (default) covers the token. `strong` also covers every write that was acknowledged
+/// before the request began.
+#[derive(Clone, Copy, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub(super) enum Consistency {
+    Session = proto::Consistency::Session as isize,
+    Strong = proto::Consistency::Strong as isize,
+}
+
+/// Defines a request type with the given fields and the read options.
+macro_rules! define_read_request {
+    ($(#[$($attribute:tt)*])* struct $name:ident { $($fields:tt)* }) => {
+        #[derive(serde::Deserialize, utoipa::ToSchema)]
+        $(#[$($attribute)*])*
+        #[serde(deny_unknown_fields)]
+        struct $name {
+            $($fields)*
+            /// The session token of the latest response. The answer covers its timestamp.
+            #[schema(max_length = 512)]
+            token: Option<String>,
+            /// How long the read may wait for the watermark, in milliseconds. The default is 1000.
+            #[schema(maximum = 600_000)]
+            timeout_ms: Option<u32>,
+            on_lag: Option<$crate::http::options::OnLag>,
+            consistency: Option<$crate::http::options::Consistency>,
+            /// The greatest age of the state that answers, in milliseconds. The default is 5000.
+            #[schema(maximum = 4_294_967_295_u32)]
+            max_staleness_ms: Option<u32>,
+        }
+
+        impl $name {
+            fn take_options(&mut self) -> Option<tidegate_proto::ReadOptions> {
+                Some(tidegate_proto::ReadOptions {
+                    token: self.token.take().unwrap_or_default(),
+                    timeout_ms: self.timeout_ms,
+                    on_lag: self.on_lag.map_or(0, |value| value as i32),
+                    consistency: self.consistency.map_or(0, |value| value as i32),
+                    max_staleness_ms: self.max_staleness_ms,
+                    ..Default::default()
+                })
+            }
+        }
+    };
+}
+
+/// Defines a request type with the given fields and the write options.
+macro_rules! define_write_request {
+    ($(#[$($attribute:tt)*])* struct $name:ident { $($fields:tt)* }) => {
+        #[derive(serde::Deserialize, utoipa::ToSchema)]
+        $(#[$($attribute)*])*
+        #[serde(deny_unknown_fields)]
+        struct $name {
+            $($fields)*
+            /// The session token of the latest response. The returned token covers it.
+            #[schema(max_length = 512)]
+            token: Option<String>,
+            /// A UUIDv7. Copies of a write with one `request_id` apply at most once.
+            request_id: Option<String>,
+            /// How long to wait for the commit, in milliseconds. The default is 5000.
+            #[schema(maximum = 600_000)]
+            timeout_ms: Option<u32>,
+        }
+
+        impl $name {
+            fn take_options(&mut self) -> Option<tidegate_proto::WriteOptions> {
+                Some(tidegate_proto::WriteOptions {
+                    token: self.token.take().unwrap_or_default(),
+                    request_id: self.request_id.take().unwrap_or_default(),
+                    timeout_ms: self.timeout_ms,
+                })
+            }
+        }
+    };
+}
+
+pub(super) use {define_read_request, define_write_request};
+
+/// The snapshot from which a read was answered.
+#[derive(Serialize, ToSchema)]
+pub(super) struct ReadReceipt {
+    watermark: Timestamp,
+    /// The session token for the next request.
+    token: String,
+    /// The node whose gate admitted the read.
+    served_by: String,
+}
+
+impl From<Option<proto::ReadReceipt>> for ReadReceipt {
+    fn from(receipt: Option<proto::ReadReceipt>) -> Self {
+        let receipt = receipt.unwrap_or_default();
+        Self {
+            watermark: Timestamp(receipt.watermark),
+            token: receipt.token,
+            served_by: receipt.served_by,
+        }
+    }
+}
+
+/// The acknowledgement of a committed write.
+#[derive(Serialize, ToSchema)]
+pub(super) struct WriteResponse {
+    commit_timestamp: Timestamp,
+    /// The session token for the next request.
+    token: String,
+}
+
+impl From<proto::WriteResponse> for WriteResponse {
+    fn from(response: proto::WriteResponse) -> Self {
+        Self {
+            commit_timestamp: Timestamp(response.commit_timestamp),
+            token: response.token,
+        }
+    }
+}
+
+/// Converts each element of a list.
+pub(super) fn convert_all<T, U: From<T>>(elements: Vec<T>) -> Vec<U> {
+    elements.into_iter().map(U::from).collect()
+}

@@ -1,0 +1,167 @@
+//! The state of a node and of its cluster.
+
+use serde::{Deserialize, Serialize};
+use tidegate_proto as proto;
+use utoipa::ToSchema;
+use utoipa_axum::routes;
+
+use super::ApiRouter;
+use super::call::Call;
+use super::error::HttpResult;
+use super::json::{NoFields, Timestamp};
+use super::options::convert_all;
+
+pub(super) fn create_routes() -> ApiRouter {
+    ApiRouter::new().routes(routes!(get_status))
+}
+
+/// The response of `GET /v1/status`.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct NodeStatus {
+    /// The answering node.
+    pub node_id: String,
+    /// The node's failure domain.
+    pub zone: String,
+    /// Null until the node belongs to a cluster.
+    pub cluster_id: Option<String>,
+    /// Null if the node has not heard from a leader recently.
+    pub leader_id: Option<String>,
+    /// Whether the node counts toward elections and commits.
+    pub is_voter: bool,
+    /// Whether the node is caught up and serves reads.
+    pub is_ready: bool,
+    /// Why the node does not vote.
+    pub recovery_cause: Option<String>,
+    /// Null unless the node is catching up.
+    pub catch_up: Option<Progress>,
+    /// The newest commit in the node's row store.
+    pub applied_timestamp: Timestamp,
+    /// The lowest watermark of the node's indexes.
+    pub watermark: Timestamp,
+    /// The node's indexes.
+    pub indexes: Vec<IndexStatus>,
+    /// All members, the answering node included.
+    pub members: Vec<MemberStatus>,
+}
+
+/// One index of the answering node.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct IndexStatus {
+    /// The indexed collection.
+    pub collection: String,
+    /// The index's name within the collection.
+    pub name: String,
+    /// The timestamp through which the index reflects every commit.
+    pub watermark: Timestamp,
+    /// Applied rows that the index has yet to take.
+    pub backlog_rows: u64,
+    /// The memory that the index uses.
+    pub memory_bytes: u64,
+    /// Recall@10 of sampled searches against exact ones. Null until the index has been sampled.
+    pub sampled_recall: Option<f32>,
+}
+
+/// A long task that precedes readiness.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Progress {
+    /// `transfer` (counted in bytes), `replay` (in log entries) or `indexing` (in rows).
+    pub phase: String,
+    /// The units that are done.
+    pub completed: u64,
+    /// The units of the whole phase.
+    pub total: u64,
+    /// The time left at the rate so far.
+    pub remaining_ms: Option<u64>,
+}
+
+/// A member of the cluster, as the answering node last heard of it.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct MemberStatus {
+    /// The member's id.
+    pub node_id: String,
+    /// The member's advertised URL.
+    pub url: String,
+    /// The member's failure domain.
+    pub zone: String,
+    /// Whether the member counts toward elections and commits.
+    pub is_voter: bool,
+    /// Whether the member serves reads.
+    pub is_ready: bool,
+    /// The lowest watermark of the member's indexes.
+    pub watermark: Timestamp,
+    /// How far the member's watermark is behind a recently confirmed commit position.
+    pub lag_ms: u32,
+    /// The rate at which the member admits reads.
+    pub reads_per_second: u32,
+    /// The age of this information. Null if the member has sent no report.
+    pub report_age_ms: Option<u32>,
+}
+
+impl From<proto::StatusResponse> for NodeStatus {
+    fn from(status: proto::StatusResponse) -> Self {
+        Self {
+            node_id: status.node_id,
+            zone: status.zone,
+            cluster_id: status.cluster_id,
+            leader_id: status.leader_id,
+            is_voter: status.is_voter,
+            is_ready: status.is_ready,
+            recovery_cause: status.recovery_cause,
+            catch_up: status.catch_up.map(Progress::from),
+            applied_timestamp: Timestamp(status.applied_timestamp),
+            watermark: Timestamp(status.watermark),
+            indexes: convert_all(status.indexes),
+            members: convert_all(status.members),
+        }
+    }
+}
+
+impl From<proto::IndexStatus> for IndexStatus {
+    fn from(index: proto::IndexStatus) -> Self {
+        Self {
+            collection: index.collection,
+            name: index.name,
+            watermark: Timestamp(index.watermark),
+            backlog_rows: index.backlog_rows,
+            memory_bytes: index.memory_bytes,
+            sampled_recall: index.sampled_recall,
+        }
+    }
+}
+
+impl From<proto::Progress> for Progress {
+    fn from(progress: proto::Progress) -> Self {
+        Self {
+            phase: progress.phase,
+            completed: progress.completed,
+            total: progress.total,
+            remaining_ms: progress.remaining_ms,
+        }
+    }
+}
+
+impl From<proto::MemberStatus> for MemberStatus {
+    fn from(member: proto::MemberStatus) -> Self {
+        Self {
+            node_id: member.node_id,
+            url: member.url,
+            zone: member.zone,
+            is_voter: member.is_voter,
+            is_ready: member.is_ready,
+            watermark: Timestamp(member.watermark),
+            lag_ms: member.lag_ms,
+            reads_per_second: member.reads_per_second,
+            report_age_ms: member.report_age_ms,
+        }
+    }
+}
+
+/// Get the state of this node and of its cluster.
+///
+/// A node that is cut off from its peers still answers.
+#[utoipa::path(get, path = "/v1/status", tag = "monitoring",
+    responses((status = OK, description = "The status", body = NodeStatus)))]
+async fn get_status(call: Call) -> HttpResult {
+    let convert = |NoFields {}| proto::StatusRequest {};
+    call.execute_query::<_, _, NodeStatus>(convert).await
+}

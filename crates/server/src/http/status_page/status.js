@@ -1,0 +1,210 @@
+// Polls /v1/status and /metrics. Data reaches the page only as text nodes.
+
+const POLL_INTERVAL_MS = 1000;
+const REQUEST_TIMEOUT_MS = 3000;
+const RATE_SAMPLE_COUNT = 6;
+const UNREACHABLE_AGE_MS = 3000;
+const LAGGING_MS = 1000;
+const TIMESTAMP_COUNTER_BITS = 20n;
+const PROGRESS_UNITS = { transfer: "bytes", replay: "log entries", indexing: "rows" };
+
+class AuthenticationError extends Error {}
+
+const getElement = (id) => document.getElementById(id);
+const formatCount = (count) => Math.round(count).toLocaleString("en");
+const metricSamples = [];
+// Kept only in memory, so that it ends with the page.
+let apiKey = "";
+
+function createElement(tag, className, ...children) {
+  const element = document.createElement(tag);
+  element.className = className;
+  element.append(...children);
+  return element;
+}
+
+function formatDuration(milliseconds) {
+  if (milliseconds === null) return "–";
+  if (milliseconds >= 1000) return `${(milliseconds / 1000).toFixed(1)} s`;
+  return `${Number(milliseconds.toPrecision(2))} ms`;
+}
+
+function computeLagMs(newestTimestamp, watermark) {
+  if (watermark === "0") return null;
+  const difference = BigInt(newestTimestamp) - BigInt(watermark);
+  return Math.max(0, Number(difference >> TIMESTAMP_COUNTER_BITS));
+}
+
+async function fetchResource(path) {
+  const response = await fetch(path, {
+    headers: apiKey ? { Authorization: `Bearer ${apiKey}` } : {},
+    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+  });
+  if (response.status === 401) throw new AuthenticationError();
+  if (!response.ok) throw new Error((await response.json()).error.message);
+  return response;
+}
+
+function classifyMember(member) {
+  if (member.report_age_ms === null || member.report_age_ms > UNREACHABLE_AGE_MS) {
+    return ["failure", "unreachable"];
+  }
+  if (!member.is_voter) return ["warning", "recovering"];
+  if (!member.is_ready) return ["warning", "not ready"];
+  return member.lag_ms > LAGGING_MS ? ["warning", "lagging"] : ["ready", "ready"];
+}
+
+function createReplicaCard(member, leaderId) {
+  const [severity, state] = classifyMember(member);
+  const name = createElement("strong", "", member.node_id);
+  if (member.node_id === leaderId) name.append(createElement("span", "leader", "leader"));
+  const load = `lag ${formatDuration(member.lag_ms)} · ${formatCount(member.reads_per_second)} reads/s`;
+  return createElement(
+    "div",
+    `replica ${severity}`,
+    name,
+    createElement("span", "state", state),
+    createElement("small", "", member.url),
+    createElement("small", "", severity === "failure" ? "" : load),
+  );
+}
+
+function renderReplicas(status) {
+  const zones = [...new Set(status.members.map((member) => member.zone))].sort();
+  const createColumn = (zone) => {
+    const members = status.members.filter((member) => member.zone === zone);
+    const cards = members.map((member) => createReplicaCard(member, status.leader_id));
+    return createElement("div", "", createElement("h3", "", `Zone ${zone}`), ...cards);
+  };
+  getElement("zones").replaceChildren(...zones.map(createColumn));
+}
+
+function renderCatchUp(progress) {
+  getElement("catch-up").hidden = !progress;
+  if (!progress) return;
+  getElement("catch-up-bar").value = progress.completed / Math.max(progress.total, 1);
+  const counts = `${formatCount(progress.completed)} of ${formatCount(progress.total)}`;
+  const unit = PROGRESS_UNITS[progress.phase] ?? "";
+  const remaining = progress.remaining_ms ? `, ${formatDuration(progress.remaining_ms)} left` : "";
+  getElement("catch-up-text").textContent = `${progress.phase}: ${counts} ${unit}${remaining}`;
+}
+
+function renderIndexes(status) {
+  const createRow = (cells) =>
+    createElement("tr", "", ...cells.map((cell) => createElement("td", "", cell)));
+  const rows = status.indexes.map((index) => [
+    index.collection,
+    index.name,
+    formatDuration(computeLagMs(status.applied_timestamp, index.watermark)),
+    `${formatCount(index.backlog_rows)} rows`,
+    `${(index.memory_bytes / 2 ** 20).toFixed(1)} MiB`,
+    index.sampled_recall?.toFixed(3) ?? "–",
+  ]);
+  getElement("indexes").replaceChildren(...(rows.length ? rows : [["No collections"]]).map(createRow));
+}
+
+function parseMetrics(text) {
+  const values = new Map();
+  for (const line of text.split("\n").filter((line) => line.startsWith("tidegate_"))) {
+    const separator = line.lastIndexOf(" ");
+    values.set(line.slice(0, separator), Number(line.slice(separator + 1)));
+  }
+  return values;
+}
+
+/** Returns [series, increase per second] for each series whose text contains all `fragments`. */
+function computeRates(...fragments) {
+  const [oldest, newest] = [metricSamples[0], metricSamples.at(-1)];
+  const seconds = Math.max((newest.time - oldest.time) / 1000, Number.EPSILON);
+  return [...newest.values]
+    .filter(([series]) => fragments.every((fragment) => series.includes(fragment)))
+    .map(([series, value]) => [series, Math.max(0, value - (oldest.values.get(series) ?? 0)) / seconds]);
+}
+
+function formatRate(...fragments) {
+  const total = computeRates(...fragments).reduce((sum, [, rate]) => sum + rate, 0);
+  return total > 0 && total < 10 ? total.toFixed(1) : formatCount(total);
+}
+
+/** Interpolates within a histogram bucket, as Prometheus does. */
+function computeQuantileMs(operation, quantile) {
+  const buckets = computeRates("request_duration_seconds_bucket", `"${operation}"`);
+  const rank = quantile * buckets.at(-1)[1];
+  if (rank === 0) return null;
+  let [lowerBound, lowerRate] = [0, 0];
+  for (const [series, rate] of buckets) {
+    const upperBound = 1000 * Number(series.match(/le="([^"]+)"/)[1]);
+    if (!Number.isFinite(upperBound)) break;
+    if (rate >= rank) {
+      return lowerBound + ((upperBound - lowerBound) * (rank - lowerRate)) / (rate - lowerRate);
+    }
+    [lowerBound, lowerRate] = [upperBound, rate];
+  }
+  return lowerBound;
+}
+
+function renderTraffic(metricsText) {
+  metricSamples.push({ time: performance.now(), values: parseMetrics(metricsText) });
+  if (metricSamples.length > RATE_SAMPLE_COUNT) metricSamples.shift();
+  const figures = [
+    ["Searches/s", formatRate("request_duration_seconds_count", '"Search"')],
+    ["Search p50", formatDuration(computeQuantileMs("Search", 0.5))],
+    ["Search p99", formatDuration(computeQuantileMs("Search", 0.99))],
+    ["Writes/s", formatRate("request_duration_seconds_count", '"Write"')],
+    ["Write p99", formatDuration(computeQuantileMs("Write", 0.99))],
+    ["Waited/s", formatRate("gate_decisions_total", '"waited"')],
+    ["Forwarded/s", formatRate("gate_decisions_total", '"forwarded"')],
+    ["Errors/s", formatRate("request_errors_total")],
+  ];
+  const createFigure = ([name, value]) =>
+    createElement("div", "", createElement("dt", "", name), createElement("dd", "", value));
+  getElement("traffic").replaceChildren(...figures.map(createFigure));
+}
+
+function renderSummary(status) {
+  const readyCount = status.members.filter((member) => classifyMember(member)[0] === "ready").length;
+  getElement("summary").textContent =
+    `${status.node_id} · ${readyCount} of ${status.members.length} replicas ready · ` +
+    `leader ${status.leader_id ?? "unknown"} · cluster ${status.cluster_id ?? "not founded"}`;
+  for (const element of document.querySelectorAll(".node-id")) element.textContent = status.node_id;
+}
+
+function showAlert(message) {
+  getElement("alert").hidden = !message;
+  getElement("alert").textContent = message ?? "";
+}
+
+async function refreshPage() {
+  const content = getElement("content");
+  try {
+    const status = await (await fetchResource("v1/status")).json();
+    renderTraffic(await (await fetchResource("metrics")).text());
+    renderSummary(status);
+    renderCatchUp(status.catch_up);
+    renderReplicas(status);
+    renderIndexes(status);
+    showAlert(status.recovery_cause && `${status.node_id} does not vote: ${status.recovery_cause}`);
+    content.hidden = false;
+    content.classList.remove("stale");
+  } catch (error) {
+    content.classList.add("stale");
+    if (error instanceof AuthenticationError) {
+      getElement("summary").textContent = "This node requires an API key.";
+      getElement("key-form").hidden = false;
+      showAlert(apiKey && "The node refused that key.");
+      return;
+    }
+    showAlert(`The node does not answer (${error.message}). Retrying.`);
+  }
+  setTimeout(refreshPage, POLL_INTERVAL_MS);
+}
+
+getElement("key-form").addEventListener("submit", (event) => {
+  event.preventDefault();
+  apiKey = getElement("key").value.trim();
+  event.target.reset();
+  event.target.hidden = true;
+  refreshPage();
+});
+
+refreshPage();

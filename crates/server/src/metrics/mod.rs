@@ -1,0 +1,171 @@
+//! Prometheus metrics. Everything but the request metrics is sampled when it is scraped.
+
+mod requests;
+
+use std::sync::atomic::AtomicU64;
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::registry::Registry;
+use tidegate_core::Timestamp;
+use tidegate_node::NodeMetrics;
+use tidegate_proto::{IndexStatus, StatusResponse};
+
+pub(crate) use self::requests::RequestMetrics;
+use crate::service::Service;
+
+type Labels<const N: usize, Value = &'static str> = [(&'static str, Value); N];
+type GaugeFamily<L> = Family<L, Gauge<f64, AtomicU64>>;
+
+/// Returns all metrics in the OpenMetrics text format.
+pub(crate) fn encode_metrics(service: &Service) -> String {
+    let status = service.node.get_status();
+    let mut registry = Registry::with_prefix("tidegate");
+    service.metrics.register(&mut registry);
+    register_node_gauges(&mut registry, service, &status);
+    register_gate_metrics(&mut registry, service.node.get_metrics());
+    register_index_gauges(&mut registry, &status);
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &registry)
+        .expect("writing to a String cannot fail");
+    text
+}
+
+fn register_node_gauges(registry: &mut Registry, service: &Service, status: &StatusResponse) {
+    let log_status = service.node.get_log().get_status();
+    let own_member = status
+        .members
+        .iter()
+        .find(|member| member.node_id == status.node_id);
+    let is_leader = status.leader_id.as_ref() == Some(&status.node_id);
+    let gauges: [(&str, &str, f64); _] = [
+        (
+            "ready",
+            "1 if the node serves reads",
+            service.is_ready().into(),
+        ),
+        (
+            "voter",
+            "1 if the node counts toward elections and commits",
+            status.is_voter.into(),
+        ),
+        ("leader", "1 if the node is the leader", is_leader.into()),
+        (
+            "has_leader",
+            "1 if the node has heard from a leader recently",
+            status.leader_id.is_some().into(),
+        ),
+        ("term", "The Raft term", log_status.term as f64),
+        (
+            "members",
+            "Replicas in the cluster",
+            status.members.len() as f64,
+        ),
+        (
+            "watermark_lag_seconds",
+            "How far the lowest watermark is behind the cluster's commit position",
+            own_member.map_or(0.0, |member| f64::from(member.lag_ms) / 1e3),
+        ),
+        (
+            "log_unapplied_entries",
+            "Committed entries that the node has not applied",
+            log_status.unapplied_entry_count as f64,
+        ),
+        (
+            "log_size_bytes",
+            "Size of the retained log",
+            log_status.log_bytes as f64,
+        ),
+        (
+            "pending_write_bytes",
+            "Size of the writes that wait for their result",
+            log_status.pending_write_bytes as f64,
+        ),
+        (
+            "request_memory_bytes",
+            "Size of the large requests in progress",
+            service.budget.get_reserved_bytes() as f64,
+        ),
+        (
+            "active_io_threads",
+            "I/O threads that connections are assigned to",
+            service.pool.get_active_count() as f64,
+        ),
+    ];
+    for (name, help, value) in gauges {
+        registry.register(name, help, ConstGauge::new(value));
+    }
+}
+
+fn register_gate_metrics(registry: &mut Registry, metrics: NodeMetrics) {
+    let decisions = Family::<Labels<1>, Counter>::default();
+    for (decision, count) in [
+        ("served", metrics.reads_served),
+        ("waited", metrics.reads_waited),
+        ("forwarded", metrics.reads_forwarded),
+        ("not_ready", metrics.reads_refused),
+        ("shed", metrics.reads_shed),
+    ] {
+        decisions
+            .get_or_create(&[("decision", decision)])
+            .inc_by(count);
+    }
+    registry.register(
+        "gate_decisions",
+        "Reads by what the gate did with them",
+        decisions,
+    );
+
+    let queues = GaugeFamily::<Labels<1>>::default();
+    for (queue, length) in [
+        ("watermark", metrics.wait_queue_length),
+        ("worker", metrics.worker_queue_length),
+    ] {
+        queues.get_or_create(&[("queue", queue)]).set(length as f64);
+    }
+    registry.register(
+        "read_queue_length",
+        "Reads that wait for the watermark or for a worker",
+        queues,
+    );
+}
+
+fn register_index_gauges(registry: &mut Registry, status: &StatusResponse) {
+    let mut register = |name, help, get_value: &dyn Fn(&IndexStatus) -> Option<f64>| {
+        let family = GaugeFamily::<Labels<2, String>>::default();
+        for index in &status.indexes {
+            if let Some(value) = get_value(index) {
+                let collection = index.collection.clone();
+                let labels = [("collection", collection), ("index", index.name.clone())];
+                family.get_or_create(&labels).set(value);
+            }
+        }
+        registry.register(name, help, family);
+    };
+    let applied_timestamp = Timestamp(status.applied_timestamp);
+    register(
+        "index_watermark_lag_seconds",
+        "How far the index's watermark is behind the node's row store",
+        &|index| {
+            Some(
+                applied_timestamp
+                    .saturating_duration_since(Timestamp(index.watermark))
+                    .as_secs_f64(),
+            )
+        },
+    );
+    register(
+        "index_backlog_rows",
+        "Applied rows that the index has yet to take",
+        &|index| Some(index.backlog_rows as f64),
+    );
+    register("index_memory_bytes", "Memory of the index", &|index| {
+        Some(index.memory_bytes as f64)
+    });
+    register(
+        "index_sampled_recall",
+        "Recall@10 of sampled searches against exact ones",
+        &|index| index.sampled_recall.map(f64::from),
+    );
+}

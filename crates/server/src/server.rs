@@ -1,0 +1,112 @@
+//! Starts and stops a node together with its listener.
+
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use axum::http::Uri;
+use tidegate_node::{Node, NodeConfig};
+use tokio_util::task::{AbortOnDropHandle, TaskTracker};
+
+use crate::router::Router;
+use crate::security::{Credentials, OriginPolicy, TlsFiles};
+use crate::service::Service;
+use crate::transport::{Acceptor, ThreadPool, ThreadPoolGuard};
+
+/// How long requests in progress may take to finish during a shutdown.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
+/// Each I/O thread carries tens of thousands of requests a second.
+const MAX_IO_THREAD_COUNT: usize = 16;
+
+/// Settings of a [`Server`].
+pub struct ServerConfig {
+    /// Settings of the node. Its cluster secret and forwarding key come from `credentials`.
+    pub node: NodeConfig,
+    /// What clients and peers must present.
+    pub credentials: Credentials,
+    /// With these files, clients must use TLS.
+    pub tls: Option<TlsFiles>,
+    /// Adds `PUT /v1/faults`, which can make the node unavailable. Only tests should set it.
+    pub is_fault_injection_enabled: bool,
+}
+
+/// A running node and its listener.
+pub struct Server {
+    service: Arc<Service>,
+    connections: TaskTracker,
+    _acceptor: AbortOnDropHandle<()>,
+    _threads: ThreadPoolGuard,
+}
+
+impl Server {
+    /// Starts a node that serves `listener`.
+    ///
+    /// Fails if `listener` is reachable beyond loopback and clients or peers need no credentials.
+    pub async fn start(listener: TcpListener, mut config: ServerConfig) -> anyhow::Result<Self> {
+        let address = listener.local_addr()?;
+        config.credentials.check_listen_address(address)?;
+        if !address.ip().to_canonical().is_loopback() && config.tls.is_none() {
+            tracing::warn!("TLS is off: API keys, requests and forwarded reads are not encrypted");
+        }
+        let api_keys = config.credentials.apply_to(&mut config.node)?;
+        let tls = config
+            .tls
+            .as_ref()
+            .map(TlsFiles::load_acceptor)
+            .transpose()?;
+        let url = &config.node.member.url;
+        let advertised_url: Uri = url
+            .parse()
+            .with_context(|| format!("the advertised URL {url:?} is not valid"))?;
+        let origin_policy = OriginPolicy {
+            advertised_host: advertised_url.host().unwrap_or_default().to_owned(),
+            requires_api_key: !api_keys.is_empty(),
+        };
+        listener.set_nonblocking(true)?;
+        let listener = tokio::net::TcpListener::from_std(listener)?;
+        let (pool, threads) =
+            ThreadPool::start(config.node.thread_count.clamp(1, MAX_IO_THREAD_COUNT))?;
+
+        let service = Arc::new(Service {
+            node: Node::start(config.node).await?,
+            pool,
+            api_keys,
+            is_fault_injection_enabled: config.is_fault_injection_enabled,
+            budget: Default::default(),
+            metrics: Default::default(),
+            shutdown: Default::default(),
+        });
+        let connections = TaskTracker::new();
+        let acceptor = Arc::new(Acceptor {
+            router: Router::new(&service, origin_policy)?,
+            service: service.clone(),
+            tls,
+            connections: connections.clone(),
+        });
+        Ok(Self {
+            service,
+            connections,
+            _acceptor: AbortOnDropHandle::new(tokio::spawn(acceptor.run(listener))),
+            _threads: threads,
+        })
+    }
+
+    /// Returns the node.
+    pub fn get_node(&self) -> &Arc<Node> {
+        &self.service.node
+    }
+
+    /// Hands over leadership, finishes the requests in progress and stops the node.
+    pub async fn shutdown(self) {
+        self.service.node.get_log().hand_over_leadership().await;
+        self.connections.close();
+        self.service.shutdown.cancel();
+        let drained = tokio::time::timeout(DRAIN_TIMEOUT, self.connections.wait()).await;
+        if drained.is_err() {
+            let connection_count = self.connections.len();
+            tracing::info!(connection_count, "closing connections that are still open");
+        }
+        self.service.node.shutdown().await;
+    }
+}

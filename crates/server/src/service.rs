@@ -1,0 +1,84 @@
+//! The steps that every request takes, whichever protocol carried it.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use axum::http::HeaderMap;
+use axum::http::header::AUTHORIZATION;
+use bytes::Bytes;
+use prost::Message;
+use tidegate_core::{Error, Result};
+use tidegate_node::Node;
+use tidegate_proto::{request, response};
+use tokio_util::sync::CancellationToken;
+
+use crate::endpoint::{Endpoint, OperationKind};
+use crate::metrics::RequestMetrics;
+use crate::payload::{LARGE_PAYLOAD_BYTES, MemoryBudget, Payload};
+use crate::security::{ApiKeys, Role};
+use crate::transport::ThreadPool;
+
+/// The state that all connections share.
+pub(crate) struct Service {
+    pub node: Arc<Node>,
+    pub pool: Arc<ThreadPool>,
+    pub api_keys: ApiKeys,
+    pub is_fault_injection_enabled: bool,
+    pub budget: MemoryBudget,
+    pub metrics: RequestMetrics,
+    /// Cancelled when the server stops taking new requests.
+    pub shutdown: CancellationToken,
+}
+
+impl Service {
+    /// Returns the role of the caller that sent `headers`.
+    pub(crate) fn authenticate(&self, headers: &HeaderMap) -> Result<Role> {
+        let authorization = headers.get(AUTHORIZATION).map(|value| value.as_bytes());
+        self.api_keys.authenticate(authorization)
+    }
+
+    /// Reports whether a load balancer should send requests to this node.
+    pub(crate) fn is_ready(&self) -> bool {
+        self.node.is_ready() && !self.shutdown.is_cancelled()
+    }
+
+    /// Authorizes, runs and measures one request.
+    pub(crate) async fn execute(&self, role: Role, body: Option<request::Body>) -> response::Body {
+        let (Some(kind), Some(body)) = (OperationKind::from_body(body.as_ref()), body) else {
+            let error = Error::invalid_argument("body must be an operation that this node knows");
+            return response::Body::Error(error.into());
+        };
+        let started_at = Instant::now();
+        let response = match role.authorize(kind.get_role()) {
+            Ok(()) => self.node.execute(body).await,
+            Err(error) => response::Body::Error(error.into()),
+        };
+        self.metrics.record(kind, &response, started_at.elapsed());
+        response
+    }
+
+    /// Decodes `payload`, runs the request and encodes its response. Large requests and responses
+    /// are handled on the compute pool.
+    pub(crate) async fn execute_payload<E: Endpoint>(
+        self: Arc<Self>,
+        role: Role,
+        payload: Payload,
+        decode: impl FnOnce(&[u8]) -> Result<E> + Send + 'static,
+        encode: impl FnOnce(E::Response) -> Bytes + Send + 'static,
+    ) -> Result<Bytes> {
+        let pool = payload.is_large().then(|| self.pool.clone());
+        let run = async move {
+            let request = decode(payload.as_slice())?;
+            let _reservation = payload.into_reservation();
+            let response = E::unwrap_response(self.execute(role, Some(request.into_body())).await)?;
+            if response.encoded_len() > LARGE_PAYLOAD_BYTES {
+                return Ok(self.pool.spawn_compute(async { encode(response) }).await);
+            }
+            Ok(encode(response))
+        };
+        match pool {
+            Some(pool) => pool.spawn_compute(run).await,
+            None => run.await,
+        }
+    }
+}

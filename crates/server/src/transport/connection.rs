@@ -1,0 +1,179 @@
+//! Accepts connections, and tells the protocols apart by their first byte.
+
+use std::convert::Infallible;
+use std::io;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::http::{Request, Version};
+use futures::FutureExt;
+use hyper::body::Incoming;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::server::conn::auto::Builder;
+use tidegate_core::Error;
+use tidegate_log::PEER_PREAMBLE;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::timeout;
+use tokio_rustls::TlsAcceptor;
+use tokio_util::task::TaskTracker;
+
+use super::executor::InlineExecutor;
+use super::linger::LingeringBody;
+use super::socket::MigratingSocket;
+use crate::router::Router;
+use crate::service::Service;
+
+/// The content type of the record that starts a TLS handshake.
+const TLS_HANDSHAKE_BYTE: u8 = 0x16;
+/// Bounds each step before a connection's first request, and the wait for each HTTP/1.1 request.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(60);
+/// Further client connections are closed, which keeps file descriptors for peers and storage.
+const MAX_CONNECTION_COUNT: usize = 50_000;
+const MAX_HEADER_BYTES: usize = 64 << 10;
+const MAX_CONCURRENT_STREAMS: u32 = 1024;
+const STREAM_WINDOW_BYTES: u32 = 4 << 20;
+const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
+const MAX_HTTP2_FRAME_BYTES: u32 = 256 << 10;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// Serves the connections of one listener.
+pub(crate) struct Acceptor {
+    pub service: Arc<Service>,
+    pub router: Router,
+    pub tls: Option<TlsAcceptor>,
+    /// Tracks client connections. Closing it refuses new ones; peers are still accepted.
+    pub connections: TaskTracker,
+}
+
+impl Acceptor {
+    /// Accepts connections until it is cancelled.
+    pub(crate) async fn run(self: Arc<Self>, listener: TcpListener) {
+        loop {
+            match listener.accept().await {
+                Ok((stream, address)) => {
+                    let acceptor = self.clone();
+                    tokio::spawn(async move {
+                        if let Err(error) = acceptor.dispatch_connection(stream).await {
+                            tracing::debug!(%address, %error, "connection failed");
+                        }
+                    });
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                }
+            }
+        }
+    }
+
+    async fn dispatch_connection(self: Arc<Self>, stream: TcpStream) -> io::Result<()> {
+        stream.set_nodelay(true)?;
+        let mut first_byte = [0];
+        if timeout(IDLE_TIMEOUT, stream.peek(&mut first_byte)).await?? == 0 {
+            return Ok(());
+        }
+        if first_byte == [PEER_PREAMBLE] {
+            self.service
+                .node
+                .get_log()
+                .accept_peer_connection(stream.into_std()?);
+            return Ok(());
+        }
+        if self.connections.is_closed() || self.connections.len() >= MAX_CONNECTION_COUNT {
+            return Err(io::ErrorKind::ConnectionRefused.into());
+        }
+        let is_tls = first_byte == [TLS_HANDSHAKE_BYTE];
+        let connection = self
+            .clone()
+            .serve_client(MigratingSocket::new(stream), is_tls);
+        let connection = self.connections.track_future(connection).map(|result| {
+            if let Err(error) = result {
+                tracing::debug!(%error, "client connection failed");
+            }
+        });
+        self.service.pool.spawn_connection(connection.boxed());
+        Ok(())
+    }
+
+    async fn serve_client(
+        self: Arc<Self>,
+        socket: MigratingSocket,
+        is_tls: bool,
+    ) -> io::Result<()> {
+        match (&self.tls, is_tls) {
+            (Some(tls), true) => {
+                let stream = timeout(IDLE_TIMEOUT, tls.accept(socket)).await??;
+                self.serve_http(stream, None).await
+            }
+            (Some(_), false) => {
+                let error = Error::invalid_argument("this node requires TLS: use an https:// URL");
+                self.serve_http(socket, Some(error)).await
+            }
+            (None, true) => Err(io::Error::other("the client started TLS, which is off")),
+            (None, false) => self.serve_http(socket, None).await,
+        }
+    }
+
+    /// Serves HTTP/1.1 or HTTP/2 on `stream`. With a `refusal`, every request gets that error.
+    async fn serve_http<S>(self: Arc<Self>, stream: S, refusal: Option<Error>) -> io::Result<()>
+    where
+        S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    {
+        let has_request = AtomicBool::new(false);
+        let handler = service_fn(|request: Request<Incoming>| {
+            has_request.store(true, Ordering::Relaxed);
+            let request = match request.version() {
+                Version::HTTP_2 => request.map(Body::new),
+                _ => request.map(|body| Body::new(LingeringBody::new(body))),
+            };
+            let response = self.router.route(request, refusal.clone());
+            response.map(Ok::<_, Infallible>)
+        });
+        let executor = InlineExecutor::default();
+        let builder = create_builder(executor.clone());
+        let connection = async {
+            let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), handler));
+            let never_used = async {
+                tokio::time::sleep(IDLE_TIMEOUT).await;
+                if has_request.load(Ordering::Relaxed) {
+                    std::future::pending().await
+                }
+            };
+            // A child token has its own lock, so connections do not contend on each poll.
+            let shutdown = self.service.shutdown.child_token();
+            tokio::select! {
+                biased;
+                result = &mut connection => return result,
+                () = never_used => return Ok(()),
+                () = shutdown.cancelled() => {}
+            }
+            connection.as_mut().graceful_shutdown();
+            connection.await
+        };
+        executor.run(connection).await.map_err(io::Error::other)
+    }
+}
+
+fn create_builder(executor: InlineExecutor) -> Builder<InlineExecutor> {
+    let mut builder = Builder::new(executor);
+    builder
+        .http1()
+        .timer(TokioTimer::new())
+        .header_read_timeout(IDLE_TIMEOUT)
+        .max_buf_size(MAX_HEADER_BYTES);
+    builder
+        .http2()
+        .timer(TokioTimer::new())
+        .keep_alive_interval(KEEP_ALIVE_INTERVAL)
+        .max_concurrent_streams(MAX_CONCURRENT_STREAMS)
+        .max_frame_size(MAX_HTTP2_FRAME_BYTES)
+        .initial_stream_window_size(STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
+    builder
+}

@@ -1,0 +1,10 @@
+//! Sockets and threads: one port for HTTP/1.1, HTTP/2, TLS and the peer protocol.
+
+mod connection;
+mod executor;
+mod linger;
+mod pool;
+mod socket;
+
+pub(crate) use connection::Acceptor;
+pub(crate) use pool::{ThreadPool, ThreadPoolGuard};

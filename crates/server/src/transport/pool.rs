@@ -1,0 +1,236 @@
+//! The threads that serve client connections.
+//!
+//! Waking a thread costs about as much as a search, so connections are packed onto as few I/O
+//! threads as the load needs. Each I/O thread runs a single-threaded runtime. Connection `n`
+//! belongs to thread `n % active_count`, and moves when `active_count` changes. Large payloads
+//! would occupy an I/O thread for long, so they are handled on a work-stealing runtime, the compute pool.
+
+use std::cell::Cell;
+use std::future::{Future, poll_fn};
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::task::Poll;
+use std::time::{Duration, Instant};
+
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::oneshot;
+use tokio_util::task::AbortOnDropHandle;
+
+/// The period over which thread utilization is measured.
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+/// Above this utilization a thread is saturated, and more threads become active.
+const SATURATED_UTILIZATION: f64 = 0.85;
+/// A thread is deactivated if the others would then stay below this mean utilization.
+const PACKED_UTILIZATION: f64 = 0.7;
+
+thread_local! {
+    static CURRENT_THREAD_INDEX: Cell<Option<usize>> = const { Cell::new(None) };
+}
+
+/// Returns the index of the calling I/O thread, or `None` on any other thread.
+pub(super) fn get_current_thread_index() -> Option<usize> {
+    CURRENT_THREAD_INDEX.get()
+}
+
+struct UtilizationSample {
+    taken_at: Instant,
+    busy_durations: Vec<Duration>,
+}
+
+/// The I/O threads and the compute pool.
+pub(crate) struct ThreadPool {
+    io_threads: Vec<Handle>,
+    compute_handle: Handle,
+    active_count: AtomicUsize,
+    connection_count: AtomicUsize,
+    last_sample: Mutex<UtilizationSample>,
+}
+
+/// Stops the threads of a [`ThreadPool`], and cancels their tasks, when dropped.
+pub(crate) struct ThreadPoolGuard {
+    _stop_senders: Vec<oneshot::Sender<()>>,
+}
+
+impl ThreadPool {
+    /// Starts `thread_count` I/O threads and as many compute threads.
+    pub(crate) fn start(thread_count: usize) -> io::Result<(Arc<Self>, ThreadPoolGuard)> {
+        let mut stop_senders = Vec::new();
+        let mut start_runtime = |builder: &mut Builder, name: String, index: Option<usize>| {
+            let runtime = builder.enable_all().build()?;
+            let handle = runtime.handle().clone();
+            let (stop_sender, stop_receiver) = oneshot::channel::<()>();
+            stop_senders.push(stop_sender);
+            std::thread::Builder::new().name(name).spawn(move || {
+                CURRENT_THREAD_INDEX.set(index);
+                runtime.block_on(stop_receiver).ok();
+            })?;
+            io::Result::Ok(handle)
+        };
+
+        let mut io_threads = Vec::new();
+        for index in 0..thread_count {
+            let mut builder = Builder::new_current_thread();
+            io_threads.push(start_runtime(
+                &mut builder,
+                format!("io-{index}"),
+                Some(index),
+            )?);
+        }
+        let compute_handle = start_runtime(
+            Builder::new_multi_thread()
+                .worker_threads(thread_count)
+                .thread_name("compute"),
+            "compute-owner".to_owned(),
+            None,
+        )?;
+        let pool = Self {
+            io_threads,
+            compute_handle,
+            active_count: AtomicUsize::new(1),
+            connection_count: AtomicUsize::new(0),
+            last_sample: Mutex::new(UtilizationSample {
+                taken_at: Instant::now(),
+                busy_durations: vec![Duration::ZERO; thread_count],
+            }),
+        };
+        let guard = ThreadPoolGuard {
+            _stop_senders: stop_senders,
+        };
+        Ok((Arc::new(pool), guard))
+    }
+
+    /// Runs `connection` to completion on the I/O threads.
+    pub(crate) fn spawn_connection(self: &Arc<Self>, connection: BoxFuture<'static, ()>) {
+        let connection_number = self.connection_count.fetch_add(1, Ordering::Relaxed);
+        self.clone()
+            .assign_connection(connection_number, connection);
+    }
+
+    /// Starts `future` on the compute pool. Dropping the result cancels it.
+    pub(crate) fn spawn_compute<F>(&self, future: F) -> impl Future<Output = F::Output> + use<F>
+    where
+        F: Future<Output: Send> + Send + 'static,
+    {
+        let task = AbortOnDropHandle::new(self.compute_handle.spawn(future));
+        async move {
+            match task.await {
+                Ok(output) => output,
+                Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+                // The pool is stopping, which also cancels the caller.
+                Err(_) => std::future::pending().await,
+            }
+        }
+    }
+
+    /// Returns the number of I/O threads that connections are assigned to.
+    pub(crate) fn get_active_count(&self) -> usize {
+        self.active_count.load(Ordering::Relaxed)
+    }
+
+    fn assign_connection(
+        self: Arc<Self>,
+        connection_number: usize,
+        mut connection: BoxFuture<'static, ()>,
+    ) {
+        let thread_index = connection_number % self.get_active_count();
+        let handle = self.io_threads[thread_index].clone();
+        handle.spawn(async move {
+            let is_finished = poll_fn(|context| {
+                self.update_active_count();
+                if connection_number % self.get_active_count() != thread_index {
+                    return Poll::Ready(false);
+                }
+                connection.as_mut().poll(context).map(|()| true)
+            })
+            .await;
+            if !is_finished {
+                self.assign_connection(connection_number, connection);
+            }
+        });
+    }
+
+    /// Runs as part of serving connections, so that an idle node needs no timer.
+    fn update_active_count(&self) {
+        let Some(mut sample) = self.last_sample.try_lock() else {
+            return;
+        };
+        let elapsed = sample.taken_at.elapsed();
+        if elapsed < SAMPLE_INTERVAL {
+            return;
+        }
+        sample.taken_at += elapsed;
+        let mut utilizations = Vec::with_capacity(self.io_threads.len());
+        for (thread, previous) in self.io_threads.iter().zip(&mut sample.busy_durations) {
+            let busy_duration = thread.metrics().worker_total_busy_duration(0);
+            let utilization = (busy_duration - *previous).div_duration_f64(elapsed);
+            *previous = busy_duration;
+            utilizations.push(utilization);
+        }
+        let active_count = choose_active_count(self.get_active_count(), &utilizations);
+        self.active_count.store(active_count, Ordering::Relaxed);
+    }
+}
+
+/// Doubles the active threads when one is saturated, and releases one when the rest have room.
+fn choose_active_count(active_count: usize, utilizations: &[f64]) -> usize {
+    let maximum = utilizations.iter().copied().fold(0.0, f64::max);
+    let total: f64 = utilizations.iter().sum();
+    if maximum > SATURATED_UTILIZATION {
+        (active_count * 2).min(utilizations.len())
+    } else if total < PACKED_UTILIZATION * (active_count - 1) as f64 {
+        active_count - 1
+    } else {
+        active_count
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::{TcpListener, TcpStream};
+
+    use super::*;
+    use crate::transport::socket::MigratingSocket;
+
+    #[test]
+    fn active_count_follows_utilization() {
+        assert_eq!(choose_active_count(1, &[0.0, 0.0, 0.0]), 1);
+        assert_eq!(choose_active_count(1, &[0.8, 0.0, 0.0]), 1);
+        assert_eq!(choose_active_count(1, &[1.0, 0.0, 0.0]), 2);
+        assert_eq!(choose_active_count(2, &[1.0, 0.1, 0.0]), 3);
+        assert_eq!(choose_active_count(2, &[0.5, 0.5, 0.0]), 2);
+        assert_eq!(choose_active_count(3, &[0.3, 0.3, 0.3]), 2);
+    }
+
+    #[tokio::test]
+    async fn connection_keeps_its_byte_stream_across_migrations() {
+        let (pool, _guard) = ThreadPool::start(2).unwrap();
+        // Holding the sample disables automatic changes of `active_count`.
+        std::mem::forget(pool.last_sample.lock());
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut client = TcpStream::connect(listener.local_addr().unwrap())
+            .await
+            .unwrap();
+        let mut socket = MigratingSocket::new(listener.accept().await.unwrap().0);
+        let echo = async move {
+            while let Ok(byte) = socket.read_u8().await {
+                let thread_index = get_current_thread_index().unwrap() as u8;
+                socket.write_all(&[byte, thread_index]).await.unwrap();
+            }
+        };
+        pool.clone().assign_connection(1, Box::pin(echo));
+
+        let mut thread_indexes = std::collections::HashSet::new();
+        for byte in 0..200 {
+            let active_count = 1 + usize::from(byte / 4 % 2);
+            pool.active_count.store(active_count, Ordering::Relaxed);
+            client.write_u8(byte).await.unwrap();
+            assert_eq!(client.read_u8().await.unwrap(), byte);
+            thread_indexes.insert(client.read_u8().await.unwrap());
+        }
+        assert_eq!(thread_indexes.len(), 2);
+    }
+}

@@ -1,0 +1,242 @@
+//! Each HTTP endpoint with valid input.
+
+use reqwest::Method;
+use serde_json::json;
+use uuid::Uuid;
+
+use crate::harness::*;
+
+#[tokio::test]
+async fn collections_are_created_listed_and_deleted() {
+    let node = TestNode::start().await;
+    let same = json!({"dimension": 2, "metric": "cosine"});
+    node.send(Method::PUT, NOTES, same).await.expect_success();
+    let other = json!({"dimension": 3, "metric": "cosine"});
+    node.send(Method::PUT, NOTES, &other)
+        .await
+        .expect_error(409, "ALREADY_EXISTS", &["notes"]);
+
+    let created = node
+        .send(Method::PUT, "/v1/collections/caf%C3%A9%201", other)
+        .await
+        .expect_success();
+    let token = created["token"].as_str().unwrap();
+    let path = format!("/v1/collections/caf%C3%A9%201?token={token}&on_lag=wait&timeout_ms=9000");
+    let collection = node.get(&path).await.expect_success();
+    assert_eq!(collection["name"], "café 1");
+    assert_eq!(
+        (&collection["dimension"], &collection["metric"]),
+        (&json!(3), &json!("cosine"))
+    );
+    assert!(
+        parse_timestamp(&collection["watermark"]) >= parse_timestamp(&created["commit_timestamp"])
+    );
+
+    let path = format!("{NOTES}?token={token}&request_id={}", Uuid::now_v7());
+    let deleted = node.send(Method::DELETE, &path, "").await.expect_success();
+    let repeated = node.send(Method::DELETE, &path, "").await.expect_success();
+    assert_eq!(repeated["commit_timestamp"], deleted["commit_timestamp"]);
+
+    let token = deleted["token"].as_str().unwrap();
+    let error = node
+        .get(&format!("{NOTES}?token={token}"))
+        .await
+        .expect_error(404, "NOT_FOUND", &["notes"]);
+    assert!(parse_timestamp(&error["watermark"]) >= parse_timestamp(&deleted["commit_timestamp"]));
+    let list = node
+        .get("/v1/collections?consistency=strong&max_staleness_ms=4000")
+        .await
+        .expect_success();
+    assert_eq!(list["collections"].as_array().unwrap().len(), 1);
+    assert_eq!(list["collections"][0]["name"], "café 1");
+}
+
+#[tokio::test]
+async fn rows_are_written_searched_read_and_deleted() {
+    let node = TestNode::start().await;
+    let attributes = json!({"team": "billing", "created": 17, "nested": {"text": "\"é\n"}});
+    let upserts = json!([
+        {"id": "a", "vector": [0.1, 0.0], "attributes": attributes},
+        {"id": "b", "vector": [3, 4]},
+        {"id": "c", "vector": [0, 1], "attributes": null},
+    ]);
+    let written = node
+        .post(WRITE, json!({"upserts": upserts}))
+        .await
+        .expect_success();
+    let token = &written["token"];
+
+    let found = node
+        .post(SEARCH, json!({"vector": [2, 0], "k": 10, "token": token}))
+        .await
+        .expect_success();
+    assert_eq!(get_ids(&found["hits"]), ["a", "b", "c"]);
+    assert!((found["hits"][1]["score"].as_f64().unwrap() - 0.6).abs() < 1e-6);
+    assert_eq!(found["hits"][0]["attributes"], attributes);
+    assert_eq!(found["hits"][1]["attributes"], json!({}));
+    assert_eq!(
+        found["hits"][0]["commit_timestamp"],
+        written["commit_timestamp"]
+    );
+    assert_eq!(found["served_by"], "r0");
+    assert!(parse_timestamp(&found["watermark"]) >= parse_timestamp(&written["commit_timestamp"]));
+
+    let query = json!({
+        "vector": [0, 1], "k": 10, "filter": {"created": {"$gte": 17}}, "exact": true,
+        "include_attributes": false, "token": found["token"],
+    });
+    let found = node.post(SEARCH, query).await.expect_success();
+    assert_eq!(get_ids(&found["hits"]), ["a"]);
+    assert_eq!(found["hits"][0].get("attributes"), None);
+
+    let deleted = node
+        .post(WRITE, json!({"deletes": ["b", "absent"], "token": token}))
+        .await
+        .expect_success();
+    let read = node
+        .post(GET, json!({"ids": ["b", "a"], "token": deleted["token"]}))
+        .await
+        .expect_success();
+    let expected = json!([{
+        "id": "a", "vector": [0.1, 0.0], "attributes": attributes,
+        "commit_timestamp": written["commit_timestamp"],
+    }]);
+    assert_eq!(read["rows"], expected);
+    assert_eq!(read["served_by"], "r0");
+}
+
+#[tokio::test]
+async fn scores_follow_the_metric() {
+    let node = TestNode::start().await;
+    for (metric, expected) in [("dot", json!(["far", 18.0])), ("l2", json!(["near", 1.0]))] {
+        let path = format!("/v1/collections/{metric}");
+        node.send(
+            Method::PUT,
+            &path,
+            json!({"dimension": 2, "metric": metric}),
+        )
+        .await
+        .expect_success();
+        let upserts = json!([{"id": "near", "vector": [1, 0]}, {"id": "far", "vector": [9, 0]}]);
+        let written = node
+            .post(&format!("{path}/write"), json!({"upserts": upserts}))
+            .await
+            .expect_success();
+        let query = json!({"vector": [2, 0], "k": 1, "token": written["token"]});
+        let found = node
+            .post(&format!("{path}/search"), query)
+            .await
+            .expect_success();
+        assert_eq!(
+            json!([found["hits"][0]["id"], found["hits"][0]["score"]]),
+            expected
+        );
+    }
+}
+
+#[tokio::test]
+async fn repeated_request_id_returns_the_first_result() {
+    let node = TestNode::start().await;
+    let write = json!({"upserts": [{"id": "a", "vector": [1, 0]}], "request_id": Uuid::now_v7().to_string()});
+    let first = node.post(WRITE, &write).await.expect_success();
+    node.post(WRITE, json!({"deletes": ["a"]}))
+        .await
+        .expect_success();
+    let second = node.post(WRITE, &write).await.expect_success();
+    assert_eq!(second["commit_timestamp"], first["commit_timestamp"]);
+    node.assert_no_rows().await;
+}
+
+#[tokio::test]
+async fn status_and_probes_describe_the_node() {
+    let node = TestNode::start().await;
+    node.assert_no_rows().await;
+    let status = node.get("/v1/status").await.expect_success();
+    assert_eq!(
+        (&status["node_id"], &status["leader_id"]),
+        (&json!("r0"), &json!("r0"))
+    );
+    assert_eq!(
+        (&status["is_voter"], &status["is_ready"]),
+        (&json!(true), &json!(true))
+    );
+    assert!(parse_timestamp(&status["applied_timestamp"]) > 0);
+    let index = &status["indexes"][0];
+    assert_eq!(index["collection"], "notes");
+    assert!(index["name"].is_string() && parse_timestamp(&index["watermark"]) > 0);
+    node.get("/healthz").await.expect_success();
+    node.get("/readyz").await.expect_success();
+}
+
+#[tokio::test]
+async fn metrics_count_requests_and_escape_collection_names() {
+    let node = TestNode::start().await;
+    let settings = json!({"dimension": 2, "metric": "l2"});
+    node.send(Method::PUT, "/v1/collections/a%22b%5C", settings)
+        .await
+        .expect_success();
+    node.assert_no_rows().await;
+    node.post(SEARCH, json!({"vector": [1], "k": 1}))
+        .await
+        .expect_invalid(&[]);
+    let response = node
+        .create_request(Method::GET, "/metrics")
+        .send()
+        .await
+        .unwrap();
+    let metrics = response.text().await.unwrap();
+    for line in [
+        "tidegate_ready 1",
+        r#"tidegate_request_duration_seconds_count{operation="Search"} 2"#,
+        r#"tidegate_request_errors_total{operation="Search",code="INVALID_ARGUMENT"} 1"#,
+        r#"tidegate_index_watermark_lag_seconds{collection="a\"b\\""#,
+    ] {
+        assert!(metrics.contains(line), "{line} is not in:\n{metrics}");
+    }
+}
+
+#[tokio::test]
+async fn alert_rules_use_only_exported_metrics() {
+    let node = TestNode::start().await;
+    node.assert_no_rows().await;
+    let response = node
+        .create_request(Method::GET, "/metrics")
+        .send()
+        .await
+        .unwrap();
+    let metrics = response.text().await.unwrap();
+    let rules = include_str!("../../../../deploy/alerts.yml");
+    let words = rules.split(|character: char| !character.is_alphanumeric() && character != '_');
+    // Series without samples are absent until the first error or the first sampled search.
+    let lazy_names = [
+        "tidegate_request_errors_total",
+        "tidegate_index_sampled_recall",
+    ];
+    for name in words.filter(|word| word.starts_with("tidegate_") && !lazy_names.contains(word)) {
+        assert!(metrics.contains(name), "{name}");
+    }
+}
+
+#[tokio::test]
+async fn openapi_document_has_no_dangling_reference() {
+    let node = TestNode::start().await;
+    let document = node.get("/openapi.json").await.expect_success();
+    assert!(document["paths"]["/v1/collections/{name}/search"]["post"].is_object());
+    let text = document.to_string();
+    for reference in text.split(r##""$ref":"#"##).skip(1) {
+        let pointer = reference.split('"').next().unwrap();
+        assert!(document.pointer(pointer).is_some(), "{pointer}");
+    }
+}
+
+#[tokio::test]
+async fn json_is_also_served_over_http2() {
+    let node = TestNode::start().await;
+    let client = reqwest::Client::builder()
+        .no_proxy()
+        .tls_certs_only([])
+        .http2_prior_knowledge();
+    let request = client.build().unwrap().post(format!("{}{WRITE}", node.url));
+    let reply = Reply::receive(request.json(&json!({"deletes": ["a"]}))).await;
+    assert!(parse_timestamp(&reply.expect_success()["commit_timestamp"]) > 0);
+}

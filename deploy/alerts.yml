@@ -1,0 +1,62 @@
+# Prometheus alert rules. They expect every node in a scrape job named "tidegate", and one cluster
+# in that job. docs/operations.md says what to do about each alert.
+groups:
+  - name: tidegate
+    rules:
+      - alert: TidegateNodeDown
+        expr: up{job="tidegate"} == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+
+      - alert: TidegateNoLeader
+        expr: max(tidegate_leader) == 0
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: The cluster has no leader, so it accepts no writes.
+
+      - alert: TidegateQuorumAtRisk
+        expr: sum(tidegate_voter) <= floor(max(tidegate_members) / 2) + 1 and sum(tidegate_voter) < max(tidegate_members)
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Only {{ $value }} replicas vote. One more failure stops writes."
+
+      - alert: TidegateNodeNotReady
+        expr: tidegate_ready == 0 or tidegate_voter == 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has not caught up."
+
+      - alert: TidegateWatermarkLag
+        expr: tidegate_watermark_lag_seconds > 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is {{ $value | humanizeDuration }} behind the log."
+
+      - alert: TidegateSearchLatency
+        expr: histogram_quantile(0.99, sum by (le) (rate(tidegate_request_duration_seconds_bucket{operation="Search"}[5m]))) > 0.05
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Search p99 is {{ $value | humanizeDuration }}."
+
+      - alert: TidegateRequestFailures
+        expr: >
+          sum(rate(tidegate_request_errors_total{code=~"NOT_READY|OVERLOADED|UNAVAILABLE|OUTCOME_UNKNOWN"}[5m]))
+          / sum(rate(tidegate_request_duration_seconds_count[5m])) > 0.001
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of requests fail on the server's side."
+
+      - alert: TidegateLowRecall
+        expr: tidegate_index_sampled_recall < 0.93
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "Sampled recall of {{ $labels.collection }} on {{ $labels.instance }} is {{ $value }}."
