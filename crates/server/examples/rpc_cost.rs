@@ -12,7 +12,9 @@ use futures::future::try_join_all;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use serde_json::json;
-use tidegate_client::{Client, ClientOptions, Connection, ConnectionOptions, CredentialArgs, Metric, open_channel};
+use tidegate_client::{
+    Client, ClientOptions, Connection, ConnectionOptions, CredentialArgs, Metric, open_channel,
+};
 use tidegate_proto::tidegate_client::TidegateClient;
 use tidegate_proto::{ReadOptions, SearchRequest, Upsert};
 use tokio::runtime::Handle;
@@ -65,17 +67,27 @@ struct Searcher {
 }
 
 impl Searcher {
-    fn connect(url: &str, protocol: Protocol, search: &SearchRequest, options: &ConnectionOptions) -> anyhow::Result<Arc<Self>> {
+    fn connect(
+        url: &str,
+        protocol: Protocol,
+        search: &SearchRequest,
+        options: &ConnectionOptions,
+    ) -> anyhow::Result<Arc<Self>> {
         let transport = match protocol {
             Protocol::Stream => Transport::Stream(Connection::new(url, options)?),
             Protocol::Unary => Transport::Unary(TidegateClient::new(open_channel(url, options)?)),
             Protocol::Http => {
                 let authority = options.ca_certificate_pem.as_deref().unwrap_or_default();
                 let authority = reqwest::Certificate::from_pem_bundle(authority)?;
-                let client = reqwest::Client::builder().no_proxy().http1_only().tls_certs_only(authority);
+                let client = reqwest::Client::builder()
+                    .no_proxy()
+                    .http1_only()
+                    .tls_certs_only(authority);
                 let token = search.options.as_ref().map(|options| &options.token);
                 let body = json!({"vector": search.vector, "k": search.k, "token": token});
-                let request = client.build()?.post(format!("{url}/v1/collections/{COLLECTION}/search"));
+                let request = client
+                    .build()?
+                    .post(format!("{url}/v1/collections/{COLLECTION}/search"));
                 // `Value` prints each float32 with the digits of a float64, as Python does.
                 let request = request.json(&body);
                 Transport::Http(match &options.api_key {
@@ -84,7 +96,11 @@ impl Searcher {
                 })
             }
         };
-        Ok(Arc::new(Self { transport, search: search.clone(), options: options.clone() }))
+        Ok(Arc::new(Self {
+            transport,
+            search: search.clone(),
+            options: options.clone(),
+        }))
     }
 
     /// Returns the latency.
@@ -95,7 +111,9 @@ impl Searcher {
             Transport::Unary(client) => {
                 let mut request = tonic::Request::new(self.search.clone());
                 if let Some(authorization) = self.options.get_authorization()? {
-                    request.metadata_mut().insert("authorization", authorization);
+                    request
+                        .metadata_mut()
+                        .insert("authorization", authorization);
                 }
                 client.clone().search(request).await?;
             }
@@ -109,7 +127,11 @@ impl Searcher {
 }
 
 /// Returns the latency of each search.
-async fn run_load(searchers: &[Arc<Searcher>], rate: f64, duration: Duration) -> anyhow::Result<Vec<Duration>> {
+async fn run_load(
+    searchers: &[Arc<Searcher>],
+    rate: f64,
+    duration: Duration,
+) -> anyhow::Result<Vec<Duration>> {
     let deadline = Instant::now() + duration;
     if rate == 0.0 {
         let tasks = searchers.iter().cloned().map(|searcher| {
@@ -142,7 +164,11 @@ fn read_cpu_time(pid: u32) -> anyhow::Result<Duration> {
     let mut nanoseconds = 0;
     for thread in std::fs::read_dir(format!("/proc/{pid}/task"))? {
         let statistics = std::fs::read_to_string(thread?.path().join("schedstat"))?;
-        nanoseconds += statistics.split(' ').next().unwrap_or_default().parse::<u64>()?;
+        nanoseconds += statistics
+            .split(' ')
+            .next()
+            .unwrap_or_default()
+            .parse::<u64>()?;
     }
     Ok(Duration::from_nanos(nanoseconds))
 }
@@ -151,13 +177,19 @@ fn read_cpu_time(pid: u32) -> anyhow::Result<Duration> {
 async fn prepare_search(url: &str, connection: ConnectionOptions) -> anyhow::Result<SearchRequest> {
     let mut random = StdRng::seed_from_u64(0);
     let mut create_vector = || (0..DIMENSION).map(|_| random.random()).collect();
-    let options = ClientOptions { connection, ..Default::default() };
+    let options = ClientOptions {
+        connection,
+        ..Default::default()
+    };
     let session = Client::connect([url], options).await?.create_session();
-    session.create_collection(COLLECTION, DIMENSION, Metric::Cosine).await?;
+    session
+        .create_collection(COLLECTION, DIMENSION, Metric::Cosine)
+        .await?;
     let create_upsert = |row| Upsert {
         id: format!("ticket-{row}"),
         vector: create_vector(),
-        attributes: json!({"team": "billing", "created": 1_700_000 + row, "open": true}).to_string(),
+        attributes: json!({"team": "billing", "created": 1_700_000 + row, "open": true})
+            .to_string(),
     };
     let upserts = (0..ROW_COUNT).map(create_upsert).collect();
     let token = session.upsert(COLLECTION, upserts).await?.token;
@@ -165,7 +197,10 @@ async fn prepare_search(url: &str, connection: ConnectionOptions) -> anyhow::Res
         collection: COLLECTION.to_owned(),
         vector: create_vector(),
         k: ROW_COUNT,
-        options: Some(ReadOptions { token, ..Default::default() }),
+        options: Some(ReadOptions {
+            token,
+            ..Default::default()
+        }),
         ..Default::default()
     })
 }
@@ -173,16 +208,21 @@ async fn prepare_search(url: &str, connection: ConnectionOptions) -> anyhow::Res
 #[tokio::main(worker_threads = 2)]
 async fn main() -> anyhow::Result<()> {
     #[expect(deprecated, reason = "the server uses the same provider")]
-    rustls::crypto::ring::default_provider().install_default().ok();
+    rustls::crypto::ring::default_provider()
+        .install_default()
+        .ok();
     let args = Args::parse();
     let options = args.credentials.load_options()?;
     let search = prepare_search(&args.url, options.clone()).await?;
     for protocol in args.protocol {
         let connect = |_| Searcher::connect(&args.url, protocol, &search, &options);
-        let searchers: Vec<_> = (0..args.connections).map(connect).collect::<Result<_, _>>()?;
+        let searchers: Vec<_> = (0..args.connections)
+            .map(connect)
+            .collect::<Result<_, _>>()?;
         run_load(&searchers, args.rate, WARMUP).await?;
         let cpu_time_before = read_cpu_time(args.pid)?;
-        let mut latencies = run_load(&searchers, args.rate, Duration::from_secs(args.seconds)).await?;
+        let mut latencies =
+            run_load(&searchers, args.rate, Duration::from_secs(args.seconds)).await?;
         let cpu_time = read_cpu_time(args.pid)?.saturating_sub(cpu_time_before);
         latencies.sort();
         let count = latencies.len();
