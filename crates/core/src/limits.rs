@@ -14,6 +14,10 @@ pub const MAX_ATTRIBUTES_BYTES: usize = 64 << 10;
 pub const MAX_IDS_PER_REQUEST: usize = 10_000;
 /// Largest request body or gRPC request, in bytes.
 pub const MAX_REQUEST_BYTES: usize = 32 << 20;
+/// Largest total size of the rows or hits in one response, in bytes.
+pub const MAX_RESPONSE_BYTES: usize = 256 << 20;
+/// Most searches in one batch.
+pub const MAX_BATCH_SEARCHES: usize = 256;
 /// Deepest nesting of a filter.
 pub const MAX_FILTER_DEPTH: usize = 16;
 /// Longest session token, in bytes.
@@ -28,6 +32,8 @@ pub const MIN_COSINE_COMPONENT: f32 = 1e-15;
 /// Largest `timeout_ms`.
 pub const MAX_TIMEOUT_MS: u32 = 600_000;
 
+/// `limit` of a scan that sets none.
+pub const DEFAULT_SCAN_LIMIT: u32 = 100;
 /// `timeout_ms` of a read that sets none.
 pub const DEFAULT_READ_TIMEOUT_MS: u32 = 1000;
 /// `timeout_ms` of a write that sets none.

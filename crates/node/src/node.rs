@@ -58,12 +58,16 @@ impl Node {
         use request::Body;
         match request {
             Body::Search(request) => self.execute_read(request).await,
+            Body::BatchSearch(request) => self.execute_read(request).await,
+            Body::Count(request) => self.execute_read(request).await,
+            Body::Scan(request) => self.execute_read(request).await,
             Body::Get(request) => self.execute_read(request).await,
             Body::GetCollection(request) => self.execute_read(request).await,
             Body::ListCollections(request) => self.execute_read(request).await,
             Body::Write(request) => self.execute_write(request).await,
             Body::CreateCollection(request) => self.execute_write(request).await,
             Body::DeleteCollection(request) => self.execute_write(request).await,
+            Body::RebuildIndex(request) => self.execute_write(request).await,
             Body::Status(_) => response::Body::Status(self.get_status()),
         }
     }

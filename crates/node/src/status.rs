@@ -94,6 +94,7 @@ impl Node {
                 .get_cluster_identity()
                 .map(|identity| format!("{:016x}", identity.cluster_id)),
             watermark,
+            index_inserted_rows: engine_status.inserted_rows,
             recovery_cause: log_status.recovery_cause.as_ref().map(ToString::to_string),
             catch_up: describe_catch_up(&log_status, engine_status.catch_up, is_ready),
         }

@@ -89,9 +89,13 @@ macro_rules! implement_write_operation {
 
 implement_operation!(StatusRequest as Status => StatusResponse as Status);
 implement_read_operation!(Search: SearchRequest => SearchResponse);
+implement_read_operation!(BatchSearch: BatchSearchRequest => BatchSearchResponse);
+implement_read_operation!(Count: CountRequest => CountResponse);
+implement_read_operation!(Scan: ScanRequest => ScanResponse);
 implement_read_operation!(Get: GetRequest => GetResponse);
 implement_read_operation!(GetCollection: GetCollectionRequest => GetCollectionResponse);
 implement_read_operation!(ListCollections: ListCollectionsRequest => ListCollectionsResponse);
 implement_write_operation!(Write: WriteRequest);
 implement_write_operation!(CreateCollection: CreateCollectionRequest);
 implement_write_operation!(DeleteCollection: DeleteCollectionRequest);
+implement_write_operation!(RebuildIndex: RebuildIndexRequest);

@@ -78,13 +78,17 @@ macro_rules! define_operations {
 
 define_operations! {
     Search(SearchRequest) requires Read;
+    BatchSearch(BatchSearchRequest) requires Read;
     Get(GetRequest) requires Read;
+    Count(CountRequest) requires Read;
+    Scan(ScanRequest) requires Read;
     GetCollection(GetCollectionRequest) requires Read;
     ListCollections(ListCollectionsRequest) requires Read;
     Status(StatusRequest) requires Read;
     Write(WriteRequest) requires Write;
     CreateCollection(CreateCollectionRequest) requires Write;
     DeleteCollection(DeleteCollectionRequest) requires Write;
+    RebuildIndex(RebuildIndexRequest) requires Admin;
 }
 
 #[cfg(test)]

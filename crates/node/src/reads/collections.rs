@@ -15,6 +15,7 @@ fn build_collection(info: CollectionInfo<'_>) -> Collection {
         name: info.name.to_owned(),
         dimension: info.settings.dimension as u32,
         metric: info.settings.metric.to_string(),
+        index: info.index_kind.to_string(),
     }
 }
 

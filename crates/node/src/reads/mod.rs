@@ -7,7 +7,9 @@ mod search;
 use std::time::Duration;
 
 use smallvec::SmallVec;
+use tidegate_core::limits::MAX_RESPONSE_BYTES;
 use tidegate_core::{Error, ErrorCode, Result, RowKey, SessionToken, Watermark};
+use tidegate_filter::Filter;
 use tidegate_index::{ReadTarget, ReadView};
 use tidegate_proto::{ReadOperation, ReadReceipt};
 
@@ -37,6 +39,27 @@ pub trait LocalRead: ReadOperation {
         view: &ReadView,
         own_rows: &[RowKey],
     ) -> Result<Self::Response>;
+}
+
+/// Counts the payload of a response, so that no request can exhaust the node's memory.
+#[derive(Default)]
+struct ResponseSize(usize);
+
+impl ResponseSize {
+    fn add(&mut self, byte_count: usize) -> Result<()> {
+        self.0 += byte_count;
+        if self.0 > MAX_RESPONSE_BYTES {
+            return Err(Error::invalid_argument(format!(
+                "the response would exceed the limit of {MAX_RESPONSE_BYTES} bytes; request fewer rows"
+            )));
+        }
+        Ok(())
+    }
+}
+
+/// Parses a `filter`. Empty text stands for no filter.
+pub(crate) fn parse_filter(json: &str) -> Result<Option<Filter>> {
+    (!json.is_empty()).then(|| Filter::parse(json)).transpose()
 }
 
 impl Node {

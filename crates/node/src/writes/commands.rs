@@ -6,16 +6,21 @@ use std::borrow::Cow;
 use std::collections::HashSet;
 
 use smallvec::SmallVec;
-use tidegate_core::command::{Operation, Upsert, Write};
+use tidegate_core::command::{
+    AttributeUpdate, Condition, ConditionalWrite, Operation, Upsert, Write,
+};
 use tidegate_core::limits::{MAX_DIMENSION, MAX_IDS_PER_REQUEST, MAX_OWN_ROWS};
 use tidegate_core::validation::{
     normalize_attributes, quote, validate_collection_name, validate_id, validate_range,
     validate_vector,
 };
-use tidegate_core::{CollectionSettings, Command, Error, Result, RowKey};
-use tidegate_proto::{CreateCollectionRequest, DeleteCollectionRequest, WriteRequest};
+use tidegate_core::{CollectionSettings, Command, Error, Result, RowKey, Timestamp};
+use tidegate_proto::{
+    CreateCollectionRequest, DeleteCollectionRequest, RebuildIndexRequest, WriteRequest,
+};
 
 use super::LogWrite;
+use crate::reads::parse_filter;
 
 fn encode<'a>(
     request_id: Option<[u8; 16]>,
@@ -53,9 +58,19 @@ impl LogWrite for DeleteCollectionRequest {
     }
 }
 
+impl LogWrite for RebuildIndexRequest {
+    fn encode_command(&self, request_id: Option<[u8; 16]>) -> Result<Vec<u8>> {
+        let kind = (!self.index.is_empty())
+            .then(|| self.index.parse())
+            .transpose()?;
+        encode(request_id, &self.collection, Operation::SetIndexKind(kind))
+    }
+}
+
 impl LogWrite for WriteRequest {
     fn encode_command(&self, request_id: Option<[u8; 16]>) -> Result<Vec<u8>> {
         validate_ids(self)?;
+        let has_delete_filter = parse_filter(&self.delete_filter)?.is_some();
         let mut attributes: SmallVec<[Cow<'_, str>; 1]> =
             SmallVec::with_capacity(self.upserts.len());
         for (index, upsert) in self.upserts.iter().enumerate() {
@@ -65,46 +80,83 @@ impl LogWrite for WriteRequest {
                 &upsert.attributes,
             )?);
         }
-        let upserts = self.upserts.iter().zip(&attributes);
+        for (index, update) in self.updates.iter().enumerate() {
+            attributes.push(normalize_attributes(
+                format_args!("updates[{index}].attributes"),
+                &update.attributes,
+            )?);
+        }
+        let (upsert_attributes, update_attributes) = attributes.split_at(self.upserts.len());
+
+        let upserts = self.upserts.iter().zip(upsert_attributes);
         let write = Write {
             upserts: upserts
                 .map(|(upsert, attributes)| Upsert::new(&upsert.id, &upsert.vector, attributes))
                 .collect(),
             deletes: self.deletes.iter().map(String::as_str).collect(),
         };
-        encode(request_id, &self.collection, Operation::Write(write))
+        if self.updates.is_empty() && self.conditions.is_empty() && !has_delete_filter {
+            return encode(request_id, &self.collection, Operation::Write(write));
+        }
+        let updates = self.updates.iter().zip(update_attributes);
+        let conditions = self.conditions.iter().map(|condition| Condition {
+            id: &condition.id,
+            commit_timestamp: Timestamp(condition.commit_timestamp),
+        });
+        let write = ConditionalWrite {
+            write,
+            updates: updates
+                .map(|(update, attributes)| AttributeUpdate {
+                    id: &update.id,
+                    attributes,
+                })
+                .collect(),
+            conditions: conditions.collect(),
+            delete_filter: has_delete_filter.then_some(&self.delete_filter),
+        };
+        encode(
+            request_id,
+            &self.collection,
+            Operation::ConditionalWrite(write),
+        )
     }
 
     fn get_own_rows(&self) -> SmallVec<[RowKey; 2]> {
-        self.upserts
-            .iter()
-            .rev()
+        let updated = self.updates.iter().map(|update| &update.id);
+        let ids = updated.chain(self.upserts.iter().map(|upsert| &upsert.id));
+        ids.rev()
             .take(MAX_OWN_ROWS)
-            .map(|upsert| RowKey::from_id(&upsert.id))
+            .map(|id| RowKey::from_id(id))
             .collect()
     }
 }
 
-/// Checks the number of ids, their lengths, and that none is named twice.
+/// Checks the number of ids, their lengths, and that no row is changed twice.
 fn validate_ids(request: &WriteRequest) -> Result<()> {
-    let id_count = request.upserts.len() + request.deletes.len();
+    let id_count = request.upserts.len() + request.deletes.len() + request.updates.len();
     validate_range(
-        "number of ids (upserts plus deletes)",
+        "number of ids (upserts plus deletes plus updates)",
         id_count,
         0,
         MAX_IDS_PER_REQUEST,
     )?;
     let mut seen = (id_count > 1).then(|| HashSet::with_capacity(id_count));
-    let upserts = request.upserts.iter().map(|upsert| upsert.id.as_str());
-    let upserts = upserts
+    let upserts = request
+        .upserts
+        .iter()
         .enumerate()
-        .map(|(index, id)| ("upserts", index, ".id", id));
+        .map(|(index, upsert)| ("upserts", index, ".id", &upsert.id));
     let deletes = request
         .deletes
         .iter()
         .enumerate()
-        .map(|(index, id)| ("deletes", index, "", id.as_str()));
-    for (list, index, suffix, id) in upserts.chain(deletes) {
+        .map(|(index, id)| ("deletes", index, "", id));
+    let updates = request
+        .updates
+        .iter()
+        .enumerate()
+        .map(|(index, update)| ("updates", index, ".id", &update.id));
+    for (list, index, suffix, id) in upserts.chain(deletes).chain(updates) {
         validate_id(format_args!("{list}[{index}]{suffix}"), id)?;
         if seen.as_mut().is_some_and(|seen| !seen.insert(id)) {
             return Err(Error::invalid_argument(format!(
@@ -113,5 +165,14 @@ fn validate_ids(request: &WriteRequest) -> Result<()> {
             )));
         }
     }
-    Ok(())
+    validate_range(
+        "number of conditions",
+        request.conditions.len(),
+        0,
+        MAX_IDS_PER_REQUEST,
+    )?;
+    let mut conditions = request.conditions.iter().enumerate();
+    conditions.try_for_each(|(index, condition)| {
+        validate_id(format_args!("conditions[{index}].id"), &condition.id)
+    })
 }
