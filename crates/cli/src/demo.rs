@@ -140,7 +140,7 @@ async fn run_steps(cluster: &mut LocalCluster) -> anyhow::Result<()> {
     cluster.send_signal(paused_index, Signal::CONT)?;
     let response = search(&session, paused_id, &LOGIN_NOTE).await?;
     check_response(&response, commit, &LOGIN_NOTE, true)?;
-    println!("  {paused_id} held the search until its watermark had reached the token.");
+    println!("  {paused_id} answers only once its watermark has reached the token.");
     Ok(())
 }
 

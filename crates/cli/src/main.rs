@@ -5,6 +5,7 @@ mod cluster;
 mod demo;
 mod member;
 mod process;
+mod rebuild;
 mod serve;
 mod status;
 
@@ -37,6 +38,8 @@ enum Command {
     Member(member::MemberCommand),
     /// Show members, roles, watermarks, lag and catch-up progress
     Status(status::StatusArgs),
+    /// Rebuild a collection's vector index online, or change its kind
+    Rebuild(rebuild::RebuildArgs),
     /// Load rows, run the main job against a cluster and check the answers
     Bench(Box<tidegate_bench::BenchArgs>),
     /// Inject faults into a temporary cluster under load and check every promise
@@ -51,6 +54,7 @@ fn main() -> ExitCode {
         Command::Cluster(command) => run_async(cluster::run(command)),
         Command::Member(command) => run_async(member::run(command)),
         Command::Status(args) => run_async(status::run(args)),
+        Command::Rebuild(args) => run_async(rebuild::run(args)),
         Command::Bench(args) => tidegate_bench::run(*args),
         Command::Check(args) => tidegate_check::run(*args),
     };

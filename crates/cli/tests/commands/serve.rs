@@ -26,6 +26,14 @@ async fn single_node_locks_its_directory_and_keeps_rows_across_restarts() {
     wait_until_ready(&url);
     let token = save_note(&connect(&url, Default::default()).await).await;
 
+    expect_success(&mut create_command(&format!(
+        "rebuild notes --index graph --url {url}"
+    )));
+    expect_failure(
+        &mut create_command(&format!("rebuild absent --url {url}")),
+        "NOT_FOUND",
+    );
+
     let mut second = create_command("serve --listen 127.0.0.1:0 --data-dir data");
     expect_failure(second.current_dir(&directory), "in use by another process");
     let mut second = create_command(&format!("serve --listen 127.0.0.1:{port} --data-dir other"));

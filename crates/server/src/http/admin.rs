@@ -12,7 +12,7 @@ use utoipa_axum::routes;
 use super::ApiRouter;
 use super::call::{Call, PathParameter};
 use super::error::HttpResult;
-use super::json::{BoundedList, Json, NoFields};
+use super::json::{BoundedList, Json};
 use super::monitoring::{SUCCESS, Success};
 
 const MAX_MEMBER_COUNT: usize = 1000;
@@ -147,7 +147,7 @@ async fn remove_member(
     PathParameter(node_id): PathParameter,
     mut call: Call,
 ) -> HttpResult<Json<Success>> {
-    let NoFields {} = call.parse_admin_body().await?;
+    call.check_admin_request().await?;
     let replica = parse_node_id(&node_id)?;
     tracing::info!(node_id, "removing a member");
     call.service.node.get_log().remove_member(replica).await?;

@@ -89,7 +89,7 @@ impl Call {
         self.role.authorize(E::KIND.get_role())?;
         let request = convert(parse_query(self.uri.query().unwrap_or_default())?);
         let payload = self.read_payload().await?;
-        self.execute::<E, R>(payload, |body| parse_body(body).map(|NoFields {}| request))
+        self.execute::<E, R>(payload, |body| check_no_body(body).map(|()| request))
             .await
     }
 
@@ -97,6 +97,12 @@ impl Call {
     pub(super) async fn parse_admin_body<B: DeserializeOwned>(&mut self) -> HttpResult<B> {
         let payload = self.accept_payload(Role::Admin).await?;
         Ok(parse_body(payload.as_slice())?)
+    }
+
+    /// Checks an administrator's request that takes no body.
+    pub(super) async fn check_admin_request(&mut self) -> HttpResult<()> {
+        let payload = self.accept_payload(Role::Admin).await?;
+        Ok(check_no_body(payload.as_slice())?)
     }
 
     async fn execute<E: Endpoint, R: From<E::Response> + Serialize>(
@@ -143,5 +149,12 @@ impl Call {
         };
         let result = tokio::time::timeout(PAYLOAD_TIMEOUT, read).await;
         result.map_err(|_| create_timeout_error())?
+    }
+}
+
+fn check_no_body(body: &[u8]) -> Result<(), Error> {
+    match body {
+        b"" => Ok(()),
+        _ => parse_body(body).map(|NoFields {}| ()),
     }
 }

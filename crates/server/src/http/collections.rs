@@ -8,7 +8,8 @@ use utoipa_axum::routes;
 use super::ApiRouter;
 use super::call::{Call, PathParameter};
 use super::error::HttpResult;
-use super::openapi::{CollectionPath, Metric};
+use super::json::{Integer, NonEmptyString};
+use super::openapi::{CollectionPath, IndexKind, Metric};
 use super::options::{
     ReadReceipt, WriteResponse, convert_all, define_read_request, define_write_request,
 };
@@ -16,6 +17,7 @@ use super::options::{
 pub(super) fn create_routes() -> ApiRouter {
     ApiRouter::new()
         .routes(routes!(list_collections))
+        .routes(routes!(rebuild_index))
         .routes(routes!(
             create_collection,
             get_collection,
@@ -26,10 +28,17 @@ pub(super) fn create_routes() -> ApiRouter {
 define_write_request! {
     struct CreateCollectionRequest {
         /// The length of every vector.
-        #[schema(minimum = 1, maximum = 4096, example = 3)]
-        dimension: u32,
+        #[schema(value_type = u32, minimum = 1, maximum = 4096, example = 3)]
+        dimension: Integer,
         #[schema(value_type = Metric)]
         metric: String,
+    }
+}
+
+define_write_request! {
+    struct RebuildIndexRequest {
+        #[schema(value_type = Option<IndexKind>)]
+        index: Option<NonEmptyString>,
     }
 }
 
@@ -51,6 +60,8 @@ struct Collection {
     dimension: u32,
     #[schema(value_type = Metric)]
     metric: String,
+    #[schema(value_type = IndexKind)]
+    index: String,
 }
 
 impl From<proto::Collection> for Collection {
@@ -59,6 +70,7 @@ impl From<proto::Collection> for Collection {
             name: collection.name,
             dimension: collection.dimension,
             metric: collection.metric,
+            index: collection.index,
         }
     }
 }
@@ -106,7 +118,7 @@ async fn create_collection(PathParameter(collection): PathParameter, call: Call)
     let convert = |mut body: CreateCollectionRequest| proto::CreateCollectionRequest {
         options: body.take_options(),
         collection,
-        dimension: body.dimension,
+        dimension: body.dimension.0,
         metric: body.metric,
     };
     call.execute_body::<_, _, WriteResponse>(convert).await
@@ -146,4 +158,20 @@ async fn list_collections(call: Call) -> HttpResult {
     };
     call.execute_query::<_, _, ListCollectionsResponse>(convert)
         .await
+}
+
+/// Rebuild a collection's vector index online.
+///
+/// Without `index`, the new index is of the default kind. It takes over on each replica when its
+/// watermark has caught up.
+#[utoipa::path(post, path = "/v1/collections/{name}/rebuild", tag = "admin",
+    params(CollectionPath), request_body = RebuildIndexRequest,
+    responses((status = OK, description = "The rebuild has begun", body = WriteResponse)))]
+async fn rebuild_index(PathParameter(collection): PathParameter, call: Call) -> HttpResult {
+    let convert = |mut body: RebuildIndexRequest| proto::RebuildIndexRequest {
+        options: body.take_options(),
+        collection,
+        index: NonEmptyString::into_text(body.index),
+    };
+    call.execute_body::<_, _, WriteResponse>(convert).await
 }

@@ -9,7 +9,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use serde::de::value::MapAccessDeserializer;
-use serde::de::{self, DeserializeOwned, IgnoredAny, MapAccess, SeqAccess, Visitor};
+use serde::de::{self, DeserializeOwned, IgnoredAny, MapAccess, SeqAccess, Unexpected, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::error::Category;
 use serde_json::value::RawValue;
@@ -24,12 +24,14 @@ const MAX_MESSAGE_CHARACTERS: usize = 400;
 const RESPONSE_CAPACITY: usize = 2048;
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
-/// Parses a request body, which must be a JSON object. An empty body stands for `{}`.
+/// Parses a request body, which must be a JSON object.
 pub(super) fn parse_body<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
-    let body = match body.strip_prefix(BYTE_ORDER_MARK).unwrap_or(body) {
-        b"" => b"{}",
-        body => body,
-    };
+    let body = body.strip_prefix(BYTE_ORDER_MARK).unwrap_or(body);
+    if body.is_empty() {
+        return Err(Error::invalid_argument(
+            "request body is empty, expected a JSON object",
+        ));
+    }
     let error = match serde_json::from_slice(body) {
         Ok(Object(value)) => return Ok(value),
         Err(error) => error,
@@ -128,6 +130,38 @@ impl TryFrom<String> for Timestamp {
     }
 }
 
+/// An unsigned integer. As in JSON Schema, `10.0` is one too.
+#[derive(Clone, Copy)]
+pub(super) struct Integer(pub u32);
+
+impl<'de> Deserialize<'de> for Integer {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        struct IntegerVisitor;
+
+        impl Visitor<'_> for IntegerVisitor {
+            type Value = Integer;
+
+            fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+                write!(formatter, "an integer from 0 to {}", u32::MAX)
+            }
+
+            fn visit_u64<E: de::Error>(self, number: u64) -> Result<Integer, E> {
+                let create_error = |_| E::invalid_value(Unexpected::Unsigned(number), &self);
+                number.try_into().map(Integer).map_err(create_error)
+            }
+
+            fn visit_f64<E: de::Error>(self, number: f64) -> Result<Integer, E> {
+                let integer = Some(number as u32).filter(|integer| f64::from(*integer) == number);
+                integer
+                    .map(Integer)
+                    .ok_or_else(|| E::invalid_value(Unexpected::Float(number), &self))
+            }
+        }
+
+        deserializer.deserialize_u64(IntegerVisitor)
+    }
+}
+
 /// JSON text that passes through unparsed. The node validates it.
 #[derive(Serialize, Deserialize)]
 #[serde(transparent)]
@@ -146,6 +180,29 @@ impl RawJson {
     /// Returns empty text for `None`.
     pub(super) fn into_text(json: Option<Self>) -> String {
         json.map_or_else(String::new, |json| Box::<str>::from(json.0).into())
+    }
+}
+
+/// An optional string whose protobuf form cannot tell empty from absent.
+#[derive(Deserialize)]
+#[serde(try_from = "String")]
+pub(super) struct NonEmptyString(String);
+
+impl NonEmptyString {
+    /// Returns empty text for `None`.
+    pub(super) fn into_text(value: Option<Self>) -> String {
+        value.map_or_else(String::new, |value| value.0)
+    }
+}
+
+impl TryFrom<String> for NonEmptyString {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        if text.is_empty() {
+            return Err("expected a string that is not empty, got \"\"");
+        }
+        Ok(Self(text))
     }
 }
 

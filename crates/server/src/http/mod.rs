@@ -12,6 +12,7 @@ mod rows;
 mod search;
 pub(crate) mod status;
 mod status_page;
+mod write;
 
 use std::sync::Arc;
 
@@ -32,6 +33,7 @@ type ApiRouter = OpenApiRouter<Arc<Service>>;
 pub(crate) fn create_router(service: Arc<Service>) -> axum::Router {
     let (router, document) = OpenApiRouter::with_openapi(openapi::create_document())
         .merge(collections::create_routes())
+        .merge(write::create_routes())
         .merge(rows::create_routes())
         .merge(search::create_routes())
         .merge(status::create_routes())

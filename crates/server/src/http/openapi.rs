@@ -10,7 +10,7 @@ use tidegate_core::ErrorCode;
 use utoipa::{IntoParams, OpenApi, ToSchema};
 
 use super::error::{ErrorResponse, get_status_code};
-use super::options::{Consistency, OnLag};
+use super::options::{Consistency, MaxStalenessMs, OnLag, RequestId, TimeoutMs, Token};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -19,7 +19,15 @@ use super::options::{Consistency, OnLag};
         description = "A replicated vector database. Pass the `token` of each response to the \
                        next request, and any node's answer covers the session's earlier writes."
     ),
-    components(schemas(ErrorResponse, OnLag, Consistency))
+    components(schemas(
+        ErrorResponse,
+        Token,
+        RequestId,
+        TimeoutMs,
+        OnLag,
+        Consistency,
+        MaxStalenessMs
+    ))
 )]
 struct Document;
 
@@ -27,7 +35,12 @@ struct Document;
 #[into_params(parameter_in = Path)]
 pub(super) struct CollectionPath {
     /// The collection's name: up to 255 bytes, without slashes or control characters.
-    #[param(min_length = 1, max_length = 255, example = "notes")]
+    #[param(
+        min_length = 1,
+        max_length = 255,
+        pattern = r"^[^/\x00-\x1f\x7f-\x9f]+$",
+        example = "notes"
+    )]
     name: String,
 }
 
@@ -59,6 +72,14 @@ pub(super) enum Metric {
     Cosine,
     Dot,
     L2,
+}
+
+/// The kind of a collection's vector index.
+#[derive(ToSchema)]
+#[schema(rename_all = "lowercase")]
+pub(super) enum IndexKind {
+    Graph,
+    Partitioned,
 }
 
 pub(super) fn create_document() -> utoipa::openapi::OpenApi {

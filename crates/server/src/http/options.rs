@@ -8,10 +8,33 @@ use tidegate_core::limits::{MAX_DIMENSION, MAX_IDS_PER_REQUEST};
 use tidegate_proto as proto;
 use utoipa::ToSchema;
 
-use super::json::{BoundedList, Timestamp};
+use super::json::{BoundedList, Integer, Timestamp};
 
 pub(super) type Vector = BoundedList<f32, MAX_DIMENSION>;
 pub(super) type RowList<T> = BoundedList<T, MAX_IDS_PER_REQUEST>;
+
+/// The session token of the latest response. A read covers it, and so does the returned token.
+#[derive(Default, Deserialize, ToSchema)]
+#[schema(max_length = 512, pattern = "^[A-Za-z0-9_-]*$")]
+pub(super) struct Token(pub String);
+
+/// A UUIDv7 of the current time. Copies of a write with one `request_id` apply at most once.
+#[derive(Default, Deserialize, ToSchema)]
+#[schema(
+    pattern = "^([0-9a-fA-F]{8}-[0-9a-fA-F]{4}-7[0-9a-fA-F]{3}-[0-9a-fA-F]{4}-[0-9a-fA-F]{12})?$"
+)]
+pub(super) struct RequestId(pub String);
+
+/// The longest wait, in milliseconds: for a read's watermark (default 1000), or for a write's
+/// commit (default 5000).
+#[derive(Clone, Copy, Deserialize, ToSchema)]
+#[schema(value_type = u32, maximum = 600_000, example = 5000)]
+pub(super) struct TimeoutMs(pub Integer);
+
+/// The greatest age of the state that answers a read, in milliseconds. The default is 5000.
+#[derive(Clone, Copy, Deserialize, ToSchema)]
+#[schema(value_type = u64, maximum = 4_294_967_295_u32, example = 5000)]
+pub(super) struct MaxStalenessMs(pub Integer);
 
 /// What a node does with a read that its indexes do not cover yet: `auto` (default) waits briefly
 /// or forwards, `wait` never forwards, and `fail` returns `NOT_READY` at once.
@@ -40,27 +63,21 @@ macro_rules! define_read_request {
         #[serde(deny_unknown_fields)]
         struct $name {
             $($fields)*
-            /// The session token of the latest response. The answer covers its timestamp.
-            #[schema(max_length = 512)]
-            token: Option<String>,
-            /// How long the read may wait for the watermark, in milliseconds. The default is 1000.
-            #[schema(maximum = 600_000)]
-            timeout_ms: Option<u32>,
+            token: Option<$crate::http::options::Token>,
+            timeout_ms: Option<$crate::http::options::TimeoutMs>,
             on_lag: Option<$crate::http::options::OnLag>,
             consistency: Option<$crate::http::options::Consistency>,
-            /// The greatest age of the state that answers, in milliseconds. The default is 5000.
-            #[schema(maximum = 4_294_967_295_u32)]
-            max_staleness_ms: Option<u32>,
+            max_staleness_ms: Option<$crate::http::options::MaxStalenessMs>,
         }
 
         impl $name {
             fn take_options(&mut self) -> Option<tidegate_proto::ReadOptions> {
                 Some(tidegate_proto::ReadOptions {
-                    token: self.token.take().unwrap_or_default(),
-                    timeout_ms: self.timeout_ms,
+                    token: self.token.take().unwrap_or_default().0,
+                    timeout_ms: self.timeout_ms.map(|value| value.0.0),
                     on_lag: self.on_lag.map_or(0, |value| value as i32),
                     consistency: self.consistency.map_or(0, |value| value as i32),
-                    max_staleness_ms: self.max_staleness_ms,
+                    max_staleness_ms: self.max_staleness_ms.map(|value| value.0.0),
                     ..Default::default()
                 })
             }
@@ -76,22 +93,17 @@ macro_rules! define_write_request {
         #[serde(deny_unknown_fields)]
         struct $name {
             $($fields)*
-            /// The session token of the latest response. The returned token covers it.
-            #[schema(max_length = 512)]
-            token: Option<String>,
-            /// A UUIDv7. Copies of a write with one `request_id` apply at most once.
-            request_id: Option<String>,
-            /// How long to wait for the commit, in milliseconds. The default is 5000.
-            #[schema(maximum = 600_000)]
-            timeout_ms: Option<u32>,
+            token: Option<$crate::http::options::Token>,
+            request_id: Option<$crate::http::options::RequestId>,
+            timeout_ms: Option<$crate::http::options::TimeoutMs>,
         }
 
         impl $name {
             fn take_options(&mut self) -> Option<tidegate_proto::WriteOptions> {
                 Some(tidegate_proto::WriteOptions {
-                    token: self.token.take().unwrap_or_default(),
-                    request_id: self.request_id.take().unwrap_or_default(),
-                    timeout_ms: self.timeout_ms,
+                    token: self.token.take().unwrap_or_default().0,
+                    request_id: self.request_id.take().unwrap_or_default().0,
+                    timeout_ms: self.timeout_ms.map(|value| value.0.0),
                 })
             }
         }

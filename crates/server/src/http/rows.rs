@@ -1,6 +1,6 @@
-//! Writing rows, and reading them by id.
+//! Reading rows by id, counting them and listing them in pages.
 
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use tidegate_proto as proto;
 use utoipa::ToSchema;
 use utoipa_axum::routes;
@@ -8,47 +8,15 @@ use utoipa_axum::routes;
 use super::ApiRouter;
 use super::call::{Call, PathParameter};
 use super::error::HttpResult;
-use super::json::{Object, RawJson, Timestamp};
-use super::openapi::{Attributes, CollectionPath, Component, RowId};
-use super::options::{
-    ReadReceipt, RowList, Vector, WriteResponse, convert_all, define_read_request,
-    define_write_request,
-};
+use super::json::{Integer, RawJson, Timestamp};
+use super::openapi::{Attributes, CollectionPath, Filter, RowId};
+use super::options::{ReadReceipt, RowList, convert_all, define_read_request};
 
 pub(super) fn create_routes() -> ApiRouter {
-    ApiRouter::new().routes(routes!(write)).routes(routes!(get))
-}
-
-/// Inserts a row, or replaces the whole row with this id.
-#[derive(Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-struct Upsert {
-    #[schema(value_type = RowId)]
-    id: String,
-    #[schema(value_type = Vec<Component>, min_items = 1, max_items = 4096)]
-    vector: Vector,
-    #[schema(value_type = Option<Attributes>)]
-    attributes: Option<RawJson>,
-}
-
-impl From<Object<Upsert>> for proto::Upsert {
-    fn from(Object(upsert): Object<Upsert>) -> Self {
-        Self {
-            id: upsert.id,
-            vector: upsert.vector.0,
-            attributes: RawJson::into_text(upsert.attributes),
-        }
-    }
-}
-
-define_write_request! {
-    struct WriteRequest {
-        #[schema(value_type = Option<Vec<Upsert>>, max_items = 10_000)]
-        upserts: Option<RowList<Object<Upsert>>>,
-        /// Ids of rows to delete. Deleting an absent id succeeds.
-        #[schema(value_type = Option<Vec<RowId>>, max_items = 10_000)]
-        deletes: Option<RowList<String>>,
-    }
+    ApiRouter::new()
+        .routes(routes!(get))
+        .routes(routes!(count))
+        .routes(routes!(scan))
 }
 
 define_read_request! {
@@ -61,6 +29,8 @@ define_read_request! {
 #[derive(Serialize, ToSchema)]
 struct Row {
     id: String,
+    /// Absent in a scan whose `include_vectors` is false.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
     vector: Vec<f32>,
     #[schema(value_type = Attributes)]
     attributes: Option<RawJson>,
@@ -95,22 +65,6 @@ impl From<proto::GetResponse> for GetResponse {
     }
 }
 
-/// Upsert and delete rows atomically.
-///
-/// A write may name an id only once.
-#[utoipa::path(post, path = "/v1/collections/{name}/write", tag = "rows", params(CollectionPath),
-    request_body = WriteRequest,
-    responses((status = OK, description = "The write is committed", body = WriteResponse)))]
-async fn write(PathParameter(collection): PathParameter, call: Call) -> HttpResult {
-    let convert = |mut body: WriteRequest| proto::WriteRequest {
-        options: body.take_options(),
-        collection,
-        upserts: convert_all(RowList::into_elements(body.upserts)),
-        deletes: RowList::into_elements(body.deletes),
-    };
-    call.execute_body::<_, _, WriteResponse>(convert).await
-}
-
 /// Get rows by id.
 #[utoipa::path(post, path = "/v1/collections/{name}/get", tag = "rows", params(CollectionPath),
     request_body = GetRequest,
@@ -122,4 +76,92 @@ async fn get(PathParameter(collection): PathParameter, call: Call) -> HttpResult
         ids: body.ids.0,
     };
     call.execute_body::<_, _, GetResponse>(convert).await
+}
+
+define_read_request! {
+    struct CountRequest {
+        #[schema(value_type = Option<Filter>)]
+        filter: Option<RawJson>,
+    }
+}
+
+#[derive(Serialize, ToSchema)]
+struct CountResponse {
+    count: u64,
+    #[serde(flatten)]
+    receipt: ReadReceipt,
+}
+
+impl From<proto::CountResponse> for CountResponse {
+    fn from(response: proto::CountResponse) -> Self {
+        Self {
+            count: response.count,
+            receipt: response.receipt.into(),
+        }
+    }
+}
+
+/// Count all rows, or those that match a filter.
+#[utoipa::path(post, path = "/v1/collections/{name}/count", tag = "rows", params(CollectionPath),
+    request_body = CountRequest,
+    responses((status = OK, description = "The exact count", body = CountResponse)))]
+async fn count(PathParameter(collection): PathParameter, call: Call) -> HttpResult {
+    let convert = |mut body: CountRequest| proto::CountRequest {
+        options: body.take_options(),
+        collection,
+        filter: RawJson::into_text(body.filter),
+    };
+    call.execute_body::<_, _, CountResponse>(convert).await
+}
+
+define_read_request! {
+    struct ScanRequest {
+        #[schema(value_type = Option<Filter>)]
+        filter: Option<RawJson>,
+        /// The most rows in the page. The default is 100.
+        #[schema(value_type = Option<u32>, minimum = 1, maximum = 10_000)]
+        limit: Option<Integer>,
+        /// The `next_cursor` of the previous page. It is valid on every node.
+        cursor: Option<String>,
+        /// The default is true.
+        include_vectors: Option<bool>,
+    }
+}
+
+#[derive(Serialize, ToSchema)]
+struct ScanResponse {
+    rows: Vec<Row>,
+    /// Null after the last page.
+    next_cursor: Option<String>,
+    #[serde(flatten)]
+    receipt: ReadReceipt,
+}
+
+impl From<proto::ScanResponse> for ScanResponse {
+    fn from(response: proto::ScanResponse) -> Self {
+        Self {
+            rows: convert_all(response.rows),
+            next_cursor: Some(response.next_cursor).filter(|cursor| !cursor.is_empty()),
+            receipt: response.receipt.into(),
+        }
+    }
+}
+
+/// List rows in pages.
+///
+/// Each page is a snapshot at its own watermark. A row that exists throughout the scan is returned
+/// exactly once.
+#[utoipa::path(post, path = "/v1/collections/{name}/scan", tag = "rows", params(CollectionPath),
+    request_body = ScanRequest,
+    responses((status = OK, description = "One page", body = ScanResponse)))]
+async fn scan(PathParameter(collection): PathParameter, call: Call) -> HttpResult {
+    let convert = |mut body: ScanRequest| proto::ScanRequest {
+        options: body.take_options(),
+        collection,
+        filter: RawJson::into_text(body.filter),
+        limit: body.limit.map(|limit| limit.0),
+        cursor: body.cursor.unwrap_or_default(),
+        include_vectors: body.include_vectors,
+    };
+    call.execute_body::<_, _, ScanResponse>(convert).await
 }

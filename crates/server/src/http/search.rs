@@ -1,6 +1,7 @@
 //! Similarity search.
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
+use tidegate_core::limits::MAX_BATCH_SEARCHES;
 use tidegate_proto as proto;
 use utoipa::ToSchema;
 use utoipa_axum::routes;
@@ -8,28 +9,64 @@ use utoipa_axum::routes;
 use super::ApiRouter;
 use super::call::{Call, PathParameter};
 use super::error::HttpResult;
-use super::json::{RawJson, Timestamp};
-use super::openapi::{Attributes, CollectionPath, Component, Filter};
+use super::json::{BoundedList, Integer, NonEmptyString, Object, RawJson, Timestamp};
+use super::openapi::{Attributes, CollectionPath, Component, Filter, RowId};
 use super::options::{ReadReceipt, Vector, convert_all, define_read_request};
 
 pub(super) fn create_routes() -> ApiRouter {
-    ApiRouter::new().routes(routes!(search))
+    ApiRouter::new()
+        .routes(routes!(search))
+        .routes(routes!(search_batch))
 }
 
-define_read_request! {
-    struct SearchRequest {
-        #[schema(value_type = Vec<Component>, min_items = 1, max_items = 4096)]
-        vector: Vector,
-        /// The number of hits.
-        #[schema(minimum = 1, maximum = 1000, example = 10)]
-        k: u32,
-        #[schema(value_type = Option<Filter>)]
-        filter: Option<RawJson>,
-        /// Returns the true top `k` by scanning every matching row. The default is false.
-        exact: Option<bool>,
-        /// The default is true.
-        include_attributes: Option<bool>,
-    }
+/// Defines the two types that have the fields of one search.
+macro_rules! define_search_types {
+    ($($fields:tt)*) => {
+        define_read_request! {
+            /// Has exactly one of `vector` and `id`.
+            struct SearchRequest { $($fields)* }
+        }
+
+        /// One search of a batch. Has exactly one of `vector` and `id`.
+        #[derive(Deserialize, ToSchema)]
+        #[serde(deny_unknown_fields)]
+        struct Query { $($fields)* }
+    };
+}
+
+define_search_types! {
+    #[schema(value_type = Option<Vec<Component>>, min_items = 1, max_items = 4096)]
+    vector: Option<Vector>,
+    /// Searches near the stored row with this id, and leaves that row out.
+    #[schema(value_type = Option<RowId>)]
+    id: Option<NonEmptyString>,
+    /// The number of hits.
+    #[schema(value_type = u32, minimum = 1, maximum = 1000, example = 10)]
+    k: Integer,
+    #[schema(value_type = Option<Filter>)]
+    filter: Option<RawJson>,
+    /// Returns the true top `k` by scanning every matching row. The default is false.
+    exact: Option<bool>,
+    /// The default is true.
+    include_attributes: Option<bool>,
+    /// Leaves out hits that score below it, or above it under `l2`.
+    score_threshold: Option<f32>,
+}
+
+/// Builds the message `$target` from the search fields of `$source`, and any other fields.
+macro_rules! convert_search {
+    ($source:ident => $target:ident { $($other_fields:tt)* }) => {
+        proto::$target {
+            $($other_fields)*
+            vector: Vector::into_elements($source.vector),
+            id: NonEmptyString::into_text($source.id),
+            k: $source.k.0,
+            filter: RawJson::into_text($source.filter),
+            exact: $source.exact.unwrap_or_default(),
+            include_attributes: $source.include_attributes,
+            score_threshold: $source.score_threshold,
+        }
+    };
 }
 
 #[derive(Serialize, ToSchema)]
@@ -72,19 +109,64 @@ impl From<proto::SearchResponse> for SearchResponse {
     }
 }
 
-/// Find the rows nearest to a vector.
+/// Find the rows nearest to a vector or to a stored row.
 #[utoipa::path(post, path = "/v1/collections/{name}/search", tag = "search",
     params(CollectionPath), request_body = SearchRequest,
     responses((status = OK, description = "The hits", body = SearchResponse)))]
 async fn search(PathParameter(collection): PathParameter, call: Call) -> HttpResult {
-    let convert = |mut body: SearchRequest| proto::SearchRequest {
+    let convert = |mut body: SearchRequest| convert_search!(body => SearchRequest { collection, options: body.take_options(), });
+    call.execute_body::<_, _, SearchResponse>(convert).await
+}
+
+define_read_request! {
+    struct BatchSearchRequest {
+        #[schema(value_type = Vec<Query>, min_items = 1, max_items = 256)]
+        searches: BoundedList<Object<Query>, MAX_BATCH_SEARCHES>,
+    }
+}
+
+impl From<Object<Query>> for proto::Query {
+    fn from(Object(query): Object<Query>) -> Self {
+        convert_search!(query => Query {})
+    }
+}
+
+#[derive(Serialize, ToSchema)]
+struct SearchResult {
+    /// Best first.
+    hits: Vec<Hit>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct BatchSearchResponse {
+    /// In the order of the searches.
+    results: Vec<SearchResult>,
+    #[serde(flatten)]
+    receipt: ReadReceipt,
+}
+
+impl From<proto::BatchSearchResponse> for BatchSearchResponse {
+    fn from(response: proto::BatchSearchResponse) -> Self {
+        let convert_result = |result: proto::SearchResult| SearchResult {
+            hits: convert_all(result.hits),
+        };
+        Self {
+            results: response.results.into_iter().map(convert_result).collect(),
+            receipt: response.receipt.into(),
+        }
+    }
+}
+
+/// Run several searches at one watermark.
+#[utoipa::path(post, path = "/v1/collections/{name}/search/batch", tag = "search",
+    params(CollectionPath), request_body = BatchSearchRequest,
+    responses((status = OK, description = "The hits of each search", body = BatchSearchResponse)))]
+async fn search_batch(PathParameter(collection): PathParameter, call: Call) -> HttpResult {
+    let convert = |mut body: BatchSearchRequest| proto::BatchSearchRequest {
         options: body.take_options(),
         collection,
-        vector: body.vector.0,
-        k: body.k,
-        filter: RawJson::into_text(body.filter),
-        exact: body.exact.unwrap_or_default(),
-        include_attributes: body.include_attributes,
+        searches: convert_all(body.searches.0),
     };
-    call.execute_body::<_, _, SearchResponse>(convert).await
+    call.execute_body::<_, _, BatchSearchResponse>(convert)
+        .await
 }

@@ -4,7 +4,7 @@ mod requests;
 
 use std::sync::atomic::AtomicU64;
 
-use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
@@ -167,5 +167,10 @@ fn register_index_gauges(registry: &mut Registry, status: &StatusResponse) {
         "index_sampled_recall",
         "Recall@10 of sampled searches against exact ones",
         &|index| index.sampled_recall.map(f64::from),
+    );
+    registry.register(
+        "index_inserted_rows",
+        "Rows inserted into vector indexes; loading a saved index inserts none",
+        ConstCounter::new(status.index_inserted_rows),
     );
 }

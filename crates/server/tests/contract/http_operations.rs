@@ -1,7 +1,7 @@
 //! Each HTTP endpoint with valid input.
 
 use reqwest::Method;
-use serde_json::json;
+use serde_json::{Value, json};
 use uuid::Uuid;
 
 use crate::harness::*;
@@ -239,4 +239,125 @@ async fn json_is_also_served_over_http2() {
     let request = client.build().unwrap().post(format!("{}{WRITE}", node.url));
     let reply = Reply::receive(request.json(&json!({"deletes": ["a"]}))).await;
     assert!(parse_timestamp(&reply.expect_success()["commit_timestamp"]) > 0);
+}
+
+/// Starts a node whose rows "0" to "9" have rising angles, and returns the write's response.
+async fn start_node_with_rows() -> (TestNode, Value) {
+    let node = TestNode::start().await;
+    let create_upsert = |n: u32| json!({"id": n.to_string(), "vector": [10, n * n], "attributes": {"n": n, "old": true}});
+    let upserts: Vec<_> = (0..10).map(create_upsert).collect();
+    let written = node
+        .post(WRITE, json!({"upserts": upserts}))
+        .await
+        .expect_success();
+    (node, written)
+}
+
+#[tokio::test]
+async fn searches_take_an_id_a_threshold_or_a_batch() {
+    let (node, written) = start_node_with_rows().await;
+    let by_id = json!({"id": "0", "k": 2.0, "token": written["token"]});
+    assert_eq!(
+        get_ids(&node.post(SEARCH, by_id).await.expect_success()["hits"]),
+        ["1", "2"]
+    );
+    node.post(SEARCH, json!({"id": "absent", "k": 1}))
+        .await
+        .expect_error(404, "NOT_FOUND", &["absent"]);
+    node.post(SEARCH, json!({"id": "0", "vector": [1, 0], "k": 1}))
+        .await
+        .expect_invalid(&["id", "vector"]);
+
+    let path = format!("{SEARCH}/batch");
+    let searches = json!([
+        {"vector": [1, 0], "k": 10, "score_threshold": 0.99},
+        {"id": "0", "k": 1, "filter": {"n": {"$gt": 4}}, "exact": true},
+    ]);
+    let found = node
+        .post(&path, json!({"searches": searches}))
+        .await
+        .expect_success();
+    assert_eq!(get_ids(&found["results"][0]["hits"]), ["0", "1"]);
+    assert_eq!(get_ids(&found["results"][1]["hits"]), ["5"]);
+    let too_many = json!({"searches": vec![&searches[0]; 257]});
+    node.post(&path, too_many)
+        .await
+        .expect_invalid(&["searches", "256", "257"]);
+}
+
+#[tokio::test]
+async fn writes_take_updates_conditions_and_a_delete_filter() {
+    let (node, written) = start_node_with_rows().await;
+    let write = json!({
+        "updates": [{"id": "1", "attributes": {"old": null, "new": 1}}],
+        "conditions": [
+            {"id": "1", "commit_timestamp": written["commit_timestamp"]},
+            {"id": "absent", "commit_timestamp": "0"},
+        ],
+        "delete_filter": {"n": {"$gte": 3}},
+    });
+    let token = node.post(WRITE, &write).await.expect_success()["token"].take();
+    node.post(WRITE, &write)
+        .await
+        .expect_error(409, "FAILED_PRECONDITION", &[]);
+    let read = node
+        .post(GET, json!({"ids": ["1", "3"], "token": token}))
+        .await
+        .expect_success();
+    assert_eq!(get_ids(&read["rows"]), ["1"]);
+    assert_eq!(read["rows"][0]["attributes"], json!({"n": 1, "new": 1}));
+    let path = format!("{NOTES}/count");
+    assert_eq!(node.post(&path, "{}").await.expect_success()["count"], 3);
+    assert_eq!(
+        node.post(&path, json!({"filter": {"old": true}}))
+            .await
+            .expect_success()["count"],
+        2
+    );
+}
+
+#[tokio::test]
+async fn scan_returns_each_matching_row_once() {
+    let (node, written) = start_node_with_rows().await;
+    let mut request = json!({"filter": {"n": {"$lt": 7}}, "limit": 3, "include_vectors": false, "token": written["token"]});
+    let mut ids = Vec::new();
+    loop {
+        let page = node
+            .post(&format!("{NOTES}/scan"), &request)
+            .await
+            .expect_success();
+        assert!(page["rows"][0].get("vector").is_none() && page["rows"][3].is_null());
+        ids.extend(get_ids(&page["rows"]).into_iter().map(str::to_owned));
+        if page["next_cursor"].is_null() {
+            break;
+        }
+        request["cursor"] = page["next_cursor"].clone();
+    }
+    ids.sort();
+    assert_eq!(ids, ["0", "1", "2", "3", "4", "5", "6"]);
+}
+
+#[tokio::test]
+async fn rebuild_changes_the_index_kind() {
+    let (node, _) = start_node_with_rows().await;
+    let path = format!("{NOTES}/rebuild");
+    node.post(&path, json!({"index": "tree"}))
+        .await
+        .expect_invalid(&["index", "tree"]);
+    for kind in ["partitioned", "graph"] {
+        node.post(&path, json!({"index": kind}))
+            .await
+            .expect_success();
+        assert_eq!(
+            node.get(&format!("{NOTES}?consistency=strong"))
+                .await
+                .expect_success()["index"],
+            kind
+        );
+        let found = node
+            .post(SEARCH, json!({"vector": [1, 0], "k": 1}))
+            .await
+            .expect_success();
+        assert_eq!(get_ids(&found["hits"]), ["0"]);
+    }
 }

@@ -1,5 +1,6 @@
 """Checks a node against its own OpenAPI document with schemathesis."""
 
+import os
 import subprocess
 import sys
 from pathlib import Path
@@ -20,4 +21,6 @@ def test_schemathesis_finds_no_failure(start_cluster, tmp_path):
     command += ["--seed=1", "--max-examples=50", f"--header=Authorization: Bearer {API_KEY}"]
     # The administrative endpoints would connect to the generated URLs.
     command += ["--exclude-path-regex=^/v1/cluster/"]
-    subprocess.run(command, cwd=tmp_path, check=True)
+    command += ["--exclude-checks=positive_data_acceptance,not_a_server_error"]
+    hooks = {"SCHEMATHESIS_HOOKS": str(Path(__file__).with_name("schemathesis_checks.py"))}
+    subprocess.run(command, cwd=tmp_path, env=os.environ | hooks, check=True)

@@ -1,0 +1,34 @@
+//! `tidegate rebuild`.
+
+use clap::Args;
+use tidegate_client::proto::RebuildIndexRequest;
+use tidegate_client::{Client, ClientOptions, Route};
+
+use crate::admin_client::NodeArgs;
+
+#[derive(Args)]
+pub struct RebuildArgs {
+    /// Name of the collection
+    collection: String,
+    /// Kind of the new index: graph or partitioned [default: that of new collections]
+    #[arg(long, value_name = "KIND")]
+    index: Option<String>,
+    #[command(flatten)]
+    node: NodeArgs,
+}
+
+pub async fn run(args: RebuildArgs) -> anyhow::Result<()> {
+    let options = ClientOptions {
+        connection: args.node.credentials.load_options()?,
+        ..ClientOptions::default()
+    };
+    let request = RebuildIndexRequest {
+        collection: args.collection,
+        index: args.index.unwrap_or_default(),
+        options: None,
+    };
+    let client = Client::connect([args.node.url], options).await?;
+    client.write(request, &Route::Any).await?;
+    println!("every replica is building the new index; `tidegate status` shows the progress");
+    Ok(())
+}

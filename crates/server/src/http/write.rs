@@ -1,0 +1,114 @@
+//! Writing rows.
+
+use serde::Deserialize;
+use tidegate_proto as proto;
+use utoipa::ToSchema;
+use utoipa_axum::routes;
+
+use super::ApiRouter;
+use super::call::{Call, PathParameter};
+use super::error::HttpResult;
+use super::json::{Object, RawJson, Timestamp};
+use super::openapi::{Attributes, CollectionPath, Component, Filter, RowId};
+use super::options::{RowList, Vector, WriteResponse, convert_all, define_write_request};
+
+pub(super) fn create_routes() -> ApiRouter {
+    ApiRouter::new().routes(routes!(write))
+}
+
+/// Inserts a row, or replaces the whole row with this id.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Upsert {
+    #[schema(value_type = RowId)]
+    id: String,
+    #[schema(value_type = Vec<Component>, min_items = 1, max_items = 4096)]
+    vector: Vector,
+    #[schema(value_type = Option<Attributes>)]
+    attributes: Option<RawJson>,
+}
+
+impl From<Object<Upsert>> for proto::Upsert {
+    fn from(Object(upsert): Object<Upsert>) -> Self {
+        Self {
+            id: upsert.id,
+            vector: upsert.vector.0,
+            attributes: RawJson::into_text(upsert.attributes),
+        }
+    }
+}
+
+/// Merges top-level attributes into a live row; null removes one. An absent row gives
+/// `FAILED_PRECONDITION`.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Update {
+    #[schema(value_type = RowId)]
+    id: String,
+    #[schema(value_type = Attributes)]
+    attributes: RawJson,
+}
+
+impl From<Object<Update>> for proto::Update {
+    fn from(Object(update): Object<Update>) -> Self {
+        Self {
+            id: update.id,
+            attributes: RawJson::into_text(Some(update.attributes)),
+        }
+    }
+}
+
+/// Requires a row to have this `commit_timestamp`, or with "0" to be absent. Otherwise the write
+/// gives `FAILED_PRECONDITION`.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Condition {
+    #[schema(value_type = RowId)]
+    id: String,
+    commit_timestamp: Timestamp,
+}
+
+impl From<Object<Condition>> for proto::Condition {
+    fn from(Object(condition): Object<Condition>) -> Self {
+        Self {
+            id: condition.id,
+            commit_timestamp: condition.commit_timestamp.0,
+        }
+    }
+}
+
+define_write_request! {
+    struct WriteRequest {
+        #[schema(value_type = Option<Vec<Upsert>>, max_items = 10_000)]
+        upserts: Option<RowList<Object<Upsert>>>,
+        /// Ids of rows to delete. Deleting an absent id succeeds.
+        #[schema(value_type = Option<Vec<RowId>>, max_items = 10_000)]
+        deletes: Option<RowList<String>>,
+        #[schema(value_type = Option<Vec<Update>>, max_items = 10_000)]
+        updates: Option<RowList<Object<Update>>>,
+        #[schema(value_type = Option<Vec<Condition>>, max_items = 10_000)]
+        conditions: Option<RowList<Object<Condition>>>,
+        /// Deletes the matching rows before the other parts of the write apply.
+        #[schema(value_type = Option<Filter>)]
+        delete_filter: Option<RawJson>,
+    }
+}
+
+/// Upsert, update and delete rows atomically.
+///
+/// A write may name an id only once.
+#[utoipa::path(post, path = "/v1/collections/{name}/write", tag = "rows", params(CollectionPath),
+    request_body = WriteRequest,
+    responses((status = OK, description = "The write is committed", body = WriteResponse)))]
+async fn write(PathParameter(collection): PathParameter, call: Call) -> HttpResult {
+    let convert = |mut body: WriteRequest| proto::WriteRequest {
+        options: body.take_options(),
+        collection,
+        upserts: convert_all(RowList::into_elements(body.upserts)),
+        deletes: RowList::into_elements(body.deletes),
+        updates: convert_all(RowList::into_elements(body.updates)),
+        conditions: convert_all(RowList::into_elements(body.conditions)),
+        delete_filter: RawJson::into_text(body.delete_filter),
+    };
+    call.execute_body::<_, _, WriteResponse>(convert).await
+}

@@ -1,0 +1,41 @@
+"""Replaces two built-in checks with forms that know the rules a JSON schema cannot state."""
+
+import re
+
+import schemathesis
+from schemathesis import GenerationMode
+
+# Refusals of input that the schema allows.
+STATE_DEPENDENT_REFUSAL = re.compile(
+    "|".join(
+        [
+            r"^INVALID_TOKEN: ",
+            r"^REQUEST_EXPIRED: ",
+            r"but the collection has dimension",
+            r"is a zero vector",
+            r"a second time in one write",
+            r"length in bytes must be",
+            r"magnitude of at most 1e17|number out of range",
+            r"expected a decimal timestamp",
+            r"exactly one of vector and id|vector dimension must be",
+            r"^INVALID_ARGUMENT: (searches\[\d+\]\.)?(delete_)?filter\b",
+            r"^INVALID_ARGUMENT: cursor\b",
+        ]
+    )
+)
+
+
+@schemathesis.check
+def valid_input_is_accepted(context, response, case):
+    if response.status_code == 400 and case.meta.generation.mode == GenerationMode.POSITIVE:
+        description = "{code}: {message}".format(**response.json()["error"])
+        assert STATE_DEPENDENT_REFUSAL.search(description), description
+
+
+@schemathesis.check
+def server_errors_are_requested_timeouts(context, response, case):
+    """A caller can ask for a timeout or a staleness bound that no node can meet."""
+    if response.status_code >= 500:
+        options = {**(case.query or {}), **(case.body if isinstance(case.body, dict) else {})}
+        assert response.status_code in (503, 504)
+        assert options.keys() & {"timeout_ms", "max_staleness_ms", "on_lag"}, response.text
