@@ -4,6 +4,7 @@
 //! entry. A node with an empty directory also learns its cluster from these answers.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,7 +19,9 @@ use crate::context::Context;
 use crate::raft_types::to_position;
 use crate::rejoin::LogPosition;
 use crate::status::RecoveryCause;
-use crate::transport::{CONTROL_TIMEOUT, Lane, NodeDescription, Peer, Request, Response};
+use crate::transport::{
+    CONTROL_TIMEOUT, Lane, NodeDescription, Peer, PeerError, Request, Response,
+};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -26,7 +29,7 @@ enum Answer {
     Description {
         round: u64,
         url: String,
-        description: Option<Box<NodeDescription>>,
+        description: Result<Box<NodeDescription>, PeerError>,
     },
     RejoinEntry(Option<LogPosition>),
 }
@@ -40,6 +43,7 @@ struct Admission<'a> {
     members: BTreeMap<ReplicaId, Member>,
     requests: FuturesUnordered<BoxFuture<'a, Answer>>,
     pending_urls: BTreeSet<String>,
+    warned_urls: BTreeSet<String>,
     is_rejoin_entry_pending: bool,
     /// Seeds that have neither answered nor failed yet.
     untried_seeds: BTreeSet<String>,
@@ -60,6 +64,7 @@ pub(crate) async fn run_admission(context: &Arc<Context>, consensus: &Consensus)
         members: BTreeMap::new(),
         requests: FuturesUnordered::new(),
         pending_urls: BTreeSet::new(),
+        warned_urls: BTreeSet::new(),
         is_rejoin_entry_pending: false,
         untried_seeds: context.iter_peer_seeds().cloned().collect(),
     };
@@ -118,11 +123,7 @@ impl Admission<'_> {
             if !is_own && self.pending_urls.insert(url.clone()) {
                 let url = url.clone();
                 let request = async move {
-                    let description = Peer::at_url(context, &url)
-                        .describe()
-                        .await
-                        .ok()
-                        .map(Box::new);
+                    let description = Peer::at_url(context, &url).describe().await.map(Box::new);
                     Answer::Description {
                         round,
                         url,
@@ -147,8 +148,21 @@ impl Admission<'_> {
             } => {
                 self.pending_urls.remove(&url);
                 self.untried_seeds.remove(&url);
-                if let Some(description) = description {
-                    self.record_description(round, *description);
+                let own_cluster_id = self.context.identity.get_cluster_id();
+                match description {
+                    Ok(node)
+                        if node
+                            .cluster_id
+                            .zip(own_cluster_id)
+                            .is_some_and(|(a, b)| a != b) =>
+                    {
+                        self.warn_once(url, "the node belongs to another cluster");
+                    }
+                    Ok(node) => self.record_description(round, *node),
+                    Err(error) if error.is_handshake_failure() => {
+                        self.warn_once(url, error);
+                    }
+                    Err(_) => {}
                 }
             }
             Answer::RejoinEntry(position) => {
@@ -160,6 +174,12 @@ impl Admission<'_> {
         }
     }
 
+    fn warn_once(&mut self, url: String, cause: impl Display) {
+        if self.warned_urls.insert(url.clone()) {
+            tracing::warn!(url, %cause, "cannot use a peer");
+        }
+    }
+
     fn get_round(&self) -> u64 {
         self.consensus.rejoin.lock().get_round()
     }
@@ -167,9 +187,6 @@ impl Admission<'_> {
     fn record_description(&mut self, round: u64, description: NodeDescription) {
         let own_cluster_id = self.context.identity.get_cluster_id();
         if let Some(cluster_id) = description.cluster_id {
-            if own_cluster_id.is_some_and(|own| own != cluster_id) {
-                return;
-            }
             self.learn_members(&description);
             if own_cluster_id.is_none() && self.is_listed() && !self.has_restored_rows() {
                 self.consensus.adopt_cluster_id(self.context, cluster_id);

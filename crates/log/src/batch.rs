@@ -1,9 +1,10 @@
 //! Batches of encoded commands, and the policy for how long to collect one.
 
 use std::fmt;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 const LENGTH_BYTES: usize = size_of::<u32>();
@@ -87,9 +88,15 @@ pub(crate) fn join_parts<'a>(parts: impl Iterator<Item = &'a BatchPart> + Clone)
 /// An entry costs each replica an fsync and several thread wake-ups whatever its size, so a busy
 /// cluster should make few entries. A quiet one should not wait at all. The interval is
 /// proportional to the rate, which leaves a client that waits for each result unaffected.
+#[derive(Default)]
 pub(crate) struct Pacer {
-    sampled_at: Instant,
-    sampled_command_count: u64,
+    state: Mutex<PacerState>,
+}
+
+#[derive(Default)]
+struct PacerState {
+    sample_start: Duration,
+    sample_command_count: usize,
     interval: Duration,
 }
 
@@ -101,27 +108,24 @@ impl Pacer {
     const SATURATING_RATE: f64 = 20_000.0;
     const SAMPLE_PERIOD: Duration = Duration::from_millis(50);
 
-    pub(crate) fn new(now: Instant) -> Self {
-        Self {
-            sampled_at: now,
-            sampled_command_count: 0,
-            interval: Duration::ZERO,
+    /// Records that `command_count` commands were applied at `now`, on the boot clock.
+    pub(crate) fn record_applied(&self, now: Duration, command_count: usize) {
+        let mut state = self.state.lock();
+        state.sample_command_count += command_count;
+        let elapsed = now.saturating_sub(state.sample_start);
+        if elapsed >= Self::SAMPLE_PERIOD {
+            let rate = state.sample_command_count as f64 / elapsed.as_secs_f64();
+            *state = PacerState {
+                sample_start: now,
+                sample_command_count: 0,
+                interval: Self::MAX_INTERVAL.mul_f64((rate / Self::SATURATING_RATE).min(1.0)),
+            };
         }
     }
 
-    /// Returns the least time between two batches, given the commands applied up to `now`.
-    pub(crate) fn compute_interval(&mut self, now: Instant, command_count: u64) -> Duration {
-        let elapsed = now - self.sampled_at;
-        if elapsed >= Self::SAMPLE_PERIOD {
-            let rate = (command_count - self.sampled_command_count) as f64 / elapsed.as_secs_f64();
-            self.interval = Self::MAX_INTERVAL.mul_f64((rate / Self::SATURATING_RATE).min(1.0));
-            if self.interval < Self::MIN_INTERVAL {
-                self.interval = Duration::ZERO;
-            }
-            self.sampled_at = now;
-            self.sampled_command_count = command_count;
-        }
-        self.interval
+    /// Returns the least time between two batches, or `None` if they should be sent at once.
+    pub(crate) fn get_interval(&self) -> Option<Duration> {
+        Some(self.state.lock().interval).filter(|&interval| interval >= Self::MIN_INTERVAL)
     }
 }
 
@@ -141,11 +145,11 @@ mod tests {
 
     #[test]
     fn interval_follows_the_command_rate() {
-        let start = Instant::now();
-        let mut pacer = Pacer::new(start);
-        let at = |seconds| start + Duration::from_secs(seconds);
-        assert_eq!(pacer.compute_interval(at(1), 1_000), Duration::ZERO);
-        assert_eq!(pacer.compute_interval(at(2), 31_000), Pacer::MAX_INTERVAL);
-        assert_eq!(pacer.compute_interval(at(3), 31_001), Duration::ZERO);
+        let pacer = Pacer::default();
+        let intervals = [(1, 1_000), (2, 30_000), (3, 1)].map(|(seconds, command_count)| {
+            pacer.record_applied(Duration::from_secs(seconds), command_count);
+            pacer.get_interval()
+        });
+        assert_eq!(intervals, [None, Some(Pacer::MAX_INTERVAL), None]);
     }
 }

@@ -81,38 +81,45 @@ pub(crate) async fn run_catch_up(context: &Arc<Context>, consensus: &Consensus) 
     let mut targets = consensus.catch_up_target.subscribe();
     // The leader repeats its request until this node has caught up.
     while targets.changed().await.is_ok() {
-        for source in list_sources(context) {
-            let result = catch_up_from(context, consensus, &source).await;
-            *context.transfer_progress.lock() = None;
-            match result {
-                Ok(()) => break,
-                Err(error) => {
-                    let source = format_node_id(source.replica);
-                    tracing::warn!(%error, source, "cannot catch up from a peer");
-                    tokio::time::sleep(RETRY_INTERVAL).await;
-                }
+        let Some(source) = choose_source(context) else {
+            continue;
+        };
+        // Counted in advance, because a damaged checkpoint restarts Raft, and this task with it.
+        *(context.source_attempts.lock().entry(source.replica)).or_default() += 1;
+        let result = catch_up_from(context, consensus, &source).await;
+        *context.transfer_progress.lock() = None;
+        match result {
+            Ok(()) => drop(context.source_attempts.lock().remove(&source.replica)),
+            Err(error) => {
+                let source = format_node_id(source.replica);
+                tracing::warn!(%error, source, "cannot catch up from a peer");
+                tokio::time::sleep(RETRY_INTERVAL).await;
             }
         }
     }
 }
 
-/// Returns the other members, best source first. The order is stable, so that a download that was
-/// interrupted resumes from the same source, and differs between nodes, which spreads the load.
-fn list_sources(context: &Context) -> Vec<Member> {
+/// Returns the best member to fetch from. The choice is stable until a source fails, so that a
+/// download resumes after a restart, and differs between nodes, which spreads the load.
+fn choose_source(context: &Context) -> Option<Member> {
     let own = &context.config.member;
     let live_voters = context.gossip.list_live_voters();
     let view = context.view.borrow();
-    let mut sources = view.list_members();
-    sources.retain(|member| member.replica != own.replica);
-    sources.sort_by_key(|member| {
+    let attempts = context.source_attempts.lock();
+    let others = view
+        .list_members()
+        .into_iter()
+        .filter(|member| member.replica != own.replica);
+    others.min_by_key(|member| {
+        let is_live = live_voters.contains(&member.replica) || view.leader == Some(member.replica);
         (
-            !live_voters.contains(&member.replica),
+            !is_live,
+            attempts.get(&member.replica).copied(),
             view.leader == Some(member.replica),
             member.zone != own.zone,
             member.replica.wrapping_sub(own.replica),
         )
-    });
-    sources
+    })
 }
 
 async fn catch_up_from(
@@ -135,10 +142,6 @@ async fn catch_up_from(
                 let Ok(Response::Matched(matched)) = response else {
                     return Err(io::Error::other("the source has an outdated leader"));
                 };
-                // Fetching stays one message ahead of applying, which bounds memory.
-                let wait = consensus.raft.wait(None);
-                let applied = wait.applied_index_at_least(after.index(), "catch-up").await;
-                applied.map_err(io::Error::other)?;
                 matched
             }
             _ => install_checkpoint(context, consensus, source).await?,

@@ -3,8 +3,8 @@
 //! Every vote and every append passes through this module, including this node's votes for
 //! itself, so Raft sees a recovering replica as one that is down.
 
-use std::io;
 use std::sync::Arc;
+use std::{fs, io};
 
 use openraft::SnapshotPolicy;
 use openraft::async_runtime::WatchReceiver;
@@ -16,6 +16,7 @@ use tokio::sync::{Notify, watch};
 
 use crate::catch_up::CatchUpTarget;
 use crate::context::Context;
+use crate::faults::check_disk_space;
 use crate::raft_network::NetworkFactory;
 use crate::raft_types::{
     AppendRequest, LogId, Raft, StoredMembership, Types, Vote, VoteRequest, VoteResponse, get_term,
@@ -31,6 +32,8 @@ const HEARTBEAT_INTERVAL_MS: u64 = 100;
 /// A follower campaigns after the leader's lease, which lasts the maximum, plus a random time in
 /// this range: 600 to 800 ms after the last message.
 const ELECTION_TIMEOUT_MS: std::ops::Range<u64> = 200..400;
+const MAX_UNAPPLIED_BYTES: u64 = 32 << 20;
+const WRITE_TEST_BYTES: usize = 1 << 20;
 const SEGMENTS_PER_RETENTION: u64 = 8;
 const SEGMENT_BYTES: std::ops::RangeInclusive<u64> = 64 << 10..=64 << 20;
 
@@ -86,8 +89,21 @@ impl OpenLog {
     /// Opens the log after a failure, verifying every entry.
     pub(crate) async fn reopen(context: &Arc<Context>, applier: &Arc<Applier>) -> io::Result<Self> {
         let (context, applier) = (context.clone(), applier.clone());
-        crate::host::spawn_blocking(move || Self::open(&context, &applier, true)).await?
+        let reopen = move || {
+            check_is_writable(&context)?;
+            Self::open(&context, &applier, true)
+        };
+        crate::host::spawn_blocking(reopen).await?
     }
+}
+
+/// Fails cheaply while the disk is still full, before the whole log is read again.
+fn check_is_writable(context: &Context) -> io::Result<()> {
+    let path = context.config.directory.join("write-test");
+    check_disk_space(&context.faults.borrow(), &path)?;
+    fs::create_dir_all(&context.config.directory)?;
+    let written = fs::write(&path, vec![0; WRITE_TEST_BYTES]);
+    written.and(fs::remove_file(path))
 }
 
 pub(crate) struct Consensus {
@@ -187,6 +203,7 @@ impl Consensus {
         let entry_ids = request.entries.iter().map(|entry| entry.log_id);
         let log_ids = request.prev_log_id.into_iter().chain(entry_ids);
         self.check_history(context, request.vote, log_ids)?;
+        let has_entries = !request.entries.is_empty();
         let decision = self.rejoin.lock().check_append(request.vote.leader_id.term);
         let result = match decision {
             Ok(()) => self.raft.append_entries(request).await,
@@ -202,9 +219,29 @@ impl Consensus {
                 }
             }
         };
-        Ok(Response::from_append_result(
-            result.map_err(refuse_when_stopped)?,
-        ))
+        let result = result.map_err(refuse_when_stopped)?;
+        if has_entries {
+            self.wait_for_apply().await;
+            context.entries_flushed.notify_waiters();
+        }
+        Ok(Response::from_append_result(result))
+    }
+
+    /// Holds an acknowledgement, and so the sender, while much committed log waits to be applied.
+    /// Raft loads those entries ahead, limited by their number but not by their size.
+    async fn wait_for_apply(&self) {
+        let mut metrics = self.raft.data_metrics();
+        loop {
+            let (applied, committed) = {
+                let metrics = metrics.borrow_watched();
+                (metrics.last_applied, metrics.local_committed)
+            };
+            let unapplied_bytes = (self.wal.count_bytes_after(applied))
+                .saturating_sub(self.wal.count_bytes_after(committed));
+            if unapplied_bytes <= MAX_UNAPPLIED_BYTES || metrics.changed().await.is_err() {
+                return;
+            }
+        }
     }
 
     pub(crate) async fn handle_vote(

@@ -1,8 +1,8 @@
 //! The state that the log's tasks and its public handle share for the life of the node.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
@@ -10,8 +10,9 @@ use openraft::LogIdOptionExt;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use tidegate_store::Store;
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 
+use crate::batch::Pacer;
 use crate::clock::ClusterClock;
 use crate::config::{LogConfig, ReplicaId};
 use crate::consensus::Consensus;
@@ -19,6 +20,7 @@ use crate::faults::LogFaults;
 use crate::freshness::Freshness;
 use crate::gossip::Gossip;
 use crate::identity::Identity;
+use crate::proposer::MAX_BATCHES_IN_FLIGHT;
 use crate::queue::CommandQueue;
 use crate::rejoin::{get_epoch, get_first_term};
 use crate::service;
@@ -41,13 +43,19 @@ pub(crate) struct Context {
     pub(crate) gossip: Gossip,
     pub(crate) freshness: Freshness,
     pub(crate) queue: CommandQueue,
+    /// One permit for each batch that may be in flight.
+    pub(crate) batch_permits: Arc<Semaphore>,
     pub(crate) peers: PeerPool,
     /// `None` while the log files are being opened.
     pub(crate) consensus: ArcSwapOption<Consensus>,
     /// Makes a recovering node ask its peers now.
     pub(crate) admission_wakeup: Notify,
-    pub(crate) applied_command_count: AtomicU64,
+    pub(crate) pacer: Pacer,
+    /// Signals that this follower has flushed entries and is about to acknowledge them.
+    pub(crate) entries_flushed: Notify,
     pub(crate) checkpoint_leases: CheckpointLeases,
+    /// Attempts to catch up from each source since the last success from it.
+    pub(crate) source_attempts: Mutex<BTreeMap<ReplicaId, u32>>,
     pub(crate) transfer_progress: Mutex<Option<TransferProgress>>,
     recovery_cause: Mutex<Option<RecoveryCause>>,
 }
@@ -66,11 +74,14 @@ impl Context {
             gossip: Gossip::new(config.member.replica, view.subscribe()),
             freshness: Freshness::default(),
             queue: CommandQueue::default(),
+            batch_permits: Arc::new(Semaphore::new(MAX_BATCHES_IN_FLIGHT)),
             peers: PeerPool::default(),
             consensus: ArcSwapOption::empty(),
             admission_wakeup: Notify::new(),
-            applied_command_count: AtomicU64::new(0),
+            pacer: Pacer::default(),
+            entries_flushed: Notify::new(),
             checkpoint_leases: CheckpointLeases::default(),
+            source_attempts: Mutex::default(),
             transfer_progress: Mutex::new(None),
             recovery_cause: Mutex::new(Some(RecoveryCause::Starting)),
             config,

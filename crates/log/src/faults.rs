@@ -1,6 +1,8 @@
 //! Injected faults. All are off until [`crate::ReplicatedLog::set_faults`] is called.
 
 use std::collections::BTreeSet;
+use std::io;
+use std::path::Path;
 use std::time::Duration;
 
 use crate::config::ReplicaId;
@@ -23,4 +25,12 @@ pub struct LogFaults {
     pub clock_offset_ms: i64,
     /// Makes every write to the log fail with `ENOSPC`.
     pub is_disk_full: bool,
+}
+
+/// Fails as a full disk would if the log's or the row store's fault covers `path`.
+pub(crate) fn check_disk_space(faults: &LogFaults, path: &Path) -> io::Result<()> {
+    if faults.is_disk_full {
+        return Err(rustix::io::Errno::NOSPC.into());
+    }
+    tidegate_store::file::check_disk_space(path)
 }

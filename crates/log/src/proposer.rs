@@ -5,15 +5,13 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use openraft::errors::{ClientWriteError, RaftError};
 use tidegate_core::Error;
-use tokio::sync::Semaphore;
 use tokio::time::{sleep, sleep_until, timeout, timeout_at};
 
-use crate::batch::{CommandBatch, Pacer, join_parts};
+use crate::batch::{CommandBatch, join_parts};
 use crate::config::ReplicaId;
 use crate::context::Context;
 use crate::queue::Pending;
@@ -22,11 +20,13 @@ use crate::transport::{Connection, Lane, PeerError, Request, RequestError, Respo
 
 /// An idle leader appends a tick this often, so that watermarks follow the clock.
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_BATCHES_IN_FLIGHT: usize = 8;
+pub(crate) const MAX_BATCHES_IN_FLIGHT: usize = 8;
 /// The pause before a refused batch is retried, and between deadline checks in a stalled queue.
 const RETRY_INTERVAL: Duration = Duration::from_millis(10);
 /// How long a forwarded batch may wait in the leader's queue, and then for its result.
 pub(crate) const FORWARD_TIMEOUT: Duration = Duration::from_secs(30);
+
+const DRAIN_TIMEOUT: Duration = Duration::from_millis(500);
 
 enum Outcome {
     Applied(CommandResults),
@@ -38,19 +38,12 @@ enum Outcome {
 /// Sends batches for as long as the log runs.
 pub(crate) async fn run_proposer(context: Arc<Context>) {
     let queue = &context.queue;
-    let permits = Arc::new(Semaphore::new(MAX_BATCHES_IN_FLIGHT));
-    let mut pacer = Pacer::new(Instant::now());
-    let mut earliest_next_batch = Instant::now();
     loop {
-        // Waiting out the interval first lets commands arrive without waking this thread.
-        if earliest_next_batch > Instant::now() {
-            let _ = timeout_at(earliest_next_batch.into(), queue.wait_for_full_batch()).await;
-        }
         let is_tick = timeout(TICK_INTERVAL, queue.wait_for_command())
             .await
             .is_err();
         let route = async {
-            let permit = permits.clone().acquire_owned().await;
+            let permit = context.batch_permits.clone().acquire_owned().await;
             (permit, context.wait_for_leader().await)
         };
         let Ok((permit, leader)) = timeout(RETRY_INTERVAL, route).await else {
@@ -63,13 +56,46 @@ pub(crate) async fn run_proposer(context: Arc<Context>) {
         if items.is_empty() && !(is_tick && is_leader) {
             continue;
         }
-        let command_count = context.applied_command_count.load(Ordering::Relaxed);
-        earliest_next_batch = now + pacer.compute_interval(now, command_count);
-        let context = context.clone();
+        let sender_context = context.clone();
         tokio::spawn(async move {
-            send_batch(&context, leader, items).await;
+            send_batch(&sender_context, leader, items).await;
             drop(permit);
         });
+        if let Some(interval) = context.pacer.get_interval() {
+            collect_commands(&context, interval, is_leader).await;
+        }
+    }
+}
+
+/// Refuses queued and future commands, and waits briefly for the results of those already sent.
+pub(crate) async fn drain_commands(context: &Context) {
+    context.queue.close();
+    let all_permits = context
+        .batch_permits
+        .acquire_many(MAX_BATCHES_IN_FLIGHT as u32);
+    // Commands that are still in flight afterwards fail with `OUTCOME_UNKNOWN`.
+    let _ = timeout(DRAIN_TIMEOUT, all_permits).await;
+    // Commands that a leader refused have been queued again.
+    context.queue.close();
+    // Results for other nodes are still on their way to the sockets.
+    sleep(RETRY_INTERVAL).await;
+}
+
+/// Lets commands arrive for about `interval`, without waking this thread for each.
+///
+/// A follower keeps the leader's rhythm: it sends its batch together with its acknowledgement of
+/// the next entry, which saves a wake-up on both nodes.
+async fn collect_commands(context: &Context, interval: Duration, is_leader: bool) {
+    let longest_wait = if is_leader {
+        interval
+    } else {
+        interval * 3 / 2
+    };
+    tokio::select! {
+        biased;
+        () = context.queue.wait_for_full_batch() => {}
+        () = context.entries_flushed.notified(), if !is_leader => {}
+        () = sleep(longest_wait) => {}
     }
 }
 

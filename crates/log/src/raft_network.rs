@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, OptionFuture};
 use futures::stream::{BoxStream, FuturesOrdered};
 use futures::{FutureExt, Stream, StreamExt};
 use openraft::RaftNetworkFactory;
@@ -15,6 +15,7 @@ use openraft::raft::{
     AppendError, AppendResult, SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse,
 };
 use parking_lot::Mutex;
+use tokio::time::{Instant, sleep_until};
 
 use crate::config::{Member, ReplicaId};
 use crate::consensus::check_vote;
@@ -190,6 +191,8 @@ impl NetStreamAppend<Types> for RaftClient {
                     Lane::Control => CONTROL_TIMEOUT,
                     _ => REPLICATION_TIMEOUT,
                 },
+                context: self.factory.context.clone(),
+                deferred: None,
                 input,
                 is_input_finished: false,
                 in_flight: FuturesOrdered::new(),
@@ -209,6 +212,10 @@ impl NetStreamAppend<Types> for RaftClient {
 struct Pipeline<S> {
     connection: Connection,
     timeout: Duration,
+    context: Arc<Context>,
+    /// A request that only announces a commit, and the time until which it waits for one with
+    /// entries to replace it. In a busy cluster that halves the messages.
+    deferred: Option<(AppendRequest, Instant)>,
     input: S,
     is_input_finished: bool,
     in_flight: FuturesOrdered<BoxFuture<'static, (usize, Result<Response, PeerError>)>>,
@@ -221,6 +228,7 @@ impl<S: Stream<Item = AppendRequest> + Unpin> Pipeline<S> {
     async fn receive_next(&mut self) -> Option<AppendItem> {
         loop {
             let can_send = !self.is_input_finished && self.in_flight_bytes < self.window_bytes;
+            let deferral_end = self.deferred.as_ref().map(|(_, end)| *end);
             tokio::select! {
                 biased;
                 Some((size, response)) = self.in_flight.next() => {
@@ -229,11 +237,32 @@ impl<S: Stream<Item = AppendRequest> + Unpin> Pipeline<S> {
                     return Some(response.and_then(Response::into_append_result).map_err(Into::into));
                 }
                 request = self.input.next(), if can_send => match request {
-                    Some(request) => self.send(request),
-                    None => self.is_input_finished = true,
+                    Some(request) => self.send_or_defer(request),
+                    None => {
+                        self.is_input_finished = true;
+                        self.send_deferred();
+                    }
                 },
+                Some(()) = OptionFuture::from(deferral_end.map(sleep_until)) => self.send_deferred(),
                 else => return None,
             }
+        }
+    }
+
+    fn send_or_defer(&mut self, request: AppendRequest) {
+        let replaced = self.deferred.take();
+        match self.context.pacer.get_interval() {
+            Some(interval) if request.entries.is_empty() => {
+                let end = replaced.map_or_else(|| Instant::now() + interval, |(_, end)| end);
+                self.deferred = Some((request, end));
+            }
+            _ => self.send(request),
+        }
+    }
+
+    fn send_deferred(&mut self) {
+        if let Some((request, _)) = self.deferred.take() {
+            self.send(request);
         }
     }
 

@@ -160,6 +160,7 @@ async fn run_consensus(
 async fn stop_consensus(context: &Context) {
     context.set_recovery_cause(Some(RecoveryCause::Starting));
     context.view.send_modify(|view| view.leader = None);
+    *context.transfer_progress.lock() = None;
     if let Some(consensus) = context.consensus.swap(None) {
         // An error repeats the failure that has already stopped Raft.
         let _ = consensus.raft.try_shutdown().await;

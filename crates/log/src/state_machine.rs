@@ -2,7 +2,6 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::{fs, io};
 
 use futures::{Stream, TryStreamExt};
@@ -122,6 +121,11 @@ impl Applier {
         (inner.writer).start_checkpoint(log_state.map_err(io::Error::other)?, on_done);
         drop(inner);
         let result = receiver.recv().map_err(io::Error::other)?;
+        if let Some(error) = result.as_ref().err().filter(|error| error.is_corruption()) {
+            // The node may be serving damaged rows. A restart verifies or replaces them.
+            tracing::error!(%error, "the row store is corrupt; stopping the process");
+            std::process::abort();
+        }
         Ok(result.map(drop)?)
     }
 
@@ -153,8 +157,9 @@ impl Applier {
         match entry.payload {
             EntryPayload::Normal(Proposal::Commands { timestamp, batch }) => {
                 let commands: Vec<&[u8]> = batch.iter().collect();
-                let command_count = &self.context.applied_command_count;
-                command_count.fetch_add(commands.len() as u64, Ordering::Relaxed);
+                self.context
+                    .pacer
+                    .record_applied(crate::host::read_boot_time(), commands.len());
                 return writer.apply_batch(timestamp, &commands);
             }
             EntryPayload::Membership(membership) => {

@@ -38,6 +38,13 @@ pub(crate) enum PeerError {
     Refused(#[from] RequestError),
 }
 
+impl PeerError {
+    /// Returns whether the node was reached but did not complete the handshake.
+    pub(crate) fn is_handshake_failure(&self) -> bool {
+        matches!(self, Self::NotSent(error) if error.kind() == io::ErrorKind::PermissionDenied)
+    }
+}
+
 /// The connections of this node, by URL.
 #[derive(Default)]
 pub(crate) struct PeerPool {
@@ -133,7 +140,10 @@ impl Peer {
         stream.write_u8(PEER_PREAMBLE).await?;
         let (socket, peer) = self.greet(stream, lane).await.map_err(|error| {
             let hint = "the node may be stopping, or have another cluster secret";
-            io::Error::new(error.kind(), format!("handshake failed ({hint}): {error}"))
+            io::Error::new(
+                io::ErrorKind::PermissionDenied,
+                format!("handshake failed ({hint}): {error}"),
+            )
         })?;
         let link = Link {
             context: self.context.clone(),

@@ -1,7 +1,7 @@
 //! The in-memory list of retained entries: where each is on disk, and a cache of the newest.
 
 use std::collections::VecDeque;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use openraft::LogIdOptionExt;
@@ -10,8 +10,10 @@ use super::frame::{EntryRecord, Frame};
 use super::segment::Segment;
 use crate::raft_types::{Entry, LogId, estimate_entry_size};
 
-/// Flushed entries are cached up to this size; unflushed ones always are.
-const CACHE_BYTES: usize = 16 << 20;
+/// Unflushed entries are always cached. So are this many flushed ones, for applying and sending,
+/// as far as the cache's size stays in range. A small cache keeps reusing warm memory.
+const CACHED_ENTRY_COUNT: usize = 16;
+const CACHE_BYTES: RangeInclusive<usize> = 1 << 20..=32 << 20;
 
 /// The position of a flushed entry.
 #[derive(Clone)]
@@ -138,14 +140,16 @@ impl EntryIndex {
             }
         }
         let first_cached = self.slots.partition_point(|slot| slot.cached.is_none());
-        for slot in self
-            .slots
-            .range_mut(first_cached.min(flushed_count)..flushed_count)
-        {
-            if self.cached_bytes <= CACHE_BYTES {
+        for offset in first_cached..flushed_count {
+            let max_bytes = match flushed_count - offset <= CACHED_ENTRY_COUNT {
+                true => *CACHE_BYTES.end(),
+                false => *CACHE_BYTES.start(),
+            };
+            if self.cached_bytes <= max_bytes {
                 break;
             }
-            self.cached_bytes -= slot.cached.take().as_ref().map_or(0, estimate_entry_size);
+            let evicted = self.slots[offset].cached.take();
+            self.cached_bytes -= evicted.as_ref().map_or(0, estimate_entry_size);
         }
     }
 

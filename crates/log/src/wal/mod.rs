@@ -2,7 +2,7 @@
 //!
 //! Changes are readable at once. A flush callback runs after an fsync that covers every change
 //! made before it was requested, so votes and entries become durable in order. Memory use is
-//! about 200 bytes for each retained entry plus a 16 MiB cache.
+//! about 200 bytes for each retained entry plus a cache of 1 to 32 MiB.
 
 mod frame;
 mod index;
@@ -94,7 +94,8 @@ impl Wal {
                 log.index.get_last().map_or(0, |log_id| log_id.index)
             );
             if !options.can_discard_entries {
-                let message = format!("{message}, and the node has no seeds to recover it from");
+                let message =
+                    format!("{message}; give the node seeds if it has peers, or restore a backup");
                 return Err(io::Error::new(io::ErrorKind::InvalidData, message));
             }
             tracing::warn!("{message}; the later entries will be fetched from peers");

@@ -66,6 +66,8 @@ pub(super) fn recover(
         }
         log.segments.push(SealedSegment { segment, end_index });
     }
+    // Every start writes a frame before any checkpoint, so the files have been removed.
+    log.has_lost_entries |= log.segments.is_empty() && checkpoint.is_some();
     if !log.index.contains(checkpoint) {
         log.index.reset(checkpoint);
     }

@@ -10,6 +10,7 @@ use openraft::LogIdOptionExt;
 use super::frame::Frame;
 use super::segment::Segment;
 use super::{FlushCallback, Shared, WalOptions};
+use crate::faults::check_disk_space;
 use crate::host::Simulator;
 
 /// A larger buffer is released after its frame is written.
@@ -112,10 +113,7 @@ impl Writer {
 
     /// Makes the current state durable with one write and one fsync.
     fn write_frame(&mut self) -> io::Result<()> {
-        if self.options.faults.borrow().is_disk_full {
-            return Err(rustix::io::Errno::NOSPC.into());
-        }
-        tidegate_store::file::check_disk_space(&self.options.directory)?;
+        check_disk_space(&self.options.faults.borrow(), &self.options.directory)?;
         if self.active_length >= self.options.segment_bytes {
             self.start_segment()?;
         }

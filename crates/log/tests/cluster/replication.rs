@@ -67,6 +67,24 @@ async fn writes_survive_the_loss_of_the_leader_and_a_follower() {
 }
 
 #[tokio::test]
+async fn a_leader_that_shuts_down_keeps_its_writes_and_refuses_later_ones() {
+    let cluster = Cluster::start(3, |_| {}).await;
+    let leader = &cluster.nodes[cluster.order_by_leadership().await[0]];
+    let log = leader.get_log();
+    let deadline = Instant::now() + TIMEOUT;
+    let write = log.propose(encode_write(&["a"], &[]), deadline);
+    log.shutdown().await;
+    let is_acknowledged = write.await.is_ok();
+    let late_write = log.propose(encode_write(&["b"], &[]), deadline);
+    assert_eq!(late_write.await.unwrap_err().code, ErrorCode::Unavailable);
+    drop(log);
+    leader.stop();
+    let successor = &cluster.nodes[cluster.order_by_leadership().await[0]];
+    cluster.wait_until_converged().await;
+    assert!(successor.has_row("a") || !is_acknowledged);
+}
+
+#[tokio::test]
 async fn an_isolated_leader_neither_commits_nor_confirms() {
     let cluster = Cluster::start(3, |_| {}).await;
     let order = cluster.order_by_leadership().await;
