@@ -1,0 +1,9 @@
+//! Scenarios built from failures that users of other vector databases reported, and from the
+//! guarantees that the random workload cannot reach. Each runs real processes.
+
+mod deletes;
+mod fixture;
+mod freshness;
+mod guards;
+mod restarts;
+mod vectors;

@@ -1,0 +1,160 @@
+//! The quick set of fault runs: real processes under the recording workload, checked against every
+//! promise. `tidegate check faults` runs the same code for longer and with other seeds.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use tidegate_check::Outcome;
+use tidegate_check::cluster::{ClusterOptions, LocalCluster};
+use tidegate_check::faults::{Fault, Schedule, run_faults};
+use tidegate_check::workload::{Workload, WorkloadOptions};
+
+const BINARY: &str = env!("CARGO_BIN_EXE_tidegate");
+
+fn create_workload_options(seed: u64) -> WorkloadOptions {
+    WorkloadOptions {
+        seed,
+        rate: 300,
+        sessions: 30,
+        rows: 3000,
+        dimension: 16,
+        collection_prefix: "check".into(),
+        recorder: 0,
+    }
+}
+
+/// Requires a clean outcome from a history that exercised the promises.
+fn assert_passed(outcome: &Outcome) {
+    assert!(
+        outcome.has_passed(),
+        "{}\n{outcome}",
+        outcome.events.join("\n")
+    );
+    for statistic in [
+        "writes_acknowledged",
+        "reads_checked",
+        "own_rows_checked",
+        "rows_read_back",
+    ] {
+        assert!(
+            outcome.report.get_statistic(statistic) > 0,
+            "{statistic} is 0:\n{outcome}"
+        );
+    }
+}
+
+async fn check_faults(replica_count: usize, seed: u64, faults: &[Fault]) -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let cluster = ClusterOptions::new(BINARY, replica_count).with_small_log();
+    let schedule = Schedule {
+        faults: faults.to_vec(),
+        minimum_duration: Duration::ZERO,
+        is_verbose: false,
+    };
+    assert_passed(
+        &run_faults(
+            cluster,
+            create_workload_options(seed),
+            schedule,
+            directory.path(),
+        )
+        .await?,
+    );
+    Ok(())
+}
+
+#[tokio::test]
+async fn keeps_promises_with_leader_killed_and_follower_paused() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let mut cluster =
+        LocalCluster::start(&ClusterOptions::new(BINARY, 5), directory.path()).await?;
+    let workload = Workload::start(create_workload_options(1), cluster.list_endpoints()).await?;
+    workload.wait_for_progress(200).await?;
+
+    let leader = cluster.wait_for_leader().await?;
+    cluster.nodes[(leader + 1) % 5].pause();
+    cluster.nodes[leader].kill().await?;
+    workload.wait_for_progress(300).await?;
+
+    cluster.heal().await?;
+    cluster.wait_until_healthy().await?;
+    workload.wait_for_progress(200).await?;
+    let (history, result) = workload.finish().await;
+    assert_passed(&Outcome::check(
+        history,
+        result.and(cluster.check_processes()),
+        Duration::ZERO,
+    ));
+    Ok(())
+}
+
+#[tokio::test]
+async fn keeps_promises_through_crashes_and_pauses() -> Result<()> {
+    check_faults(
+        3,
+        2,
+        &[
+            Fault::Kill,
+            Fault::Terminate,
+            Fault::Pause,
+            Fault::FullRestart,
+        ],
+    )
+    .await
+}
+
+#[tokio::test]
+async fn keeps_promises_through_partitions() -> Result<()> {
+    let faults = [
+        Fault::Partition,
+        Fault::OneWayPartition,
+        Fault::RandomPartition,
+        Fault::PeerDelay,
+    ];
+    check_faults(5, 3, &faults).await
+}
+
+#[tokio::test]
+async fn keeps_promises_through_lag_and_clock_jumps() -> Result<()> {
+    check_faults(
+        3,
+        4,
+        &[Fault::LogDelay, Fault::SlowIndexing, Fault::ClockJump],
+    )
+    .await
+}
+
+#[tokio::test]
+async fn keeps_promises_through_lost_and_old_disks() -> Result<()> {
+    check_faults(
+        5,
+        5,
+        &[
+            Fault::EmptyDirectory,
+            Fault::RollBackDirectory,
+            Fault::DiskFull,
+        ],
+    )
+    .await
+}
+
+#[tokio::test]
+async fn keeps_promises_through_corrupt_files() -> Result<()> {
+    check_faults(3, 6, &[Fault::TornFile, Fault::BitFlip, Fault::MissingFile]).await
+}
+
+#[tokio::test]
+async fn elects_no_leader_from_a_stale_quorum() -> Result<()> {
+    check_faults(3, 7, &[Fault::StaleQuorum; 2]).await
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn loses_no_acknowledged_write_in_power_loss() -> Result<()> {
+    check_faults(3, 8, &[Fault::PowerLoss; 4]).await
+}
+
+#[tokio::test]
+async fn keeps_promises_through_membership_changes() -> Result<()> {
+    check_faults(3, 9, &[Fault::MembershipChange; 3]).await
+}
