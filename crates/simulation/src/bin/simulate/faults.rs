@@ -1,0 +1,229 @@
+//! A random schedule of crashes, lost and old disks, partitions, lag and clock jumps.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use std::{fs, io};
+
+use rand::seq::IndexedRandom;
+use tidegate_log::{LogFaults, ReplicaId};
+
+use crate::cluster::{Cluster, get_host_name};
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    /// Drops the process and its unflushed log.
+    Crash,
+    CrashAll,
+    RestartAll,
+    /// Copies the directory, for a later rollback.
+    SaveDisk,
+    RestartFromOldDisk,
+    RestartFromEmptyDisk,
+    /// Holds the messages between a random subset of the replicas and the rest.
+    Partition,
+    BlockInbound,
+    BlockOutbound,
+    DelayLog,
+    DelayIndexing,
+    MoveClock,
+    FillDisk,
+    /// Ends all faults except crashes.
+    Heal,
+}
+
+const FAULT_WEIGHTS: [(Fault, u32); 14] = [
+    (Fault::Crash, 4),
+    (Fault::CrashAll, 1),
+    (Fault::RestartAll, 8),
+    (Fault::SaveDisk, 4),
+    (Fault::RestartFromOldDisk, 4),
+    (Fault::RestartFromEmptyDisk, 3),
+    (Fault::Partition, 3),
+    (Fault::BlockInbound, 1),
+    (Fault::BlockOutbound, 1),
+    (Fault::DelayLog, 2),
+    (Fault::DelayIndexing, 2),
+    (Fault::MoveClock, 1),
+    (Fault::FillDisk, 1),
+    (Fault::Heal, 8),
+];
+
+/// Chooses and applies faults.
+pub struct FaultInjector {
+    can_lose_all_disks: bool,
+    is_verbose: bool,
+    /// Replicas that restarted from an old or empty disk and have not voted since.
+    damaged: BTreeSet<ReplicaId>,
+    fault_count: usize,
+}
+
+impl FaultInjector {
+    pub fn new(can_lose_all_disks: bool, is_verbose: bool) -> Self {
+        Self {
+            can_lose_all_disks,
+            is_verbose,
+            damaged: BTreeSet::new(),
+            fault_count: 0,
+        }
+    }
+
+    pub fn get_fault_count(&self) -> usize {
+        self.fault_count
+    }
+
+    pub fn inject_faults(&mut self, cluster: &mut Cluster, duration: Duration) -> turmoil::Result {
+        let end = cluster.simulation.elapsed() + duration;
+        for replica in 0..cluster.nodes.get_count() {
+            self.apply_fault(cluster, Fault::SaveDisk, replica)?;
+        }
+        while cluster.simulation.elapsed() < end {
+            // Short gaps put one fault inside the recovery from another.
+            let max_gap_ms = *[5, 100, 1200].choose(&mut rand::rng()).expect("not empty");
+            cluster.run_for(Duration::from_millis(rand::random_range(1..max_gap_ms)))?;
+            self.damaged
+                .retain(|&replica| !cluster.nodes.is_voting(replica));
+            let (fault, _) = FAULT_WEIGHTS.choose_weighted(&mut rand::rng(), |entry| entry.1)?;
+            let replica = cluster.nodes.choose_replica();
+            let leader = cluster
+                .nodes
+                .get_node(replica)
+                .and_then(|node| node.log.get_leader());
+            self.apply_fault(
+                cluster,
+                *fault,
+                leader.filter(|_| rand::random_bool(0.4)).unwrap_or(replica),
+            )?;
+            self.fault_count += 1;
+        }
+        if self.can_lose_all_disks {
+            for replica in 0..cluster.nodes.get_count() {
+                self.apply_fault(cluster, Fault::RestartFromOldDisk, replica)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn remove_faults(&mut self, cluster: &mut Cluster) -> io::Result<()> {
+        self.apply_fault(cluster, Fault::Heal, 0)?;
+        self.apply_fault(cluster, Fault::RestartAll, 0)
+    }
+
+    fn apply_fault(
+        &mut self,
+        cluster: &mut Cluster,
+        fault: Fault,
+        replica: ReplicaId,
+    ) -> io::Result<()> {
+        if self.is_verbose {
+            println!(
+                "{:?}: {fault:?} {replica}; damaged {:?}",
+                cluster.simulation.elapsed(),
+                self.damaged
+            );
+        }
+        let nodes = cluster.nodes.clone();
+        let (machine, replicas) = (nodes.get_machine(replica), 0..nodes.get_count());
+        let directory = machine.borrow().directory.clone();
+        let choose_subset =
+            || -> BTreeSet<_> { replicas.clone().filter(|_| rand::random()).collect() };
+        let delay = Duration::from_millis(rand::random_range(1..2000));
+        match fault {
+            Fault::Crash => crash_replica(cluster, replica),
+            Fault::CrashAll => replicas.for_each(|replica| crash_replica(cluster, replica)),
+            Fault::RestartAll => {
+                for name in replicas.map(get_host_name) {
+                    if !cluster.simulation.is_host_running(name.as_str()) {
+                        cluster.simulation.bounce(name);
+                    }
+                }
+            }
+            Fault::SaveDisk => {
+                replace_directory(&get_saved_directory(&directory), Some(&directory))?
+            }
+            Fault::RestartFromOldDisk | Fault::RestartFromEmptyDisk => {
+                let other_count = self
+                    .damaged
+                    .iter()
+                    .filter(|&&other| other != replica)
+                    .count();
+                if self.can_lose_all_disks || 2 * (other_count + 1) < replicas.len() {
+                    self.damaged.insert(replica);
+                    crash_replica(cluster, replica);
+                    let saved = get_saved_directory(&directory);
+                    let source =
+                        matches!(fault, Fault::RestartFromOldDisk).then_some(saved.as_path());
+                    replace_directory(&directory, source)?;
+                    cluster.simulation.bounce(get_host_name(replica));
+                }
+            }
+            Fault::Partition => {
+                let side = if rand::random() {
+                    BTreeSet::from([replica])
+                } else {
+                    choose_subset()
+                };
+                for (&a, b) in side
+                    .iter()
+                    .flat_map(|a| replicas.clone().map(move |b| (a, b)))
+                {
+                    if !side.contains(&b) {
+                        cluster.simulation.hold(get_host_name(a), get_host_name(b));
+                    }
+                }
+            }
+            Fault::BlockInbound => {
+                machine.borrow_mut().log_faults.blocked_inbound = choose_subset()
+            }
+            Fault::BlockOutbound => {
+                machine.borrow_mut().log_faults.blocked_outbound = choose_subset()
+            }
+            Fault::DelayLog => machine.borrow_mut().log_faults.log_delivery_delay = delay,
+            Fault::DelayIndexing => machine.borrow_mut().indexing_delay = delay,
+            Fault::MoveClock => {
+                machine.borrow_mut().log_faults.clock_offset_ms =
+                    rand::random_range(-60_000..60_000)
+            }
+            Fault::FillDisk => machine.borrow_mut().log_faults.is_disk_full = true,
+            Fault::Heal => {
+                for a in replicas {
+                    let mut machine = nodes.get_machine(a).borrow_mut();
+                    (machine.log_faults, machine.indexing_delay) =
+                        (LogFaults::default(), Duration::ZERO);
+                    (0..a).for_each(|b| {
+                        cluster
+                            .simulation
+                            .release(get_host_name(a), get_host_name(b))
+                    });
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+fn crash_replica(cluster: &mut Cluster, replica: ReplicaId) {
+    cluster.simulation.crash(get_host_name(replica));
+    cluster.nodes.get_machine(replica).borrow_mut().node = None;
+}
+
+fn get_saved_directory(directory: &Path) -> PathBuf {
+    directory.with_extension("saved")
+}
+
+/// Makes `destination` a copy of `source`, or an empty directory.
+fn replace_directory(destination: &Path, source: Option<&Path>) -> io::Result<()> {
+    if destination.exists() {
+        fs::remove_dir_all(destination)?;
+    }
+    fs::create_dir(destination)?;
+    for entry in source.map(fs::read_dir).transpose()?.into_iter().flatten() {
+        let entry = entry?;
+        let copy = destination.join(entry.file_name());
+        match entry.file_type()?.is_dir() {
+            true => replace_directory(&copy, Some(&entry.path()))?,
+            false => drop(fs::copy(entry.path(), copy)?),
+        }
+    }
+    Ok(())
+}

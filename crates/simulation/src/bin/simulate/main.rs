@@ -1,0 +1,137 @@
+//! Runs a cluster under faults in one thread, on a simulated network and clock, and checks the
+//! history of its writes and reads. The same seed and build give the same run.
+//!
+//! The log (openraft, the log files, the peer protocol, rejoin and state transfer), the row store
+//! and the gate are the production code. The indexes are a queue of row store snapshots, and
+//! requests from sessions and between gates are function calls.
+//!
+//! `mad-turmoil` replaces libc's clock and entropy for the whole process, so each seed runs in a
+//! process of its own.
+
+mod cluster;
+mod faults;
+mod history;
+mod node;
+mod workload;
+
+use std::cell::RefCell;
+use std::process::{Command, ExitCode};
+use std::rc::Rc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use clap::Parser;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+use crate::cluster::Cluster;
+use crate::faults::FaultInjector;
+use crate::history::History;
+
+/// How long a cluster with no faults may take to elect a leader and bring every replica up to date.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Simulate a cluster under faults, and check its promises.
+#[derive(Parser)]
+struct Arguments {
+    /// The first seed.
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// How many consecutive seeds to run, on all cores.
+    #[arg(long, default_value_t = 1)]
+    seed_count: u64,
+    /// The number of replicas.
+    #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u32).range(2..=32))]
+    replicas: u32,
+    /// Simulated seconds of faults.
+    #[arg(long, default_value_t = 30)]
+    seconds: u64,
+    /// Let every disk be lost or rolled back at once, which the promises do not cover.
+    #[arg(long)]
+    lose_all_disks: bool,
+    /// Print each fault, and the replicas' state if they do not recover.
+    #[arg(long)]
+    verbose: bool,
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    let has_passed = match arguments.seed_count {
+        1 => {
+            let result = run_simulation(&arguments);
+            match &result {
+                Ok(summary) => println!("seed {} passed: {summary}", arguments.seed),
+                Err(violation) => println!("seed {} FAILED: {violation}", arguments.seed),
+            }
+            result.is_ok()
+        }
+        _ => run_seeds(&arguments),
+    };
+    ExitCode::from(u8::from(!has_passed))
+}
+
+/// Runs each seed in a child process, and returns whether all passed.
+fn run_seeds(arguments: &Arguments) -> bool {
+    let (next_seed, failure_count) = (AtomicU64::new(arguments.seed), AtomicU64::new(0));
+    let run_children = || loop {
+        let seed = next_seed.fetch_add(1, Ordering::Relaxed);
+        if seed - arguments.seed >= arguments.seed_count {
+            return;
+        }
+        let status = std::env::current_exe().and_then(|program| {
+            Command::new(program)
+                .arg(format!("--seed={seed}"))
+                .arg(format!("--replicas={}", arguments.replicas))
+                .arg(format!("--seconds={}", arguments.seconds))
+                .args(arguments.lose_all_disks.then_some("--lose-all-disks"))
+                .status()
+        });
+        if !status.as_ref().is_ok_and(|status| status.success()) {
+            eprintln!("seed {seed} ended with {status:?}");
+            failure_count.fetch_add(1, Ordering::Relaxed);
+        }
+    };
+    std::thread::scope(|scope| {
+        for _ in 0..std::thread::available_parallelism().map_or(1, usize::from) {
+            scope.spawn(run_children);
+        }
+    });
+    let failure_count = failure_count.into_inner();
+    println!(
+        "{} passed, {failure_count} failed",
+        arguments.seed_count - failure_count
+    );
+    failure_count == 0
+}
+
+/// Returns a summary of the run, or the promise that it broke.
+fn run_simulation(arguments: &Arguments) -> turmoil::Result<String> {
+    // The directory's name must not depend on the seed, so it is created first.
+    let directory = tempfile::tempdir()?;
+    mad_turmoil::rand::set_rng(StdRng::seed_from_u64(arguments.seed));
+    let _clock_guard = mad_turmoil::time::SimClocksGuard::init();
+
+    let mut cluster = Cluster::start(directory.path(), arguments.replicas, arguments.seed);
+    let history = Rc::new(RefCell::new(History::default()));
+    let workload = workload::start_workload(&mut cluster, history.clone());
+    cluster.run_until("founding", RECOVERY_TIMEOUT, |_| workload.has_started())?;
+
+    let mut injector = FaultInjector::new(arguments.lose_all_disks, arguments.verbose);
+    injector.inject_faults(&mut cluster, Duration::from_secs(arguments.seconds))?;
+    injector.remove_faults(&mut cluster)?;
+    let write_count = history.borrow().count_acknowledged_writes();
+    cluster.run_until("recovery", RECOVERY_TIMEOUT, |nodes| {
+        nodes.are_all_voting() && history.borrow().count_acknowledged_writes() > write_count
+    })?;
+    workload.stop();
+    cluster.run_until("convergence", RECOVERY_TIMEOUT, |nodes| {
+        workload.has_stopped() && nodes.get_common_snapshot().is_some()
+    })?;
+
+    let snapshot = cluster
+        .nodes
+        .get_common_snapshot()
+        .expect("the replicas have converged");
+    let summary = history.borrow().check_promises(&snapshot)?;
+    Ok(format!("{} faults, {summary}", injector.get_fault_count()))
+}

@@ -1,0 +1,216 @@
+//! One replica: the production log, row store and gate, around indexes that only lag.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::LocalBoxFuture;
+use parking_lot::Mutex;
+use tidegate_core::{Error, Result, SessionToken, Timestamp, Watermark};
+use tidegate_log::{LogConfig, Member, ReplicaId, ReplicatedLog};
+use tidegate_node::gate::{Admission, Demand, Gate, GateSource};
+use tidegate_proto::ReadOptions;
+use tidegate_store::{Snapshot, Store, StoreOptions};
+use tokio::sync::{oneshot, watch};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::cluster::{BASE_CLOCK_OFFSET_MS, Nodes, PORT, get_time};
+use crate::history::Observation;
+
+/// Small, so that a replica that was down for a few seconds needs a state transfer.
+const RETENTION_BYTES: u64 = 32 << 10;
+
+/// What the gate sees of a replica.
+#[derive(Clone)]
+struct Source {
+    log: ReplicatedLog,
+    indexed: Arc<Mutex<Snapshot>>,
+    watermarks: watch::Sender<()>,
+}
+
+impl GateSource for Source {
+    type Target<'a> = ();
+    type View = Snapshot;
+
+    fn open_view(&self, (): (), minimum: Timestamp) -> Result<(Snapshot, Watermark), Watermark> {
+        let watermark = self.get_watermark();
+        watermark
+            .covers(minimum)
+            .then(|| (self.indexed.lock().clone(), watermark))
+            .ok_or(watermark)
+    }
+
+    fn get_watermark(&self) -> Watermark {
+        Watermark(self.indexed.lock().get_timestamp())
+    }
+
+    fn subscribe_watermarks(&self) -> watch::Receiver<()> {
+        self.watermarks.subscribe()
+    }
+
+    fn check_token(&self, token: &SessionToken) -> Result<()> {
+        self.log
+            .check_token(token.get_identity(), token.get_timestamp())
+    }
+
+    fn get_freshness_floor(&self, max_staleness: Duration) -> Option<Timestamp> {
+        self.log.get_freshness_floor(max_staleness)
+    }
+
+    async fn confirm_commit_timestamp(&self, deadline: Instant) -> Result<Timestamp> {
+        self.log.confirm_commit_timestamp(deadline.into_std()).await
+    }
+
+    fn draw_jitter(&self) -> f64 {
+        rand::random()
+    }
+}
+
+/// A running replica.
+pub struct Node {
+    pub log: ReplicatedLog,
+    pub store: Arc<Store>,
+    gate: Gate<Source>,
+    nodes: Nodes,
+    /// Requests that the replica's own runtime has yet to start.
+    requests: RefCell<Vec<LocalBoxFuture<'static, ()>>>,
+}
+
+impl Node {
+    pub fn describe(&self) -> String {
+        let status = self.log.get_status();
+        let applied = self.store.get_applied_timestamp();
+        format!(
+            "leader {:?}, term {}, {:?}, applied {applied}",
+            status.leader, status.term, status.recovery_cause
+        )
+    }
+
+    pub fn read(
+        self: Rc<Self>,
+        options: ReadOptions,
+    ) -> LocalBoxFuture<'static, Result<Observation>> {
+        async move {
+            let forward = async |remaining: Duration| {
+                let timeout_ms = Some(remaining.as_millis().max(1) as u32);
+                let options = ReadOptions {
+                    is_forwarded: true,
+                    timeout_ms,
+                    ..options.clone()
+                };
+                let call = call_node(&self.nodes, self.nodes.choose_replica(), |peer| {
+                    peer.read(options)
+                });
+                timeout(remaining, call)
+                    .await
+                    .unwrap_or_else(|_| Err(Error::unavailable("no answer")))
+            };
+            Ok(
+                match self
+                    .gate
+                    .admit(&Demand::parse(&options)?, (), forward)
+                    .await?
+                {
+                    Admission::Local(snapshot, watermark) => Observation::new(&snapshot, watermark),
+                    Admission::Forwarded(observation) => observation,
+                },
+            )
+        }
+        .boxed_local()
+    }
+}
+
+/// Runs `request` on the runtime of `replica`, so that it uses that machine's clock and ends if
+/// the machine crashes.
+pub async fn call_node<T: 'static, F: Future<Output = Result<T>> + 'static>(
+    nodes: &Nodes,
+    replica: ReplicaId,
+    request: impl FnOnce(Rc<Node>) -> F + 'static,
+) -> Result<T> {
+    let node = nodes
+        .get_node(replica)
+        .ok_or(Error::unavailable("the node is down"))?;
+    let (sender, receiver) = oneshot::channel();
+    let weak_node = Rc::downgrade(&node);
+    let task = async move {
+        if let Some(node) = weak_node.upgrade() {
+            drop(sender.send(request(node).await));
+        }
+    };
+    node.requests.borrow_mut().push(task.boxed_local());
+    drop(node);
+    receiver
+        .await
+        .unwrap_or_else(|_| Err(Error::outcome_unknown("the node crashed")))
+}
+
+/// Runs `replica` from its directory until its machine crashes.
+pub async fn run_node(nodes: Nodes, replica: ReplicaId) -> turmoil::Result {
+    let machine = nodes.get_machine(replica);
+    let directory = machine.borrow().directory.clone();
+    let options = StoreOptions {
+        checkpoint_interval_bytes: RETENTION_BYTES / 2,
+    };
+    let (store, writer) = Store::open(&directory.join("rows"), options)?;
+    let urls = nodes.list_urls();
+    let member = Member {
+        replica,
+        url: urls[replica as usize].clone(),
+        zone: format!("zone{}", replica % 3),
+    };
+    let config = LogConfig {
+        seed_urls: urls,
+        retention_bytes: RETENTION_BYTES,
+        ..LogConfig::new(directory.join("log"), member)
+    };
+    let log = ReplicatedLog::start(config, writer)?;
+    let indexed = Arc::new(Mutex::new(store.pin_latest()));
+    let source = Source {
+        log: log.clone(),
+        indexed,
+        watermarks: watch::Sender::new(()),
+    };
+    let gate = Gate::new(source.clone());
+    let node = Rc::new(Node {
+        log: log.clone(),
+        store,
+        gate,
+        nodes: nodes.clone(),
+        requests: RefCell::default(),
+    });
+    machine.borrow_mut().node = Some(node.clone());
+
+    let listener = turmoil::net::TcpListener::bind(("0.0.0.0", PORT)).await?;
+    tokio::spawn(async move {
+        while let Ok((stream, _)) = listener.accept().await {
+            log.accept_simulated_connection(Box::new(stream));
+        }
+    });
+
+    let mut applied_faults = None;
+    let mut backlog = VecDeque::new();
+    loop {
+        let (mut faults, indexing_delay) = {
+            let machine = machine.borrow();
+            (machine.log_faults.clone(), machine.indexing_delay)
+        };
+        faults.clock_offset_ms += BASE_CLOCK_OFFSET_MS;
+        if applied_faults.as_ref() != Some(&faults) {
+            node.log.set_faults(applied_faults.insert(faults).clone());
+        }
+        for request in node.requests.take() {
+            tokio::task::spawn_local(request);
+        }
+        backlog.push_back((get_time(), node.store.pin_latest()));
+        while let Some((_, snapshot)) =
+            backlog.pop_front_if(|(time, _)| *time + indexing_delay < get_time())
+        {
+            *source.indexed.lock() = snapshot;
+            source.watermarks.send_replace(());
+        }
+        sleep(Duration::from_millis(1)).await;
+    }
+}

@@ -1,0 +1,3 @@
+//! Checks of the replication protocol that explore more schedules than real processes can.
+
+pub mod model;
