@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use rayon::ThreadPool;
+use rayon::prelude::*;
 use tidegate_core::Timestamp;
 use tidegate_store::TableView;
 
@@ -11,6 +12,9 @@ use crate::context::EngineContext;
 use crate::engine::EngineState;
 use crate::pipeline::tracked_index::DerivedIndex;
 use crate::slot_set::SlotSet;
+
+/// The rows that one thread sorts into a run. Their terms fit its cache.
+const CHUNK_ROWS: usize = 4_096;
 
 pub(crate) struct ManagedAttributeIndex {
     pub index: AttributeIndex,
@@ -45,14 +49,33 @@ impl DerivedIndex for ManagedAttributeIndex {
         "attributes"
     }
 
-    fn insert(&self, slots: &[u32], table: TableView<'_>, _thread_pool: Option<&ThreadPool>) {
-        let Some(&last_slot) = slots.last() else {
-            return;
+    fn insert(&self, mut slots: &[u32], table: TableView<'_>, thread_pool: Option<&ThreadPool>) {
+        let mut chunks = Vec::new();
+        while !slots.is_empty() {
+            // Rows with one position must share a run.
+            let last_index = slots.len().min(CHUNK_ROWS) - 1;
+            let last_position = self.get_position(slots[last_index], table);
+            let length = last_index
+                + slots[last_index..]
+                    .partition_point(|&slot| self.get_position(slot, table) == last_position);
+            chunks.push((&slots[..length], last_position));
+            slots = &slots[length..];
+        }
+        let build_batch = |&(slots, last_position): &(&[u32], RowPosition)| {
+            let rows = table
+                .read_rows(slots.iter().copied())
+                .map(|(slot, row)| (slot, row.attributes));
+            (self.index.build_batch(rows), last_position)
         };
-        let rows = table
-            .read_rows(slots.iter().copied())
-            .map(|(slot, row)| (slot, row.attributes));
-        self.index.insert(rows, self.get_position(last_slot, table));
+        let batches: Vec<_> = match thread_pool.filter(|_| chunks.len() > 1) {
+            Some(thread_pool) => {
+                thread_pool.install(|| chunks.par_iter().map(build_batch).collect())
+            }
+            None => chunks.iter().map(build_batch).collect(),
+        };
+        for (batch, last_position) in batches {
+            self.index.insert(batch, last_position);
+        }
     }
 
     fn accepts_partial_batches(&self) -> bool {

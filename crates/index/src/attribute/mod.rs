@@ -42,6 +42,8 @@ type RowPosition = (Timestamp, u32);
 #[derive(Default)]
 pub(crate) struct AttributeIndex {
     published: ArcSwap<AttributeSnapshot>,
+    /// Also has the fields of batches that are not published yet.
+    dictionary: Mutex<Arc<FieldDictionary>>,
     /// Describes the published runs, in the same order. Held while a snapshot is published.
     run_states: Mutex<Vec<RunState>>,
 }
@@ -53,6 +55,12 @@ pub(crate) struct AttributeSnapshot {
     /// Oldest first.
     runs: Vec<Arc<Run>>,
     /// Rows in the runs, removed ones included.
+    row_count: usize,
+}
+
+/// Rows that are ready to be inserted.
+pub(crate) struct Batch {
+    run: Run,
     row_count: usize,
 }
 
@@ -90,25 +98,29 @@ impl AttributeIndex {
         self.published.load_full()
     }
 
-    /// Adds the slots and attributes of rows whose positions lie after all earlier ones and
-    /// through `last_position`.
-    pub fn insert<'a>(
-        &self,
-        rows: impl Iterator<Item = (u32, &'a str)>,
-        last_position: RowPosition,
-    ) {
-        let mut dictionary = Arc::clone(&self.published.load().dictionary);
+    /// Builds a batch from the slots and attributes of rows. Several threads may do so at once.
+    pub fn build_batch<'a>(&self, rows: impl Iterator<Item = (u32, &'a str)>) -> Batch {
+        let mut dictionary = Arc::clone(&self.dictionary.lock());
         let mut builder = RunBuilder::default();
         let mut row_count = 0;
         for (slot, attributes) in rows {
             while !dictionary.extract_terms(attributes, |term| builder.add_term(term, slot)) {
                 builder.remove_last_row(slot);
-                Arc::make_mut(&mut dictionary).add_fields(attributes);
+                drop(dictionary);
+                let mut shared_dictionary = self.dictionary.lock();
+                Arc::make_mut(&mut shared_dictionary).add_fields(attributes);
+                dictionary = Arc::clone(&shared_dictionary);
             }
             row_count += 1;
         }
-        let run = builder.build();
+        Batch {
+            run: builder.build(),
+            row_count,
+        }
+    }
 
+    /// Adds a batch whose rows' positions lie after all earlier ones and through `last_position`.
+    pub fn insert(&self, Batch { run, row_count }: Batch, last_position: RowPosition) {
         let mut run_states = self.run_states.lock();
         run_states.push(RunState {
             last_position,
@@ -117,7 +129,7 @@ impl AttributeIndex {
             memory_bytes: run.get_memory_bytes(),
         });
         let mut snapshot = AttributeSnapshot::clone(&self.published.load());
-        snapshot.dictionary = dictionary;
+        snapshot.dictionary = Arc::clone(&self.dictionary.lock());
         snapshot.runs.push(Arc::new(run));
         snapshot.row_count += row_count;
         self.published.store(Arc::new(snapshot));

@@ -92,10 +92,9 @@ impl Model {
                     .into_iter(),
             );
         }
-        self.index.insert(
-            rows.iter().map(|(slot, attributes)| (*slot, &**attributes)),
-            (self.timestamp, 0),
-        );
+        let rows = rows.iter().map(|(slot, attributes)| (*slot, &**attributes));
+        self.index
+            .insert(self.index.build_batch(rows), (self.timestamp, 0));
     }
 
     fn count_selected_slots(&self, filter: &str) -> usize {

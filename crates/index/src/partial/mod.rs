@@ -210,7 +210,7 @@ impl PartialIndexes {
         let rows = table
             .read_rows(slots.iter().copied())
             .map(|(slot, row)| (slot, row.attributes));
-        batch_index.insert(rows, (Timestamp::ZERO, 0));
+        batch_index.insert(batch_index.build_batch(rows), (Timestamp::ZERO, 0));
         let batch_index = batch_index.get_snapshot();
         let mut matching_slots = Vec::new();
         for index in indexes.values() {

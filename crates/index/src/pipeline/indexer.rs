@@ -12,8 +12,11 @@ use crate::engine::EngineState;
 
 /// How often the indexer looks at work that becomes due with time.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// While searches are served, the tails must not fill during another index's batch.
+const SERVING_BATCH_DURATION: Duration = Duration::from_millis(30);
+const CATCH_UP_BATCH_DURATION: Duration = Duration::from_millis(200);
 /// Removal may take this long in a step, or else as long as insertion took.
-const MIN_REMOVAL_DURATION: Duration = Duration::from_millis(50);
+const MIN_REMOVAL_DURATION: Duration = Duration::from_millis(20);
 
 /// Runs until the engine stops.
 pub(crate) fn run_indexer(engine: &EngineState, thread_pool: &ThreadPool) {
@@ -68,6 +71,11 @@ fn run_step(
         let step = Step {
             table,
             available_timestamp,
+            batch_duration: if pipeline.is_ready() {
+                SERVING_BATCH_DURATION
+            } else {
+                CATCH_UP_BATCH_DURATION
+            },
             thread_pool,
         };
         let (attribute_workload, _) = indexes.attributes.advance(step);

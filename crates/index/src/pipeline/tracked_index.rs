@@ -18,8 +18,6 @@ const MAX_BATCH_DELAY: Duration = Duration::from_millis(500);
 /// A batch of this size means that one thread is not keeping up.
 const MIN_PARALLEL_ROWS: usize = 3 * BATCH_ROWS;
 const MAX_BATCH_ROWS: usize = 65_536;
-/// Batches are sized to take this long, so that one index does not starve the others.
-const TARGET_BATCH_DURATION: Duration = Duration::from_millis(100);
 
 /// What the pipeline needs of a main structure. Only the indexer thread calls these methods.
 pub(crate) trait DerivedIndex: Send + Sync {
@@ -74,6 +72,8 @@ pub(crate) struct Step<'a> {
     pub table: TableView<'a>,
     /// Changes through this timestamp may be indexed.
     pub available_timestamp: Timestamp,
+    /// Batches are sized to take this long, so that one index does not starve the others.
+    pub batch_duration: Duration,
     pub thread_pool: &'a ThreadPool,
 }
 
@@ -233,7 +233,8 @@ impl<I: DerivedIndex + ?Sized> TrackedIndex<I> {
         progress.waiting_since = None;
         progress.is_maintenance_due = true;
         if thread_pool.is_some() {
-            let scale = TARGET_BATCH_DURATION
+            let scale = step
+                .batch_duration
                 .div_duration_f32(start_time.elapsed())
                 .min(4.0);
             progress.batch_limit =
