@@ -2,7 +2,7 @@
 //!
 //! It is a log-structured inverted index. Each batch of rows becomes an immutable sorted run of
 //! [terms](term), and compaction merges the runs. Removing a row only notes its slot; a run is
-//! rewritten once a fifth of its rows are removed, so the size follows the live rows under churn.
+//! rewritten once a quarter of its rows are removed, so the size follows the live rows under churn.
 //! Readers work on an immutable list of runs and take no lock.
 
 mod managed;
@@ -30,8 +30,10 @@ use self::term::FieldDictionary;
 
 /// A run is merged with the later ones once they hold this many times its rows.
 const MERGE_RATIO: usize = 4;
+/// The cost of a merge for each term grows with the number of runs.
+const MAX_MERGED_RUNS: usize = 12;
 /// A run is rewritten once one in this many of its rows is removed.
-const REMOVED_ROW_RATIO: usize = 5;
+const REMOVED_ROW_RATIO: usize = 4;
 
 /// Orders rows as they are inserted, which tells the run that holds a row.
 type RowPosition = (Timestamp, u32);
@@ -199,7 +201,8 @@ impl AttributeIndex {
     }
 }
 
-/// Chooses the longest suffix of runs that is due for a merge, or else one run to rewrite.
+/// Chooses the longest suffix of runs that is due for a merge, or else one run to rewrite. Of a very
+/// long suffix, it chooses the smallest group of adjacent runs.
 fn choose_runs(states: &[RunState]) -> Option<Range<usize>> {
     let mut merge_start = None;
     let (mut later_row_count, mut total_bytes) = (0, 0);
@@ -213,9 +216,16 @@ fn choose_runs(states: &[RunState]) -> Option<Range<usize>> {
         }
         later_row_count += state.get_live_row_count();
     }
-    merge_start.map(|start| start..states.len()).or_else(|| {
-        let is_due =
-            |state: &RunState| state.removed_slots.len() * REMOVED_ROW_RATIO > state.row_count;
-        states.iter().position(is_due).map(|index| index..index + 1)
-    })
+    if let Some(start) = merge_start {
+        let length = MAX_MERGED_RUNS.min(states.len() - start);
+        let groups = (start..=states.len() - length).map(|first| first..first + length);
+        return groups.min_by_key(|group| {
+            states[group.clone()]
+                .iter()
+                .map(|state| state.memory_bytes)
+                .sum::<usize>()
+        });
+    }
+    let is_due = |state: &RunState| state.removed_slots.len() * REMOVED_ROW_RATIO > state.row_count;
+    states.iter().position(is_due).map(|index| index..index + 1)
 }

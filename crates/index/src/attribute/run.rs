@@ -1,16 +1,17 @@
 //! Runs: immutable, sorted maps from terms to slots.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
-use std::collections::binary_heap::PeekMut;
+use std::cmp::Ordering;
 use std::ops::Range;
 
 use crate::slot_set::SlotSet;
+
+const KEY_BYTES: usize = size_of::<u128>();
 
 /// The terms of a batch of rows in ascending order, each with the slots of the rows that have it.
 ///
 /// The slots of consecutive terms are adjacent, so a range of terms yields one slice.
 pub(super) struct Run {
+    /// Ends with [`KEY_BYTES`] of padding.
     term_bytes: Vec<u8>,
     /// Where each term starts in `term_bytes` and in `slots`, and where the last one ends.
     offsets: Vec<Offsets>,
@@ -31,32 +32,41 @@ impl Run {
         let mut offsets = Vec::with_capacity(term_count + 1);
         offsets.push(Offsets::default());
         Self {
-            term_bytes: Vec::with_capacity(term_byte_count),
+            term_bytes: Vec::with_capacity(term_byte_count + KEY_BYTES),
             offsets,
             slots: Vec::with_capacity(slot_count),
         }
     }
 
     /// Assigns the slots pushed since the previous term to `term`. A term without slots is dropped.
-    #[inline]
-    fn finish_term(&mut self, term: &[u8]) {
-        if self.offsets[self.get_term_count()].slot as usize != self.slots.len() {
-            self.term_bytes.extend_from_slice(term);
-            self.offsets.push(Offsets {
-                term: self.term_bytes.len() as u32,
-                slot: self.slots.len() as u32,
-            });
+    #[inline(always)]
+    fn finish_term(&mut self, term: SortedTerm<'_>) {
+        if self.offsets[self.get_term_count()].slot as usize == self.slots.len() {
+            return;
         }
+        if term.is_short() {
+            // A copy of constant length is much faster than a call to `memcpy`.
+            let end = self.term_bytes.len() + term.bytes.len();
+            self.term_bytes.extend_from_slice(&term.key.to_be_bytes());
+            self.term_bytes.truncate(end);
+        } else {
+            self.term_bytes.extend_from_slice(term.bytes);
+        }
+        self.offsets.push(Offsets {
+            term: self.term_bytes.len() as u32,
+            slot: self.slots.len() as u32,
+        });
     }
 
-    fn shrink_to_fit(mut self) -> Self {
+    fn finish(mut self) -> Self {
+        self.term_bytes.extend_from_slice(&[0; KEY_BYTES]);
         self.term_bytes.shrink_to_fit();
         self.offsets.shrink_to_fit();
         self.slots.shrink_to_fit();
         self
     }
 
-    /// Merges runs, leaving out the slots in the set that accompanies each.
+    /// Merges a few runs, leaving out the slots in the set that accompanies each.
     pub fn merge(inputs: &[(&Run, SlotSet)]) -> Self {
         let sum = |get_size: fn(&Run) -> usize| inputs.iter().map(|(run, _)| get_size(run)).sum();
         let mut merged = Self::with_capacity(
@@ -64,35 +74,47 @@ impl Run {
             sum(Run::get_term_count),
             sum(|run| run.slots.len()),
         );
-        let get_cursor = |input_index: usize, term_index: usize| {
-            let run = inputs[input_index].0;
-            (term_index < run.get_term_count()).then(|| {
-                let term = run.get_term(term_index);
-                Reverse((get_sort_prefix(term), term, input_index, term_index))
-            })
-        };
-        let mut cursors: BinaryHeap<_> = (0..inputs.len())
-            .filter_map(|input_index| get_cursor(input_index, 0))
+        // Each input's next term, with the least first.
+        let mut cursors: Vec<_> = inputs
+            .iter()
+            .filter_map(|input| Some((input.0.get_sorted_term(0)?, 0, input)))
             .collect();
-        let mut current = (0, &[][..]);
-        while let Some(mut cursor) = cursors.peek_mut() {
-            let Reverse((prefix, term, input_index, term_index)) = *cursor;
-            if (prefix, term) != current {
-                merged.finish_term(current.1);
-                current = (prefix, term);
+        cursors.sort_unstable_by_key(|(term, ..)| *term);
+        let mut cursors = &mut cursors[..];
+        while let [(term, index, input), ..] = *cursors {
+            let (run, removed_slots) = input;
+            for &slot in run.get_slots(index..index + 1) {
+                if !removed_slots.contains(slot) {
+                    merged.slots.push(slot);
+                }
             }
-            let (run, removed_slots) = &inputs[input_index];
-            let slots = run.get_slots(term_index..term_index + 1).iter();
-            merged
-                .slots
-                .extend(slots.filter(|&&slot| !removed_slots.contains(slot)));
-            match get_cursor(input_index, term_index + 1) {
-                Some(next) => *cursor = next,
-                None => drop(PeekMut::pop(cursor)),
+            if cursors
+                .get(1)
+                .is_none_or(|(next_term, ..)| *next_term != term)
+            {
+                merged.finish_term(term);
             }
+            let Some(next_term) = run.get_sorted_term(index + 1) else {
+                cursors = &mut cursors[1..];
+                continue;
+            };
+            let mut position = 0;
+            while cursors
+                .get(position + 1)
+                .is_some_and(|(other, ..)| *other < next_term)
+            {
+                cursors[position] = cursors[position + 1];
+                position += 1;
+            }
+            cursors[position] = (next_term, index + 1, input);
         }
-        merged.finish_term(current.1);
-        merged.shrink_to_fit()
+        merged.finish()
+    }
+
+    #[inline(always)]
+    fn get_sorted_term(&self, index: usize) -> Option<SortedTerm<'_>> {
+        let [start, end] = self.offsets.get(index..)?.first_chunk()?;
+        Some(SortedTerm::new(&self.term_bytes, start.term..end.term))
     }
 
     #[inline]
@@ -134,26 +156,65 @@ impl Run {
     }
 }
 
-/// Returns the first 16 bytes of `term` as an integer, which decides most comparisons.
-#[inline]
-fn get_sort_prefix(term: &[u8]) -> u128 {
-    let mut bytes = [0; 16];
-    let length = term.len().min(16);
-    bytes[..length].copy_from_slice(&term[..length]);
-    u128::from_be_bytes(bytes)
+/// A term with an integer key that decides most comparisons.
+#[derive(Clone, Copy, Eq)]
+struct SortedTerm<'a> {
+    /// The first 15 bytes, padded with zeros, and then the length up to 16.
+    key: u128,
+    bytes: &'a [u8],
+}
+
+impl<'a> SortedTerm<'a> {
+    /// `buffer` must extend [`KEY_BYTES`] past the start of `range`.
+    #[inline(always)]
+    fn new(buffer: &'a [u8], range: Range<u32>) -> Self {
+        let (rest, length) = (&buffer[range.start as usize..], range.len());
+        let prefix = u128::from_be_bytes(*rest.first_chunk().expect("term bytes are padded"));
+        let mask = !(u128::MAX >> (8 * length.min(KEY_BYTES - 1)));
+        Self {
+            key: prefix & mask | length.min(KEY_BYTES) as u128,
+            bytes: &rest[..length],
+        }
+    }
+
+    /// Returns whether the key holds the whole term.
+    #[inline(always)]
+    fn is_short(self) -> bool {
+        self.bytes.len() < KEY_BYTES
+    }
+}
+
+impl Ord for SortedTerm<'_> {
+    #[inline(always)]
+    fn cmp(&self, other: &Self) -> Ordering {
+        if self.key != other.key || self.is_short() {
+            self.key.cmp(&other.key)
+        } else {
+            self.bytes.cmp(other.bytes)
+        }
+    }
+}
+
+impl PartialOrd for SortedTerm<'_> {
+    #[inline(always)]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for SortedTerm<'_> {
+    #[inline(always)]
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
 }
 
 /// Collects the terms of a batch of rows.
 #[derive(Default)]
 pub(super) struct RunBuilder {
     term_bytes: Vec<u8>,
-    entries: Vec<Entry>,
-}
-
-struct Entry {
-    prefix: u128,
-    term: Range<u32>,
-    slot: u32,
+    /// Each term's range in `term_bytes`, and its slot.
+    entries: Vec<(Range<u32>, u32)>,
 }
 
 impl RunBuilder {
@@ -161,40 +222,35 @@ impl RunBuilder {
     pub fn add_term(&mut self, term: &[u8], slot: u32) {
         let start = self.term_bytes.len() as u32;
         self.term_bytes.extend_from_slice(term);
-        self.entries.push(Entry {
-            prefix: get_sort_prefix(term),
-            term: start..self.term_bytes.len() as u32,
-            slot,
-        });
+        self.entries
+            .push((start..self.term_bytes.len() as u32, slot));
     }
 
     /// Drops the terms that were just added for `slot`.
     pub fn remove_last_row(&mut self, slot: u32) {
-        while self.entries.pop_if(|entry| entry.slot == slot).is_some() {}
+        while self
+            .entries
+            .pop_if(|(_, last_slot)| *last_slot == slot)
+            .is_some()
+        {}
     }
 
     pub fn build(mut self) -> Run {
-        let get_term =
-            |entry: &Entry| &self.term_bytes[entry.term.start as usize..entry.term.end as usize];
-        let compare = |left: &Entry, right: &Entry| {
-            left.prefix.cmp(&right.prefix).then_with(|| {
-                if left.term.len().max(right.term.len()) <= 16 {
-                    left.term.len().cmp(&right.term.len())
-                } else {
-                    get_term(left).cmp(get_term(right))
-                }
-            })
-        };
-        self.entries.sort_unstable_by(compare);
-        let entry_count = self.entries.len();
-        let mut run = Run::with_capacity(self.term_bytes.len(), entry_count, entry_count);
-        for entries in self
-            .entries
-            .chunk_by(|left, right| compare(left, right).is_eq())
-        {
-            run.slots.extend(entries.iter().map(|entry| entry.slot));
-            run.finish_term(get_term(&entries[0]));
+        let mut run = Run::with_capacity(
+            self.term_bytes.len(),
+            self.entries.len(),
+            self.entries.len(),
+        );
+        self.term_bytes.extend_from_slice(&[0; KEY_BYTES]);
+        let entries = self.entries.into_iter();
+        let mut entries: Vec<_> = entries
+            .map(|(range, slot)| (SortedTerm::new(&self.term_bytes, range), slot))
+            .collect();
+        entries.sort_unstable_by_key(|(term, _)| *term);
+        for entries in entries.chunk_by(|left, right| left.0 == right.0) {
+            run.slots.extend(entries.iter().map(|(_, slot)| slot));
+            run.finish_term(entries[0].0);
         }
-        run.shrink_to_fit()
+        run.finish()
     }
 }

@@ -8,8 +8,13 @@ const PROMISED_RECALL: f64 = 0.95;
 const CHECKED_QUERY_COUNT: f64 = 1_000.0;
 /// The margin, in standard errors of the difference between such a sample and ours.
 const MARGIN_STANDARD_ERRORS: f64 = 3.0;
-/// The weight that earlier samples keep when a round adds to them.
-const DECAY: f64 = 0.9;
+/// Old samples fade, so that each kind counts as at most this many queries.
+const MAX_WEIGHT: f64 = 2_048.0;
+const CONVERGED_WEIGHT: f64 = 700.0;
+/// A level with a lower mean will not pass, however many samples it gets.
+const MIN_PROMISING_RECALL: f64 = 0.958;
+/// Above this mean, several levels are skipped at once.
+const EASY_RECALL: f64 = 0.99;
 
 const LEVELS_PER_DOUBLING: i32 = 8;
 const MIN_LEVEL: i32 = -LEVELS_PER_DOUBLING;
@@ -45,21 +50,59 @@ impl RecallSample {
         }
     }
 
-    /// Returns the mean that another sample of `query_count` queries almost surely exceeds.
-    fn get_lower_bound(self, query_count: f64) -> f64 {
+    /// Misses cluster in a few queries, which a small sample may lack. So the variance is computed
+    /// as if one query had missed half of its neighbors.
+    fn get_variance(self) -> f64 {
+        (self.sum_of_squares + 0.25) / self.weight - self.get_mean().powi(2)
+    }
+
+    /// Returns the mean that a sample of [`CHECKED_QUERY_COUNT`] queries almost surely exceeds.
+    fn get_lower_bound(self) -> f64 {
         if self.weight == 0.0 {
             return 1.0;
         }
-        let variance = (self.sum_of_squares / self.weight - self.get_mean().powi(2)).max(0.0);
-        self.get_mean()
-            - MARGIN_STANDARD_ERRORS * (variance / self.weight + variance / query_count).sqrt()
+        let variance = self.get_variance() * (1.0 / self.weight + 1.0 / CHECKED_QUERY_COUNT);
+        self.get_mean() - MARGIN_STANDARD_ERRORS * variance.sqrt()
+    }
+
+    /// Returns whether the mean is lower than that of `other` by more than chance explains.
+    fn is_worse_than(self, other: Self) -> bool {
+        let variance = self.get_variance().max(other.get_variance())
+            * (1.0 / self.weight + 1.0 / other.weight);
+        self.weight > 0.0
+            && other.weight > 0.0
+            && self.get_mean() < other.get_mean() - MARGIN_STANDARD_ERRORS * variance.sqrt()
     }
 }
 
-/// The samples at each level, accumulated over rounds: one of stored rows and one of real queries.
+/// The samples at one level: one of stored rows and one of real queries.
+#[derive(Clone, Copy, Default)]
+struct LevelSamples([RecallSample; 2]);
+
+impl LevelSamples {
+    /// Returns the real queries, to which the promise applies, or else the stored rows.
+    fn get_deciding_sample(self) -> RecallSample {
+        let [stored, real] = self.0;
+        if real.weight > 0.0 { real } else { stored }
+    }
+
+    /// Beside real queries, the stored rows need no margin. They only keep the effort from falling
+    /// while the queries happen to be easy.
+    fn is_passing(self) -> bool {
+        self.get_deciding_sample().get_lower_bound() >= PROMISED_RECALL
+            && self.0[0].get_mean() >= PROMISED_RECALL
+    }
+
+    fn get_lowest_mean(self) -> f64 {
+        let [stored, real] = self.0;
+        stored.get_mean().min(real.get_mean())
+    }
+}
+
+/// The samples at each level, accumulated over rounds.
 #[derive(Default)]
 pub(super) struct EffortLadder {
-    samples: BTreeMap<i32, [RecallSample; 2]>,
+    samples: BTreeMap<i32, LevelSamples>,
     level: i32,
 }
 
@@ -69,66 +112,80 @@ impl EffortLadder {
         self.samples.clear();
     }
 
+    /// Returns whether more samples would barely lower the effort.
+    pub fn has_converged(&self) -> bool {
+        let has_enough =
+            |samples: &LevelSamples| samples.get_deciding_sample().weight >= CONVERGED_WEIGHT;
+        self.level == MIN_LEVEL || self.samples.get(&self.level).is_some_and(has_enough)
+    }
+
     /// Measures the levels around the previous choice with `measure`, and returns the lowest effort
     /// that passes and its recall. The effort is infinite if no level passes.
     pub fn choose_effort(
         &mut self,
         mut measure: impl FnMut(f32) -> [RecallSample; 2],
     ) -> (f32, f32) {
+        let mut measured_levels = Vec::new();
+        let mut test_level = |ladder: &mut Self, level: i32| {
+            if !measured_levels.contains(&level) {
+                measured_levels.push(level);
+                ladder.add_samples(level, measure(get_effort(level)));
+            }
+            ladder.samples.get(&level).copied()
+        };
         let mut level = self.level;
-        let mut lowest_level = MIN_LEVEL;
         let mut stride = 1;
-        while !self.test_level(level, &mut measure) {
-            if level == MAX_LEVEL {
-                self.level = level;
-                return (f32::INFINITY, 1.0);
+        let mut chosen = loop {
+            match test_level(self, level) {
+                Some(samples) if samples.is_passing() => break (level, samples),
+                _ if level == MAX_LEVEL => {
+                    self.level = level;
+                    return (f32::INFINITY, 1.0);
+                }
+                _ => level = (level + stride).min(MAX_LEVEL),
             }
-            lowest_level = level + 1;
-            level = (level + stride).min(MAX_LEVEL);
             stride = (stride * 2).min(LEVELS_PER_DOUBLING);
-        }
-        while level > lowest_level {
-            let lower_level =
-                (level - stride.min((level - lowest_level + 1) / 2)).max(lowest_level);
-            if self.test_level(lower_level, &mut measure) {
-                level = lower_level;
-                stride *= 2;
-            } else {
-                lowest_level = lower_level + 1;
+        };
+        // Levels that fail only for lack of samples are measured too, so that they can pass later.
+        let mut mean = chosen.1.get_lowest_mean();
+        let mut has_failed = false;
+        while level > MIN_LEVEL && (!has_failed || mean > MIN_PROMISING_RECALL) {
+            level = (level
+                - if mean > EASY_RECALL {
+                    LEVELS_PER_DOUBLING / 2
+                } else {
+                    1
+                })
+            .max(MIN_LEVEL);
+            let Some(samples) = test_level(self, level) else {
+                break;
+            };
+            mean = samples.get_lowest_mean();
+            has_failed |= !samples.is_passing();
+            if !has_failed {
+                chosen = (level, samples);
             }
         }
-        self.level = level;
-        let [stored, real] = self.samples[&level];
+        self.level = chosen.0;
         (
-            get_effort(level),
-            if real.weight > 0.0 { real } else { stored }.get_mean() as f32,
+            get_effort(self.level),
+            chosen.1.get_deciding_sample().get_mean() as f32,
         )
     }
 
-    fn test_level(
-        &mut self,
-        level: i32,
-        measure: &mut impl FnMut(f32) -> [RecallSample; 2],
-    ) -> bool {
-        let mut combined = measure(get_effort(level));
-        let mut earlier = self.samples.get(&level).copied().unwrap_or_default();
-        let has_degraded = |(new, old): (&RecallSample, &RecallSample)| {
-            old.weight > 0.0
-                && new.weight > 0.0
-                && new.get_mean() < old.get_lower_bound(new.weight)
-                && new.get_mean() < 0.96
+    fn add_samples(&mut self, level: i32, new_samples: [RecallSample; 2]) {
+        let earlier = self.samples.get(&level).copied().unwrap_or_default();
+        let has_degraded = |(new, old): (&RecallSample, RecallSample)| {
+            new.is_worse_than(old) && new.get_mean() < MIN_PROMISING_RECALL
         };
-        if combined.iter().zip(&earlier).any(has_degraded) {
+        if new_samples.iter().zip(earlier.0).any(has_degraded) {
             self.clear_samples();
-            earlier = Default::default();
         }
-        for (sample, old) in combined.iter_mut().zip(earlier) {
-            sample.add_sample(old, if sample.weight > 0.0 { DECAY } else { 1.0 });
+        let samples = &mut self.samples.entry(level).or_default().0;
+        for (sample, mut new) in samples.iter_mut().zip(new_samples) {
+            new.add_sample(*sample, 1.0 - new.weight / MAX_WEIGHT);
+            *sample = new;
         }
-        self.samples.insert(level, combined);
-        combined
-            .iter()
-            .all(|sample| sample.get_lower_bound(CHECKED_QUERY_COUNT) >= PROMISED_RECALL)
     }
 }
 

@@ -27,8 +27,10 @@ use crate::partial::PartialIndex;
 
 /// The `k` of the promised recall.
 pub(crate) const PROMISED_K: usize = 10;
-/// Queries of each kind in one round.
-const SAMPLE_SIZE: usize = 128;
+/// The most real queries in one round.
+const SAMPLE_SIZE: usize = 224;
+/// The stored rows in a round with and without real queries.
+const STORED_SAMPLE_SIZES: [usize; 2] = [48, 128];
 /// Fewer new real queries than this wait for a later round.
 const MIN_QUERY_COUNT: usize = 32;
 /// Once the sample is full, one in this many queries replaces its oldest.
@@ -39,12 +41,17 @@ const UNCALIBRATED_EFFORT: f32 = 4.0;
 const UNKNOWN_QUERIES_MARGIN: f32 = 1.5;
 /// A collection that has grown by this factor is calibrated at once, outside the CPU budget. The
 /// rounds of a bulk load add up to a constant cost per row.
-const GROWTH_FACTOR: f32 = 1.5;
-/// The time between other rounds, in units of the time that a round takes. It doubles while the
-/// effort is stable, down to 1% of a core.
-const MIN_IDLE_RATIO: u32 = 4;
-const MAX_IDLE_RATIO: u32 = 100;
-/// Rounds on a small collection are at least this far apart, per unit of the idle ratio.
+const GROWTH_FACTOR: usize = 2;
+/// Samples no longer describe a collection that has grown by this factor.
+const MAX_SAMPLE_GROWTH: f32 = 1.125;
+/// A large collection then gets up to this many rounds at once. Each narrows the margin, which
+/// soon saves more search time than it costs.
+const MAX_EXTRA_ROUNDS: u32 = 5;
+/// The time between routine rounds, in units of the time that a round takes.
+const IDLE_RATIO: u32 = 100;
+/// The same while the effort has not converged, and for all indexes together.
+const SHORT_IDLE_RATIO: u32 = 9;
+/// For the time between rounds, a round counts as at least this long.
 const MIN_ROUND_DURATION: Duration = Duration::from_millis(50);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -103,8 +110,11 @@ struct History {
     /// Seeds the sample of stored rows.
     round_count: u64,
     change_count: u64,
-    idle_ratio: u32,
-    next_round_time: Option<Instant>,
+    polled_row_count: usize,
+    /// Rounds with real queries since the collection last outgrew its samples.
+    extra_round_count: u32,
+    /// When the last round ended, and how long it took.
+    last_round: Option<(Instant, Duration)>,
 }
 
 impl Calibration {
@@ -187,33 +197,57 @@ impl Calibration {
     }
 
     /// Returns whether a round is due for an index of `row_count` rows after `change_count` changes.
-    fn find_urgency(&self, row_count: usize, change_count: u64, can_scan: bool) -> Option<Urgency> {
+    fn find_urgency(
+        &self,
+        row_count: usize,
+        change_count: u64,
+        size: TableSize,
+    ) -> Option<Urgency> {
         let result = self.get_result();
-        let history = self.history.lock();
-        let has_queries = self.query_count.load(Ordering::Relaxed) >= MIN_QUERY_COUNT;
-        // Until a small collection has been searched often, scans cost less than a round.
-        let is_rarely_searched = can_scan
-            && !result.has_real_queries
-            && self.query_count.load(Ordering::Relaxed) < SAMPLE_SIZE;
-        if row_count <= round::MIN_ROW_COUNT || is_rarely_searched {
-            None
-        } else if row_count as f32 >= result.row_count as f32 * GROWTH_FACTOR
-            || has_queries && !result.has_real_queries
+        let mut history = self.history.lock();
+        let query_count = self.query_count.load(Ordering::Relaxed);
+        let has_queries = query_count >= MIN_QUERY_COUNT;
+        // A round is soon outdated while a bulk load adds over 1% between two polls.
+        let is_loading =
+            row_count > std::mem::replace(&mut history.polled_row_count, row_count) * 101 / 100;
+        let is_outgrown = row_count as f32 > result.row_count as f32 * MAX_SAMPLE_GROWTH;
+        let is_imprecise = is_outgrown || has_queries && !history.ladder.has_converged();
+        // Until a small index has been searched often, its searches cost less than a round.
+        if row_count <= round::MIN_ROW_COUNT
+            || size != TableSize::Large && !result.has_real_queries && query_count < SAMPLE_SIZE
         {
-            Some(Urgency::Immediate)
-        } else {
-            let has_changed = change_count - history.change_count > row_count as u64 / 8
-                || row_count > result.row_count * 33 / 32;
-            let due_time = history.next_round_time.unwrap_or_else(Instant::now);
-            ((has_changed || has_queries) && due_time <= Instant::now())
-                .then_some(Urgency::Budgeted { due_time })
+            return None;
         }
+        if row_count >= result.row_count * GROWTH_FACTOR
+            || has_queries && !result.has_real_queries
+            || size == TableSize::Large
+                && is_imprecise
+                && !is_loading
+                && (is_outgrown || history.extra_round_count < MAX_EXTRA_ROUNDS)
+        {
+            return Some(Urgency::Immediate);
+        }
+        let has_changed = change_count - history.change_count > row_count as u64 / 8
+            || row_count > result.row_count * 33 / 32;
+        let due_time = history
+            .last_round
+            .map_or_else(Instant::now, |(end_time, duration)| {
+                end_time
+                    + duration.max(MIN_ROUND_DURATION)
+                        * if is_imprecise {
+                            SHORT_IDLE_RATIO
+                        } else {
+                            IDLE_RATIO
+                        }
+            });
+        ((has_changed || has_queries) && due_time <= Instant::now())
+            .then_some(Urgency::Budgeted { due_time })
     }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Urgency {
-    /// The effort is unknown, and searches pay a margin for that.
+    /// The effort is unknown or imprecise, and searches pay a margin for that.
     Immediate,
     /// The round waits for its share of the CPU budget.
     Budgeted { due_time: Instant },
@@ -237,7 +271,7 @@ fn list_due_indexes(engine: &EngineState) -> Vec<(Urgency, Arc<str>, Option<Arc<
         let urgency = managed.calibration.find_urgency(
             table.get_row_count(),
             managed.get_change_count(),
-            size == TableSize::Medium,
+            size,
         );
         due_indexes.extend(urgency.map(|urgency| (urgency, Arc::clone(&indexes.name), None)));
         managed
@@ -247,7 +281,7 @@ fn list_due_indexes(engine: &EngineState) -> Vec<(Urgency, Arc<str>, Option<Arc<
             let urgency = partial.calibration.find_urgency(
                 partial.get_row_count(),
                 partial.get_change_count(),
-                true,
+                TableSize::Medium,
             );
             due_indexes
                 .extend(urgency.map(|urgency| (urgency, Arc::clone(&indexes.name), Some(partial))));
@@ -259,8 +293,6 @@ fn list_due_indexes(engine: &EngineState) -> Vec<(Urgency, Arc<str>, Option<Arc<
 
 /// Calibrates the vector indexes until the engine stops.
 pub(crate) fn run_calibrator(engine: &EngineState) {
-    /// Keeps the budgeted rounds of all indexes together within 3% of a core.
-    const SHARED_IDLE_RATIO: u32 = 32;
     let mut next_round_time = Instant::now();
     while !engine.context.is_stopping() {
         for (urgency, name, partial) in list_due_indexes(engine) {
@@ -269,7 +301,7 @@ pub(crate) fn run_calibrator(engine: &EngineState) {
                 round::run_round(engine, &name, partial.as_deref());
             } else if next_round_time <= start_time {
                 round::run_round(engine, &name, partial.as_deref());
-                next_round_time = Instant::now() + start_time.elapsed() * SHARED_IDLE_RATIO;
+                next_round_time = Instant::now() + start_time.elapsed() * SHORT_IDLE_RATIO;
             }
         }
         engine.context.calibrator_signal.wait_for(POLL_INTERVAL);

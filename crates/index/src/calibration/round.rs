@@ -9,10 +9,7 @@ use tidegate_store::TableView;
 
 use super::ground_truth::find_true_neighbors;
 use super::ladder::RecallSample;
-use super::{
-    Calibration, CalibrationResult, MAX_IDLE_RATIO, MIN_IDLE_RATIO, MIN_ROUND_DURATION, PROMISED_K,
-    SAMPLE_SIZE,
-};
+use super::{Calibration, CalibrationResult, MAX_SAMPLE_GROWTH, PROMISED_K, STORED_SAMPLE_SIZES};
 use crate::engine::EngineState;
 use crate::partial::PartialIndex;
 use crate::read::search::Structure;
@@ -22,9 +19,7 @@ use crate::slot_set::SlotSet;
 use crate::vector_index::Reranker;
 
 /// An index needs more rows than this for a meaningful sample.
-pub(super) const MIN_ROW_COUNT: usize = 2 * SAMPLE_SIZE;
-/// An effort that changes by more than this factor is not stable.
-const STABLE_EFFORT_RATIO: f32 = 1.5;
+pub(super) const MIN_ROW_COUNT: usize = 256;
 
 /// Calibrates `partial`, or else the vector index, of the collection `name`. It does nothing and
 /// returns `None` if the index cannot serve now or holds too few of the rows.
@@ -54,6 +49,7 @@ pub(super) fn run_round(
             managed.get_change_count(),
         ),
     };
+    let visible_slots: SlotSet = table.scan_slots().collect();
     let slots: SlotSet = match filter {
         Some(filter) => {
             let candidates = view.read_attributes()?.select(filter).to_slot_set()?;
@@ -62,7 +58,7 @@ pub(super) fn run_round(
                 .filter(|(_, row)| filter.matches(row.attributes));
             matches.map(|(slot, _)| slot).collect()
         }
-        None => table.scan_slots().collect(),
+        None => visible_slots.clone(),
     };
     // Rows in the tail are always found, and say nothing about the main structure.
     let mut tail = indexes.vectors.backlog.copy_tail(table.get_timestamp());
@@ -73,7 +69,8 @@ pub(super) fn run_round(
         return None;
     }
 
-    let queries = sample_queries(calibration, table, &slots);
+    // Queries of a partial index can come from anywhere, and those from outside are the hardest.
+    let queries = sample_queries(calibration, table, &visible_slots);
     let start_search = |index: usize| {
         let (query, excluded_slot) = &queries[index];
         TopHits::new(Criteria {
@@ -106,15 +103,17 @@ pub(super) fn run_round(
     };
     let mut history = calibration.history.lock();
     let previous = calibration.get_result();
-    let is_outgrown = row_count > previous.row_count + previous.row_count / 8;
-    if is_outgrown {
+    let has_real_queries = queries.iter().any(|(_, slot)| slot.is_none());
+    history.extra_round_count += u32::from(has_real_queries);
+    if row_count as f32 > previous.row_count as f32 * MAX_SAMPLE_GROWTH {
         history.ladder.clear_samples();
+        history.extra_round_count = 0;
     }
     let (effort, recall) = history.ladder.choose_effort(measure);
     if is_stopping() {
         return None;
     }
-    let has_real_queries = previous.has_real_queries || queries.len() > SAMPLE_SIZE;
+    let has_real_queries = previous.has_real_queries || has_real_queries;
     calibration.set_result(CalibrationResult {
         effort,
         recall,
@@ -122,14 +121,9 @@ pub(super) fn run_round(
         has_real_queries,
     });
 
-    let is_stable = !is_outgrown
-        && effort.max(previous.effort) <= effort.min(previous.effort) * STABLE_EFFORT_RATIO;
-    history.idle_ratio =
-        if is_stable { history.idle_ratio * 2 } else { 0 }.clamp(MIN_IDLE_RATIO, MAX_IDLE_RATIO);
     history.change_count = change_count;
     let duration = start_time.elapsed();
-    history.next_round_time =
-        Some(Instant::now() + duration.max(MIN_ROUND_DURATION) * history.idle_ratio);
+    history.last_round = Some((Instant::now(), duration));
     tracing::debug!(
         collection = name,
         is_partial = partial.is_some(),
@@ -151,16 +145,17 @@ fn sample_queries(
     let metric = table.get_collection().settings.metric;
     let mut history = calibration.history.lock();
     history.round_count += 1;
+    let real_queries = calibration.take_queries();
+    let sample_size = STORED_SAMPLE_SIZES[usize::from(real_queries.is_empty())];
     let mut rng = SmallRng::seed_from_u64(history.round_count);
-    let mut ranks = rand::seq::index::sample(&mut rng, slots.count_slots(), SAMPLE_SIZE).into_vec();
+    let mut ranks = rand::seq::index::sample(&mut rng, slots.count_slots(), sample_size).into_vec();
     ranks.sort_unstable();
     let mut ranked_slots = slots.iter().enumerate();
     let stored_queries = ranks.into_iter().filter_map(|rank| {
         let (_, slot) = ranked_slots.find(|&(index, _)| index == rank)?;
         Some((ExactQuery::new(metric, table.get_vector(slot)?), Some(slot)))
     });
-    let real_queries = calibration
-        .take_queries()
+    let real_queries = real_queries
         .into_iter()
         .map(|vector| (ExactQuery::new(metric, &vector), None));
     stored_queries.chain(real_queries).collect()

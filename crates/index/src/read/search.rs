@@ -26,6 +26,8 @@ const SCAN_ROWS_PER_HIT: usize = 20;
 const MAX_BITMAP_FRACTION: f32 = 0.05;
 /// The effort is calibrated without a filter and for one `k`. These margins cover other searches.
 const FILTER_EFFORT_MARGIN: f32 = 2.5;
+/// One filter's queries can change quickly from near its rows to far from them.
+const PARTIAL_EFFORT_MARGIN: f32 = 1.5;
 const LARGE_K_EFFORT_MARGIN: f32 = 1.5;
 
 /// The structure that an approximate search uses.
@@ -128,7 +130,14 @@ impl Planner<'_> {
             .calibration
             .get_effort(partial.get_row_count(), false);
         effort
-            .inspect(|&effort| Structure::Partial(&partial).search(indexes, tail, effort, hits))
+            .inspect(|&effort| {
+                Structure::Partial(&partial).search(
+                    indexes,
+                    tail,
+                    effort * PARTIAL_EFFORT_MARGIN,
+                    hits,
+                )
+            })
             .is_some()
     }
 

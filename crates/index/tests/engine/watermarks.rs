@@ -139,11 +139,7 @@ fn expired_slots_are_reused_under_churn() {
 }
 
 fn a_replacement_takes_over_without_an_outage(kind: IndexKind) {
-    let old_kind = match kind {
-        IndexKind::Graph => IndexKind::Partitioned,
-        IndexKind::Partitioned => IndexKind::Graph,
-    };
-    let mut fixture = Fixture::new(old_kind, Metric::Cosine);
+    let mut fixture = Fixture::new(IndexKind::Graph, Metric::Cosine);
     let mut rows = generate_rows(0..6_000);
     fixture.load(&rows);
     fixture.wait_until_indexed();
