@@ -1,0 +1,115 @@
+"""Loads many rows as concurrent batches."""
+
+from collections import Counter
+from collections.abc import Iterable, Iterator, Sequence
+
+from numpy.typing import ArrayLike
+from tqdm.auto import tqdm
+
+from tidegate import _encoding as encoding
+from tidegate._call import Call
+from tidegate._errors import TidegateError, create_argument_error
+from tidegate._task import Context, Done, Task
+from tidegate._types import Attributes, WriteResult
+from tidegate._writes import create_write_call
+
+_BATCH_BYTES = 1 << 20
+_MAX_BATCH_ROWS = 4096
+_CONCURRENT_BATCHES = 4
+
+
+class BulkLoad:
+    """The task that keeps a few batches in flight."""
+
+    def __init__(
+        self,
+        batches: Iterator[tuple[range, Call[WriteResult]]],
+        row_count: int,
+        progress: bool | None,
+    ) -> None:
+        self._batches = batches
+        self._pending: dict[range, Call[WriteResult]] = {}
+        self._commit_timestamp = 0
+        is_disabled = None if progress is None else not progress
+        self._progress = tqdm(total=row_count, unit=" rows", unit_scale=True, disable=is_disabled)
+
+    def close(self) -> None:
+        """Release the pending batches."""
+        self._progress.close()
+        for call in self._pending.values():
+            call.close()
+
+    def advance(self, context: Context, now: float) -> Done[WriteResult] | float:
+        """Start at most one batch, so that an event loop is never blocked for long."""
+        batch = next(self._batches, None) if len(self._pending) < _CONCURRENT_BATCHES else None
+        if batch is not None:
+            self._pending[batch[0]] = batch[1]
+        elif not self._pending:
+            return Done(WriteResult(self._commit_timestamp))
+        next_time = min(self._advance_batch(rows, context, now) for rows in list(self._pending))
+        return next_time if batch is None else now
+
+    def _advance_batch(self, rows: range, context: Context, now: float) -> float:
+        try:
+            step = self._pending[rows].advance(context, now)
+        except TidegateError as error:
+            first_pending_row = min(pending.start for pending in self._pending)
+            error.message += (
+                f" (in the batch of rows {rows.start} to {rows.stop - 1}; "
+                f"the first {first_pending_row} rows are saved)"
+            )
+            raise
+        if not isinstance(step, Done):
+            return step
+        self._pending.pop(rows).close()
+        self._commit_timestamp = max(self._commit_timestamp, step.value.commit_timestamp)
+        self._progress.update(len(rows))
+        return now
+
+
+def bulk_load(
+    collection: str,
+    ids: Iterable[str | int],
+    vectors: ArrayLike,
+    attributes: Sequence[Attributes | None] | None = None,
+    *,
+    progress: bool | None = None,
+    batch_timeout_ms: int = 60_000,
+) -> Task[WriteResult]:
+    """Upsert any number of rows. Each batch is atomic, but the whole load is not.
+
+    A failed load can be repeated. `vectors` may be a memory-mapped array.
+
+    Args:
+        collection: The name of an existing collection.
+        ids: Distinct ids.
+        vectors: One row for each id.
+        attributes: One JSON object or `None` for each id.
+        progress: Whether to show a progress bar. By default it is shown on a terminal.
+        batch_timeout_ms: How long a batch is retried, for example while the indexes catch up.
+    """
+    id_list, matrix, attribute_list = encoding.convert_rows(ids, vectors, attributes)
+    # Batches commit in any order, so a repeated id would end with an arbitrary version.
+    if len(set(id_list)) < len(id_list):
+        raise create_argument_error(f"ids repeats {Counter(id_list).most_common(1)[0][0]!r}")
+    vector_bytes = 4 * matrix.shape[1]
+
+    def generate_batches() -> Iterator[tuple[range, Call[WriteResult]]]:
+        start = 0
+        while start < len(id_list):
+            texts: list[bytes] = []
+            byte_count = 0
+            for value in attribute_list[start : start + _MAX_BATCH_ROWS]:
+                texts.append(encoding.encode_object("attributes", value))
+                byte_count += vector_bytes + len(texts[-1])
+                if byte_count >= _BATCH_BYTES:
+                    break
+            end = start + len(texts)
+            upserts = zip(
+                id_list[start:end], encoding.encode_vectors(matrix[start:end]), texts, strict=True
+            )
+            _, call = create_write_call(collection, upserts, {"timeout_ms": batch_timeout_ms})
+            yield range(start, end), call
+            start = end
+
+    return BulkLoad(generate_batches(), len(id_list), progress)

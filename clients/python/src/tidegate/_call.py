@@ -1,0 +1,217 @@
+"""Drives one request through retries, hedges and failover, like crates/client/src/call.rs.
+
+All copies of a write carry one `request_id`, so at most one applies. Once a copy may have applied,
+no error that implies "not applied" is raised.
+"""
+
+import random
+from collections import deque
+from collections.abc import Callable
+from typing import Generic, TypeVar
+
+from tidegate import _messages_pb2 as messages
+from tidegate._connection import Outcome
+from tidegate._errors import (
+    RETRYABLE_CODES,
+    ErrorCode,
+    TidegateError,
+    convert_error,
+    create_argument_error,
+)
+from tidegate._routing import Member
+from tidegate._task import Context, Done
+from tidegate._token import get_token_timestamp
+
+MAX_REQUEST_BYTES = 32 << 20
+_RESPONSE_GRACE_SECONDS = 0.1
+_FAILOVER_CHECK_INTERVAL_SECONDS = 0.1
+_INITIAL_BACKOFF_SECONDS = 0.02
+_MAX_BACKOFF_SECONDS = 0.32
+_MAX_CONCURRENT_ATTEMPTS = 3
+_NEWEST_TIMESTAMP = 2**64 - 1
+_NODE_LOCAL_CODES = RETRYABLE_CODES | {
+    ErrorCode.INVALID_TOKEN,
+    ErrorCode.PERMISSION_DENIED,
+    ErrorCode.UNAUTHENTICATED,
+}
+"""Errors that say nothing about other copies of a write."""
+
+T = TypeVar("T")
+
+
+class Call(Generic[T]):
+    """The task of one request.
+
+    Args:
+        frame: Holds the request.
+        options: The options within the request, with `timeout_ms` set.
+        node_id: If given, the only node to which the request is sent.
+        parse_response: Returns the result and the token of a successful response.
+    """
+
+    def __init__(
+        self,
+        frame: messages.RequestFrame,
+        options: messages.ReadOptions | messages.WriteOptions,
+        node_id: str | None,
+        parse_response: Callable[[messages.Response], tuple[T, str]],
+    ) -> None:
+        self._frame = frame
+        self._options = options
+        self._node_id = node_id
+        self._parse_response = parse_response
+        self._timeout_ms = options.timeout_ms
+        self._is_read = isinstance(options, messages.ReadOptions)
+        self._minimum: int | None = None
+        self._started_at: float | None = None
+        self._deadline = 0.0
+        self._next_attempt_time = 0.0
+        self._backoff = _INITIAL_BACKOFF_SECONDS
+        self._attempts: dict[int, Member] = {}
+        self._tried_members: list[Member] = []
+        self._outcomes: deque[tuple[int, Outcome]] = deque()
+        self._last_error: TidegateError | None = None
+        self._has_uncertain_attempt = False
+
+    def encode_frame(self) -> bytes:
+        """Return the request as an encoded `RequestFrame`."""
+        return self._frame.SerializeToString()
+
+    def close(self) -> None:
+        """Release the pending attempts."""
+        for id, member in self._attempts.items():
+            member.connection.cancel_request(id)
+
+    def advance(self, context: Context, now: float) -> Done[T] | float:
+        """Handle the responses that have arrived, and send the next attempt if it is due."""
+        is_first = self._started_at is None
+        if self._started_at is None:
+            self._started_at = now
+            self._prepare_request(context, now)
+        while self._outcomes:
+            id, outcome = self._outcomes.popleft()
+            member = self._attempts.pop(id)
+            if isinstance(outcome, TidegateError):
+                self._handle_failure(context, member, outcome, now)
+            elif outcome.HasField("error"):
+                context.token.merge_token(outcome.error.token)
+                self._handle_failure(context, member, convert_error(outcome.error), now)
+            else:
+                if self._is_read:
+                    context.cluster.record_read_latency(now - self._started_at)
+                result, token = self._parse_response(outcome)
+                context.token.merge_token(token, covered_token=self._options.token)
+                return Done(result)
+
+        final_time = self._deadline + _RESPONSE_GRACE_SECONDS
+        if now >= final_time:
+            raise self._convert_final_error(self._create_timeout_error())
+        if is_first or self._next_attempt_time <= now < self._deadline:
+            self._send_attempt(context, now)
+        return (
+            self._next_attempt_time
+            if now < self._next_attempt_time < self._deadline
+            else final_time
+        )
+
+    def _prepare_request(self, context: Context, now: float) -> None:
+        context.cluster.record_request()
+        self._deadline = now + self._timeout_ms / 1000
+        self._options.token = context.token.token
+        if isinstance(self._options, messages.ReadOptions):
+            is_strong = self._options.consistency == messages.CONSISTENCY_STRONG
+            self._minimum = (
+                _NEWEST_TIMESTAMP if is_strong else get_token_timestamp(self._options.token)
+            )
+
+    def _select_member(self, context: Context, now: float) -> Member | None:
+        """Return the member for a first attempt, a retry, a hedge or a failover copy, if any."""
+        cluster, pending = context.cluster, list(self._attempts.values())
+        if not self._is_read:
+            self._tried_members = pending
+        if len(pending) >= _MAX_CONCURRENT_ATTEMPTS or (
+            pending and not self._is_read and not cluster.should_fail_over(pending, now)
+        ):
+            return None
+        member = cluster.select_member(self._minimum, self._node_id, self._tried_members, now)
+        if member is None and not pending:
+            self._tried_members = []
+            return cluster.select_member(self._minimum, self._node_id, (), now)
+        is_hedge = member is not None and bool(pending) and self._is_read
+        return None if is_hedge and not cluster.withdraw_retry_credit() else member
+
+    def _get_check_delay(self, context: Context) -> float:
+        if not self._attempts:
+            return _INITIAL_BACKOFF_SECONDS
+        if self._is_read:
+            return context.cluster.get_hedge_delay() * len(self._attempts)
+        return _FAILOVER_CHECK_INTERVAL_SECONDS
+
+    def _send_attempt(self, context: Context, now: float) -> None:
+        if member := self._select_member(context, now):
+            id = self._frame.requests[0].id = next(context.cluster.request_ids)
+            self._options.timeout_ms = max(round((self._deadline - now) * 1000), 1)
+            frame = self.encode_frame()
+            if len(frame) > MAX_REQUEST_BYTES:
+                raise create_argument_error(
+                    f"request has {len(frame)} bytes, the limit is {MAX_REQUEST_BYTES}"
+                )
+
+            def receive_outcome(outcome: Outcome) -> None:
+                self._outcomes.append((id, outcome))
+                context.wake()
+
+            self._attempts[id] = member
+            self._tried_members.append(member)
+            member.connection.send_request(id, frame, receive_outcome)
+        self._next_attempt_time = now + self._get_check_delay(context)
+
+    def _handle_failure(
+        self, context: Context, member: Member, error: TidegateError, now: float
+    ) -> None:
+        """Schedule the next attempt, or raise the call's error."""
+        if error.code not in RETRYABLE_CODES:
+            raise self._convert_final_error(error)
+        is_disconnected = member.connection.state is None
+        is_overloaded = error.code == ErrorCode.OVERLOADED
+        self._has_uncertain_attempt |= error.code == ErrorCode.OUTCOME_UNKNOWN
+        # A node's answer explains more than a later connection failure.
+        if not is_disconnected or self._last_error is None:
+            self._last_error = error
+        if self._attempts:
+            return
+
+        can_switch_node = self._node_id is None and (self._is_read or is_disconnected)
+        if self._backoff == _INITIAL_BACKOFF_SECONDS and can_switch_node and not is_overloaded:
+            delay = 0.0
+        else:
+            delay = max((error.retry_after_ms or 0) / 1000, self._backoff * random.uniform(0.5, 1))
+        self._backoff = min(2 * self._backoff, _MAX_BACKOFF_SECONDS)
+        self._next_attempt_time = now + delay
+        # A write without a leader and a request to a dead node put no load on the cluster.
+        is_free = is_disconnected or not (self._is_read or is_overloaded)
+        if self._next_attempt_time >= self._deadline or not (
+            is_free or context.cluster.withdraw_retry_credit()
+        ):
+            raise self._convert_final_error(self._last_error)
+
+    def _create_timeout_error(self) -> TidegateError:
+        last_error = self._last_error
+        if last_error and (not self._attempts or last_error.code == ErrorCode.NOT_READY):
+            return last_error
+        if not self._attempts:
+            return TidegateError(ErrorCode.UNAVAILABLE, f"no member has node_id {self._node_id!r}")
+        urls = ", ".join(member.connection.url for member in self._attempts.values())
+        message = f"no response from {urls} within timeout_ms {self._timeout_ms}"
+        return TidegateError(ErrorCode.OUTCOME_UNKNOWN, message)
+
+    def _convert_final_error(self, error: TidegateError) -> TidegateError:
+        is_unknown = error.code == ErrorCode.OUTCOME_UNKNOWN
+        if isinstance(self._options, messages.ReadOptions):
+            return TidegateError(ErrorCode.UNAVAILABLE, error.message) if is_unknown else error
+        may_have_applied = self._has_uncertain_attempt or bool(self._attempts)
+        if may_have_applied and error.code in _NODE_LOCAL_CODES and not is_unknown:
+            message = f"an earlier copy of the write may have applied; the last copy got {error}"
+            error = TidegateError(ErrorCode.OUTCOME_UNKNOWN, message)
+        error.request_id = self._options.request_id
+        return error

@@ -1,0 +1,171 @@
+"""The client's view of the cluster. Requests drive all updates, so an idle client sends nothing."""
+
+import itertools
+import os
+import threading
+from collections.abc import Collection, Sequence
+
+from tidegate import _messages_pb2 as messages
+from tidegate import _routing as routing
+from tidegate._connection import Connection, Credentials, Outcome
+from tidegate._errors import TidegateError, create_argument_error
+from tidegate._routing import Member
+
+_DISCOVERY_INTERVAL_SECONDS = 5.0
+_DISCOVERY_RETRY_INTERVAL_SECONDS = 0.25
+_MIN_PING_INTERVAL_SECONDS = 0.02
+_MAX_PING_INTERVAL_SECONDS = 1.0
+_REQUESTS_PER_PING = 8
+_MIN_HEDGE_DELAY_SECONDS = 0.025
+_HEDGE_LATENCY_FACTOR = 4
+_LATENCY_SMOOTHING = 16
+_RETRY_CREDIT_PER_REQUEST = 0.1
+_RETRY_CREDIT_PER_SECOND = 20.0
+_MAX_RETRY_CREDIT = 200.0
+
+
+class Cluster:
+    """The members, their connections, and the budget that retries and hedges share."""
+
+    def __init__(
+        self, urls: Sequence[str], credentials: Credentials, zone: str | None, is_discovering: bool
+    ) -> None:
+        if not urls:
+            raise create_argument_error("urls must not be empty")
+        self.members = [Member(Connection(url, credentials), is_seed=True) for url in urls]
+        self.request_ids = itertools.count(1)
+        self._credentials = credentials
+        self._zone = zone
+        self._is_discovering = is_discovering
+        self._process_id = os.getpid()
+        self._lock = threading.Lock()
+        self._is_closed = False
+        self._request_count = 0
+        self._maintained_at = 0.0
+        self._next_discovery_time = 0.0
+        self._mean_read_latency = 0.0
+        self._retry_credit = _MAX_RETRY_CREDIT
+
+    def close(self) -> None:
+        """Close all connections."""
+        with self._lock:
+            self._is_closed = True
+        for member in self.members:
+            member.connection.close()
+
+    def record_request(self) -> None:
+        """Count a new request toward the retry budget."""
+        if os.getpid() != self._process_id:
+            raise RuntimeError(
+                "a tidegate.Client cannot be used after fork; create it in the child"
+            )
+        with self._lock:
+            self._request_count += 1
+            self._retry_credit += _RETRY_CREDIT_PER_REQUEST
+
+    def withdraw_retry_credit(self) -> bool:
+        """Pay for one retry or hedge. Return false if the budget is exhausted."""
+        with self._lock:
+            if self._retry_credit < 1:
+                return False
+            self._retry_credit -= 1
+            return True
+
+    def record_read_latency(self, seconds: float) -> None:
+        """Update the mean latency, from which the hedge delay follows."""
+        self._mean_read_latency += (seconds - self._mean_read_latency) / _LATENCY_SMOOTHING
+
+    def get_hedge_delay(self) -> float:
+        """Return the seconds after which an unanswered read is also sent to another node."""
+        return max(_MIN_HEDGE_DELAY_SECONDS, _HEDGE_LATENCY_FACTOR * self._mean_read_latency)
+
+    def select_member(
+        self, minimum: int | None, node_id: str | None, excluded: Collection[Member], now: float
+    ) -> Member | None:
+        """Select the member for a read at `minimum`, or for a write if that is `None`."""
+        self.maintain_members(now)
+        allowed = [m for m in self.members if m not in excluded and node_id in (None, m.node_id)]
+        if not allowed:
+            return None
+        if minimum is not None:
+            return routing.select_for_read(allowed, minimum, self._zone, now)
+        leader = routing.find_leader(self.members, now)
+        return leader if leader in allowed else routing.select_fallback(allowed, now)
+
+    def should_fail_over(self, pending: Collection[Member], now: float) -> bool:
+        """Return whether a write that is pending on some members should also be sent elsewhere."""
+        self.maintain_members(now)
+        if leader := routing.find_leader(self.members, now):
+            return leader not in pending
+        return not any(member.is_reachable(now) for member in pending)
+
+    def maintain_members(self, now: float) -> None:
+        """Ping the members whose state is old, and refresh the list of members when it is due."""
+        with self._lock:
+            elapsed = now - self._maintained_at
+            if elapsed < _MIN_PING_INTERVAL_SECONDS:
+                return
+            self._maintained_at = now
+            credit = self._retry_credit + elapsed * _RETRY_CREDIT_PER_SECOND
+            self._retry_credit = min(credit, _MAX_RETRY_CREDIT)
+            for member in self.members:
+                self._ping_member_if_due(member, now)
+            if now >= self._next_discovery_time and not self._is_closed:
+                self._next_discovery_time = now + _DISCOVERY_RETRY_INTERVAL_SECONDS
+                self._request_members(now)
+
+    def _ping_member_if_due(self, member: Member, now: float) -> None:
+        connection = member.connection
+        if state := connection.state:
+            member.node_id = state.node_id
+        request_count = self._request_count - member.request_count_at_ping
+        is_busy = request_count >= _REQUESTS_PER_PING * len(self.members)
+        # A slow request leaves a frame unanswered too. A ping tells it from a paused node.
+        is_suspect = (connection.unanswered_since or 0.0) > member.pinged_at
+        interval = (
+            _MIN_PING_INTERVAL_SECONDS if is_busy or is_suspect else _MAX_PING_INTERVAL_SECONDS
+        )
+        if now - max(member.pinged_at, connection.received_at) >= interval:
+            member.pinged_at, member.request_count_at_ping = now, self._request_count
+            connection.send_ping()
+
+    def _request_members(self, now: float) -> None:
+        id = next(self.request_ids)
+        request = messages.Request(id=id, status=messages.StatusRequest())
+        frame = messages.RequestFrame(requests=[request]).SerializeToString()
+        connection = routing.select_fallback(self.members, now).connection
+        connection.send_request(id, frame, lambda outcome: self._set_members(outcome, now))
+
+    def _set_members(self, outcome: Outcome, requested_at: float) -> None:
+        """Apply a status. A seed URL takes precedence over the same node's advertised URL."""
+        if isinstance(outcome, TidegateError) or not outcome.status.members:
+            return
+        with self._lock:
+            if self._is_closed:
+                return
+            self._next_discovery_time = requested_at + _DISCOVERY_INTERVAL_SECONDS
+            members = [member for member in self.members if member.is_seed]
+            others = {m.connection.url: m for m in self.members if not m.is_seed}
+            for seed in members:
+                if state := seed.connection.state:
+                    seed.node_id = state.node_id
+            for status in outcome.status.members:
+                matches = [
+                    m
+                    for m in members
+                    if status.node_id == m.node_id or status.url == m.connection.url
+                ]
+                if not matches and self._is_discovering:
+                    known = others.pop(status.url, None)
+                    matches = [known or self._create_member(status.url)]
+                    members += matches
+                for member in matches:
+                    member.node_id, member.zone = status.node_id, status.zone
+            self.members = members
+        for removed in others.values():
+            removed.connection.close()
+
+    def _create_member(self, url: str) -> Member:
+        connection = Connection(url, self._credentials)
+        connection.send_ping()
+        return Member(connection, is_seed=False)

@@ -1,0 +1,203 @@
+"""The operations that pass through the gate. Each function returns the task of one request."""
+
+from collections.abc import Callable, Iterable
+from typing import TypeVar, Unpack
+
+from numpy.typing import ArrayLike
+
+from tidegate import _encoding as encoding
+from tidegate import _messages_pb2 as messages
+from tidegate._call import Call
+from tidegate._types import (
+    BatchSearchResult,
+    Collection,
+    CountResult,
+    Filter,
+    GetResult,
+    ReadOptions,
+    ScanResult,
+    SearchResult,
+)
+
+T = TypeVar("T")
+
+
+def _create_call(
+    frame: messages.RequestFrame,
+    message: messages.ReadOptions,
+    options: ReadOptions,
+    create_result: Callable[[messages.Response, int, str], T],
+) -> Call[T]:
+    """Return a task whose result is `create_result(response, watermark, served_by)`."""
+
+    def parse_response(response: messages.Response) -> tuple[T, str]:
+        receipt = getattr(response, response.WhichOneof("body") or "search").receipt
+        return create_result(response, receipt.watermark, receipt.served_by), receipt.token
+
+    encoding.set_read_options(message, options)
+    return Call(frame, message, options.get("node_id"), parse_response)
+
+
+def _set_query_fields(
+    query: messages.SearchRequest | messages.Query,
+    k: int,
+    filter_text: bytes,
+    exact: bool,
+    include_attributes: bool,
+    score_threshold: float | None,
+) -> None:
+    query.k, query.filter = encoding.convert_unsigned("k", k), filter_text
+    query.exact, query.include_attributes = exact, include_attributes
+    if score_threshold is not None:
+        query.score_threshold = score_threshold
+
+
+def search(
+    collection: str,
+    vector: ArrayLike | None = None,
+    k: int = 10,
+    *,
+    id: str | int | None = None,
+    filter: Filter | None = None,
+    exact: bool = False,
+    include_attributes: bool = True,
+    score_threshold: float | None = None,
+    **options: Unpack[ReadOptions],
+) -> Call[SearchResult]:
+    """Return the `k` rows nearest to `vector`, or to the stored row `id` without that row.
+
+    Args:
+        collection: The name of an existing collection.
+        vector: The query.
+        k: From 1 to 1,000.
+        id: The row whose vector is the query, instead of `vector`.
+        filter: Restricts the rows by their attributes.
+        exact: Whether to scan all matching rows instead of using the approximate index.
+        include_attributes: Whether the hits carry their attributes.
+        score_threshold: The minimum score or, under l2, the maximum distance.
+        options: See `ReadOptions`.
+    """
+    frame = messages.RequestFrame()
+    request = frame.requests.add().search
+    request.collection = collection
+    if vector is not None:
+        [request.vector] = encoding.encode_vectors(
+            encoding.convert_array("vector", vector, 1)[None]
+        )
+    if id is not None:
+        [request.id] = encoding.convert_ids("id", [id])
+    filter_text = encoding.encode_object("filter", filter)
+    _set_query_fields(request, k, filter_text, exact, include_attributes, score_threshold)
+
+    def create_result(response: messages.Response, watermark: int, node_id: str) -> SearchResult:
+        return SearchResult(watermark, node_id, encoding.decode_hits(response.search.hits))
+
+    return _create_call(frame, request.options, options, create_result)
+
+
+def search_batch(
+    collection: str,
+    vectors: ArrayLike,
+    k: int = 10,
+    *,
+    filter: Filter | None = None,
+    exact: bool = False,
+    include_attributes: bool = True,
+    score_threshold: float | None = None,
+    **options: Unpack[ReadOptions],
+) -> Call[BatchSearchResult]:
+    """Run `search` for each of up to 256 `vectors`, all at one watermark."""
+    frame = messages.RequestFrame()
+    request = frame.requests.add().batch_search
+    request.collection = collection
+    filter_text = encoding.encode_object("filter", filter)
+    for vector in encoding.encode_vectors(encoding.convert_array("vectors", vectors, 2)):
+        query = request.searches.add(vector=vector)
+        _set_query_fields(query, k, filter_text, exact, include_attributes, score_threshold)
+
+    def create_result(
+        response: messages.Response, watermark: int, node_id: str
+    ) -> BatchSearchResult:
+        results = [encoding.decode_hits(result.hits) for result in response.batch_search.results]
+        return BatchSearchResult(watermark, node_id, results)
+
+    return _create_call(frame, request.options, options, create_result)
+
+
+def get(
+    collection: str, ids: Iterable[str | int], **options: Unpack[ReadOptions]
+) -> Call[GetResult]:
+    """Return up to 10,000 rows by id, leaving out absent ones."""
+    frame = messages.RequestFrame()
+    request = frame.requests.add().get
+    request.collection = collection
+    request.ids.extend(encoding.convert_ids("ids", ids))
+
+    def create_result(response: messages.Response, watermark: int, node_id: str) -> GetResult:
+        return GetResult(watermark, node_id, encoding.decode_rows(response.get.rows))
+
+    return _create_call(frame, request.options, options, create_result)
+
+
+def count(
+    collection: str, filter: Filter | None = None, **options: Unpack[ReadOptions]
+) -> Call[CountResult]:
+    """Return the number of rows that match `filter`."""
+    frame = messages.RequestFrame()
+    request = frame.requests.add().count
+    request.collection, request.filter = collection, encoding.encode_object("filter", filter)
+
+    def create_result(response: messages.Response, watermark: int, node_id: str) -> CountResult:
+        return CountResult(watermark, node_id, response.count.count)
+
+    return _create_call(frame, request.options, options, create_result)
+
+
+def scan(
+    collection: str,
+    filter: Filter | None = None,
+    *,
+    limit: int = 100,
+    cursor: str | None = None,
+    include_vectors: bool = True,
+    **options: Unpack[ReadOptions],
+) -> Call[ScanResult]:
+    """Return one page of up to `limit` matching rows. Pass its `next_cursor` to get the next."""
+    frame = messages.RequestFrame()
+    request = frame.requests.add().scan
+    request.collection, request.filter = collection, encoding.encode_object("filter", filter)
+    request.limit, request.cursor = encoding.convert_unsigned("limit", limit), cursor or ""
+    request.include_vectors = include_vectors
+
+    def create_result(response: messages.Response, watermark: int, node_id: str) -> ScanResult:
+        page = response.scan
+        return ScanResult(
+            watermark, node_id, encoding.decode_rows(page.rows), page.next_cursor or None
+        )
+
+    return _create_call(frame, request.options, options, create_result)
+
+
+def get_collection(collection: str, **options: Unpack[ReadOptions]) -> Call[Collection]:
+    """Return the settings of a collection."""
+    frame = messages.RequestFrame()
+    request = frame.requests.add().get_collection
+    request.collection = collection
+
+    def create_result(response: messages.Response, _watermark: int, _node_id: str) -> Collection:
+        return encoding.decode_collection(response.get_collection.collection)
+
+    return _create_call(frame, request.options, options, create_result)
+
+
+def list_collections(**options: Unpack[ReadOptions]) -> Call[list[Collection]]:
+    """Return the settings of all collections."""
+    frame = messages.RequestFrame()
+    request = frame.requests.add().list_collections
+
+    def create_result(
+        response: messages.Response, _watermark: int, _node_id: str
+    ) -> list[Collection]:
+        return list(map(encoding.decode_collection, response.list_collections.collections))
+
+    return _create_call(frame, request.options, options, create_result)

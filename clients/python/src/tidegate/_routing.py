@@ -1,0 +1,105 @@
+"""Chooses the node for a request, by the rules of crates/client/src/router.rs.
+
+Routing affects only latency and load. Each node's gate enforces the token whatever is chosen here.
+"""
+
+import random
+from collections.abc import Sequence
+from dataclasses import dataclass
+from statistics import fmean
+
+from tidegate import _messages_pb2 as messages
+from tidegate._connection import Connection
+from tidegate._token import COUNTER_BITS
+
+_READ_SILENCE_LIMIT_SECONDS = 0.05
+"""Longer than in the Rust client, because a response can wait 5 ms for the interpreter lock."""
+_WRITE_SILENCE_LIMIT_SECONDS = 1.0
+_CURRENT_LAG_MS = 20
+_MAX_LAG_MS = 1000
+_QUEUE_MARGIN = 16
+_ZONE_LOAD_TOLERANCE = 1.05
+_MIN_BALANCED_READS_PER_SECOND = 500
+_SPILL_GAIN = 5
+"""The fraction of reads that leave the zone, per unit of relative excess load."""
+
+
+@dataclass(eq=False)
+class Member:
+    """A node that the client can use. `node_id` is empty until it has been reported."""
+
+    connection: Connection
+    is_seed: bool
+    node_id: str = ""
+    zone: str = ""
+    pinged_at: float = 0.0
+    request_count_at_ping: int = 0
+
+    def get_state(self, now: float, silence_limit: float) -> messages.NodeState | None:
+        """Return the reported state, unless a frame has been unanswered for `silence_limit`."""
+        unanswered_since = self.connection.unanswered_since
+        is_silent = unanswered_since is not None and now - unanswered_since >= silence_limit
+        return None if is_silent else self.connection.state
+
+    def is_reachable(self, now: float) -> bool:
+        """Return whether the node has answered recently enough to get writes."""
+        return self.get_state(now, _WRITE_SILENCE_LIMIT_SECONDS) is not None
+
+
+def find_leader(members: Sequence[Member], now: float) -> Member | None:
+    """Return the leader according to the most advanced node, if it is reachable."""
+    states = [state for member in members if (state := member.connection.state) and state.leader_id]
+    if not states:
+        return None
+    leader_id = max(states, key=lambda state: state.watermark).leader_id
+    return next((m for m in members if m.node_id == leader_id and m.is_reachable(now)), None)
+
+
+def select_fallback(members: Sequence[Member], now: float) -> Member:
+    """Return a random one of the members that are most likely to answer."""
+
+    def rank_member(member: Member) -> tuple[bool, bool, bool, float]:
+        state = member.get_state(now, _READ_SILENCE_LIMIT_SECONDS)
+        is_ready = state is not None and state.is_ready
+        return member.is_reachable(now), state is not None, is_ready, random.random()
+
+    return max(members, key=rank_member)
+
+
+def select_for_read(
+    members: Sequence[Member], minimum: int, zone: str | None, now: float
+) -> Member:
+    """Return the better of two members that can soon answer a read at `minimum`."""
+    serving = {
+        member: state
+        for member in members
+        if (state := member.get_state(now, _READ_SILENCE_LIMIT_SECONDS)) and state.is_ready
+    }
+    if not serving:
+        return select_fallback(members, now)
+
+    # Reports differ in age, so each watermark is extrapolated to now before the comparison.
+    positions_ms = {
+        member: (state.watermark >> COUNTER_BITS) + 1000 * (now - member.connection.received_at)
+        for member, state in serving.items()
+    }
+    newest_ms = max(positions_ms.values())
+    eligible = [
+        member
+        for member, state in serving.items()
+        if newest_ms - positions_ms[member]
+        <= (_MAX_LAG_MS if state.watermark >= minimum else _CURRENT_LAG_MS)
+    ]
+    if local := [member for member in eligible if member.zone == zone]:
+        mean_load = fmean(serving[member].reads_per_second for member in eligible)
+        limit = max(mean_load * _ZONE_LOAD_TOLERANCE, _MIN_BALANCED_READS_PER_SECOND)
+        excess = fmean(serving[member].reads_per_second for member in local) / limit - 1
+        if random.random() >= _SPILL_GAIN * excess:
+            eligible = local
+
+    first, second = random.choice(eligible), random.choice(eligible)
+    first_length, second_length = (
+        max(serving[member].pending_reads, member.connection.count_pending_requests())
+        for member in (first, second)
+    )
+    return second if first_length > 2 * second_length + _QUEUE_MARGIN else first

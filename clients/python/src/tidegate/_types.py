@@ -1,0 +1,122 @@
+"""The options and results of requests."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+from typing import Any, Literal, TypeAlias, TypedDict
+
+import numpy as np
+from numpy.typing import NDArray
+
+Attributes: TypeAlias = Mapping[str, Any]
+"""A JSON object."""
+Filter: TypeAlias = Mapping[str, Any]
+"""A condition on attributes, such as `{"team": "billing", "created": {"$gte": 17}}`."""
+Metric: TypeAlias = Literal["cosine", "dot", "l2"]
+IndexKind: TypeAlias = Literal["graph", "partitioned"]
+
+
+class ReadOptions(TypedDict, total=False):
+    """The keyword arguments that every read accepts."""
+
+    timeout_ms: int
+    """Covers all attempts. The default is 1,000."""
+    on_lag: Literal["auto", "wait", "fail"]
+    """What a replica that is behind the token does. The default is "auto"."""
+    consistency: Literal["session", "strong"]
+    """A strong read also covers the acknowledged writes of all other sessions."""
+    max_staleness_ms: int
+    """The greatest age of the state that answers. The default is 5,000."""
+    node_id: str
+    """Send the request only to this node."""
+
+
+class WriteOptions(TypedDict, total=False):
+    """The keyword arguments that every write accepts."""
+
+    timeout_ms: int
+    """Covers all attempts. The default is 5,000."""
+    request_id: str
+    """A UUIDv7. Pass `TidegateError.request_id` to repeat a write whose outcome is unknown."""
+    node_id: str
+    """Send the request only to this node."""
+
+
+@dataclass(frozen=True, slots=True)
+class WriteResult:
+    """A committed write."""
+
+    commit_timestamp: int
+
+
+@dataclass(frozen=True, slots=True)
+class Collection:
+    """The settings of a collection."""
+
+    name: str
+    dimension: int
+    metric: str
+    index: str
+
+
+@dataclass(slots=True)
+class Hit:
+    """A search result. `score` is the cosine, the dot product or the Euclidean distance."""
+
+    id: str
+    score: float
+    commit_timestamp: int
+    attributes: dict[str, Any]
+
+
+@dataclass(slots=True, eq=False)
+class Row:
+    """A stored row. `vector` is read-only, and empty if it was not requested."""
+
+    id: str
+    vector: NDArray[np.float32]
+    commit_timestamp: int
+    attributes: dict[str, Any]
+
+
+@dataclass(frozen=True, slots=True)
+class _ReadResult:
+    watermark: int
+    """The result is a snapshot at exactly this timestamp."""
+    served_by: str
+    """The id of the node that answered."""
+
+
+@dataclass(frozen=True, slots=True)
+class SearchResult(_ReadResult):
+    """The hits of one query, best first."""
+
+    hits: list[Hit]
+
+
+@dataclass(frozen=True, slots=True)
+class BatchSearchResult(_ReadResult):
+    """The hits of each query, in the order of the queries."""
+
+    results: list[list[Hit]]
+
+
+@dataclass(frozen=True, slots=True)
+class GetResult(_ReadResult):
+    """The requested rows, without the absent ones."""
+
+    rows: list[Row]
+
+
+@dataclass(frozen=True, slots=True)
+class CountResult(_ReadResult):
+    """The number of matching rows."""
+
+    count: int
+
+
+@dataclass(frozen=True, slots=True)
+class ScanResult(_ReadResult):
+    """One page of rows. `next_cursor` is `None` on the last page."""
+
+    rows: list[Row]
+    next_cursor: str | None

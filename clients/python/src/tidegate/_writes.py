@@ -1,0 +1,150 @@
+"""The operations that commit to the log. Each function returns the task of one request."""
+
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Unpack
+
+from numpy.typing import ArrayLike
+
+from tidegate import _encoding as encoding
+from tidegate import _messages_pb2 as messages
+from tidegate._call import Call
+from tidegate._types import Attributes, Filter, IndexKind, Metric, WriteOptions, WriteResult
+
+
+def _parse_write(response: messages.Response) -> tuple[WriteResult, str]:
+    return WriteResult(response.write.commit_timestamp), response.write.token
+
+
+def _create_call(
+    frame: messages.RequestFrame, message: messages.WriteOptions, options: WriteOptions
+) -> Call[WriteResult]:
+    encoding.set_write_options(message, options)
+    return Call(frame, message, options.get("node_id"), _parse_write)
+
+
+def create_write_call(
+    collection: str, upserts: Iterable[tuple[str, bytes, bytes]], options: WriteOptions
+) -> tuple[messages.WriteRequest, Call[WriteResult]]:
+    """Return a request with encoded `upserts`, to which more can be added, and its task."""
+    frame = messages.RequestFrame()
+    request = frame.requests.add().write
+    request.collection = collection
+    add_upsert = request.upserts.add
+    for id, vector, attributes in upserts:
+        add_upsert(id=id, vector=vector, attributes=attributes)
+    return request, _create_call(frame, request.options, options)
+
+
+def create_collection(
+    collection: str,
+    dimension: int,
+    metric: Metric = "cosine",
+    **options: Unpack[WriteOptions],
+) -> Call[WriteResult]:
+    """Create a collection. Repeating the call with the same settings succeeds."""
+    frame = messages.RequestFrame()
+    request = frame.requests.add().create_collection
+    request.collection, request.metric = collection, metric
+    request.dimension = encoding.convert_unsigned("dimension", dimension)
+    return _create_call(frame, request.options, options)
+
+
+def delete_collection(collection: str, **options: Unpack[WriteOptions]) -> Call[WriteResult]:
+    """Delete a collection and its rows."""
+    frame = messages.RequestFrame()
+    request = frame.requests.add().delete_collection
+    request.collection = collection
+    return _create_call(frame, request.options, options)
+
+
+def rebuild_index(
+    collection: str, index: IndexKind | None = None, **options: Unpack[WriteOptions]
+) -> Call[WriteResult]:
+    """Rebuild the vector index in the background, as the kind `index` or the default kind."""
+    frame = messages.RequestFrame()
+    request = frame.requests.add().rebuild_index
+    request.collection, request.index = collection, index or ""
+    return _create_call(frame, request.options, options)
+
+
+def write(
+    collection: str,
+    *,
+    ids: Iterable[str | int] = (),
+    vectors: ArrayLike = (),
+    attributes: Sequence[Attributes | None] | None = None,
+    updates: Mapping[str, Attributes] | None = None,
+    deletes: Iterable[str | int] = (),
+    delete_filter: Filter | None = None,
+    conditions: Mapping[str, int] | None = None,
+    **options: Unpack[WriteOptions],
+) -> Call[WriteResult]:
+    """Apply several kinds of change atomically, to at most 10,000 ids.
+
+    Args:
+        collection: The name of an existing collection.
+        ids: The rows to insert or replace.
+        vectors: One row for each of `ids`.
+        attributes: One JSON object or `None` for each of `ids`.
+        updates: Attributes to merge into existing rows, by id. `None` removes a key.
+        deletes: The rows to delete.
+        delete_filter: Also deletes the rows that match before this write.
+        conditions: The `commit_timestamp` that each row must have, by id; 0 means absent.
+            Otherwise nothing changes and the error is `FAILED_PRECONDITION`.
+        options: See `WriteOptions`.
+    """
+    id_list, matrix, attribute_list = encoding.convert_rows(ids, vectors, attributes)
+    texts = (encoding.encode_object("attributes", value) for value in attribute_list)
+    upserts = zip(id_list, encoding.encode_vectors(matrix), texts, strict=True)
+    request, call = create_write_call(collection, upserts, options)
+    request.deletes.extend(encoding.convert_ids("deletes", deletes))
+    request.delete_filter = encoding.encode_object("delete_filter", delete_filter)
+    for id, value in (updates or {}).items():
+        request.updates.add(id=str(id), attributes=encoding.encode_object("updates", value))
+    for id, timestamp in (conditions or {}).items():
+        commit_timestamp = encoding.convert_unsigned("conditions", timestamp, 2**64 - 1)
+        request.conditions.add(id=str(id), commit_timestamp=commit_timestamp)
+    return call
+
+
+def upsert(
+    collection: str,
+    ids: Iterable[str | int],
+    vectors: ArrayLike,
+    attributes: Sequence[Attributes | None] | None = None,
+    *,
+    conditions: Mapping[str, int] | None = None,
+    **options: Unpack[WriteOptions],
+) -> Call[WriteResult]:
+    """Insert or replace up to 10,000 rows atomically. `write` describes the arguments."""
+    return write(
+        collection,
+        ids=ids,
+        vectors=vectors,
+        attributes=attributes,
+        conditions=conditions,
+        **options,
+    )
+
+
+def update(
+    collection: str,
+    updates: Mapping[str, Attributes],
+    *,
+    conditions: Mapping[str, int] | None = None,
+    **options: Unpack[WriteOptions],
+) -> Call[WriteResult]:
+    """Merge attributes into existing rows, by id, and keep their vectors. `None` removes a key."""
+    return write(collection, updates=updates, conditions=conditions, **options)
+
+
+def delete(
+    collection: str,
+    ids: Iterable[str | int] = (),
+    *,
+    filter: Filter | None = None,
+    conditions: Mapping[str, int] | None = None,
+    **options: Unpack[WriteOptions],
+) -> Call[WriteResult]:
+    """Delete the rows `ids` and those that match `filter`, atomically. Absent ids are ignored."""
+    return write(collection, deletes=ids, delete_filter=filter, conditions=conditions, **options)

@@ -1,0 +1,37 @@
+"""LangChain's own vector store suite, and the features that it leaves out."""
+
+import uuid
+
+import pytest
+from langchain_core.embeddings import DeterministicFakeEmbedding
+from langchain_tests.integration_tests import VectorStoreIntegrationTests
+
+from tidegate import Session
+from tidegate.langchain import TidegateVectorStore
+
+
+class TestStandardSuite(VectorStoreIntegrationTests):
+    @pytest.fixture
+    def vectorstore(self, session: Session) -> TidegateVectorStore:
+        return TidegateVectorStore(self.get_embeddings(), str(uuid.uuid4()), session=session)
+
+
+def test_filters_scores_and_diversity(session: Session) -> None:
+    store = TidegateVectorStore.from_texts(
+        ["refund", "refund", "password"],
+        DeterministicFakeEmbedding(size=16),
+        [{"team": "billing"}, {"team": "sales"}, {"team": "billing"}],
+        collection=str(uuid.uuid4()),
+        session=session,
+    )
+    [(document, relevance)] = store.similarity_search_with_relevance_scores(
+        "refund", 1, filter={"team": "sales"}
+    )
+    assert document.metadata == {"team": "sales"}
+    assert relevance == pytest.approx(1)
+    diverse = store.max_marginal_relevance_search("refund", 2, lambda_mult=0.1)
+    assert [document.page_content for document in diverse] == ["refund", "password"]
+    store.delete(filter={"team": "billing"})
+    assert len(store.as_retriever().invoke("refund")) == 1
+    store.delete(filter={})
+    assert store.similarity_search("refund") == []

@@ -1,0 +1,40 @@
+"""Node selection from reported states. Nothing is sent."""
+
+from tidegate import _messages_pb2 as messages
+from tidegate._connection import Connection, Credentials
+from tidegate._routing import Member, find_leader, select_for_read
+from tidegate._token import COUNTER_BITS
+
+NOW = 100.0
+NOW_MS = 1_000_000
+
+
+def create_member(node_id: str, lag_ms: int = 0, zone: str = "a", leader_id: str = "") -> Member:
+    connection = Connection("http://127.0.0.1:7420", Credentials())
+    watermark = (NOW_MS - lag_ms) << COUNTER_BITS
+    connection.state = messages.NodeState(is_ready=True, watermark=watermark, leader_id=leader_id)
+    connection.received_at = NOW
+    return Member(connection, is_seed=True, node_id=node_id, zone=zone)
+
+
+def list_selected_ids(members: list[Member], age_ms: int = 0, zone: str | None = None) -> set[str]:
+    minimum = (NOW_MS - age_ms) << COUNTER_BITS
+    return {select_for_read(members, minimum, zone, NOW).node_id for _ in range(300)}
+
+
+def test_lagging_node_gets_only_tokens_that_it_covers() -> None:
+    members = [create_member("current"), create_member("slow", 300), create_member("far", 2000)]
+    assert list_selected_ids(members) == {"current"}
+    assert list_selected_ids(members, age_ms=3000) == {"current", "slow"}
+
+
+def test_own_zone_is_preferred_until_its_node_is_silent() -> None:
+    members = [create_member("remote"), create_member("local", zone="b")]
+    assert list_selected_ids(members, zone="b") == {"local"}
+    members[1].connection.unanswered_since = NOW - 0.2
+    assert list_selected_ids(members, zone="b") == {"remote"}
+
+
+def test_most_advanced_node_names_the_leader() -> None:
+    members = [create_member("old", 900, leader_id="old"), create_member("new", leader_id="new")]
+    assert find_leader(members, NOW) is members[1]

@@ -1,0 +1,136 @@
+"""A help desk in which an agent saves, edits and deletes notes and searches for similar tickets.
+
+Each command is a new process, like a request to a new web server. The session token is kept in a
+file, as a web application would keep it in a cookie.
+"""
+
+import argparse
+import json
+import sys
+from pathlib import Path
+
+from embedding import DIMENSION, Embedder
+
+import tidegate
+
+COLLECTION = "helpdesk-tickets"
+TICKETS_PATH = Path(__file__).with_name("tickets.jsonl")
+
+
+class HelpDesk:
+    """The operations of one agent."""
+
+    def __init__(self, session: tidegate.Session) -> None:
+        self._session = session
+        self._embedder = Embedder()
+
+    def load_tickets(self) -> None:
+        """Create the collection and add the sample tickets."""
+        tickets = [json.loads(line) for line in TICKETS_PATH.read_text().splitlines()]
+        ids = [ticket.pop("id") for ticket in tickets]
+        vectors = self._embedder.embed_texts([ticket["text"] for ticket in tickets])
+        self._session.create_collection(COLLECTION, DIMENSION)
+        self._session.bulk_load(COLLECTION, ids, vectors, tickets)
+        print(f"loaded {len(ids)} tickets")
+
+    def save_note(self, id: str, text: str, team: str, node_id: str | None = None) -> None:
+        """Save a new note or replace an existing one."""
+        vectors, attributes = self._embedder.embed_texts([text]), [{"text": text, "team": team}]
+        options: tidegate.WriteOptions = {"node_id": node_id} if node_id else {}
+        result = self._session.upsert(COLLECTION, [id], vectors, attributes, **options)
+        print(f"saved {id} at {result.commit_timestamp}: {text}")
+
+    def delete_note(self, id: str) -> None:
+        """Delete a note."""
+        print(f"deleted {id} at {self._session.delete(COLLECTION, [id]).commit_timestamp}")
+
+    def search_tickets(
+        self, text: str, k: int, team: str | None = None, node_id: str | None = None
+    ) -> list[str]:
+        """Print the most similar tickets and return their ids."""
+        [vector] = self._embedder.embed_texts([text])
+        options: tidegate.ReadOptions = {"node_id": node_id} if node_id else {}
+        result = self._session.search(
+            COLLECTION, vector, k, filter={"team": team} if team else None, **options
+        )
+        print(f"{result.served_by} answered {text!r} at watermark {result.watermark}")
+        for hit in result.hits:
+            print(f"  {hit.score:.2f}  {hit.id}  {hit.attributes['text']}")
+        return [hit.id for hit in result.hits]
+
+
+def run_tour(desk: HelpDesk, client: tidegate.Client) -> None:
+    """Save, edit and delete a note through one replica, and search on another after each step."""
+    desk.load_tickets()
+    node_ids = client.list_node_ids()
+    writer, reader = (node_ids[0], node_ids[-1]) if node_ids else (None, None)
+    billing_query, printer_query = "billed two times for the yearly plan", "printer output is empty"
+
+    def check_search(query: str, *, is_note_expected: bool) -> None:
+        if ("T-100" in desk.search_tickets(query, 3, node_id=reader)) != is_note_expected:
+            sys.exit(f"unexpected hits for {query!r}: is_note_expected is {is_note_expected}")
+        print()
+
+    desk.save_note("T-100", "Customer was charged twice for the annual plan", "billing", writer)
+    check_search(billing_query, is_note_expected=True)
+    desk.save_note("T-100", "The office printer only produces blank pages", "devices", writer)
+    check_search(billing_query, is_note_expected=False)
+    check_search(printer_query, is_note_expected=True)
+    desk.delete_note("T-100")
+    check_search(printer_query, is_note_expected=False)
+    print("all checks passed")
+
+
+def parse_arguments() -> argparse.Namespace:
+    """Return the command and its arguments."""
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--url", default="http://127.0.0.1:7420", help="any node of the cluster")
+    parser.add_argument("--token-file", type=Path, default=Path(".helpdesk-token"))
+    commands = parser.add_subparsers(dest="command", required=True)
+    commands.add_parser("tour", help="load the sample tickets, then save, edit and delete a note")
+    commands.add_parser("load", help="load the sample tickets")
+    save = commands.add_parser("save", help="save or edit a note")
+    save.add_argument("id")
+    save.add_argument("text")
+    save.add_argument("--team", default="general")
+    commands.add_parser("delete", help="delete a note").add_argument("id")
+    search = commands.add_parser("search", help="list similar tickets")
+    search.add_argument("text")
+    search.add_argument("-k", type=int, default=5, help="number of tickets")
+    search.add_argument("--team", help="only tickets of this team")
+    search.add_argument("--node", help="id of the replica to ask, such as r2")
+    return parser.parse_args()
+
+
+def run_command(arguments: argparse.Namespace, client: tidegate.Client) -> None:
+    """Restore the session, run one command and save the session."""
+    token_path: Path = arguments.token_file
+    is_continued = token_path.exists() and arguments.command not in ("tour", "load")
+    session = client.create_session(token_path.read_text() if is_continued else None)
+    desk = HelpDesk(session)
+    match arguments.command:
+        case "tour":
+            run_tour(desk, client)
+        case "load":
+            desk.load_tickets()
+        case "save":
+            desk.save_note(arguments.id, arguments.text, arguments.team)
+        case "delete":
+            desk.delete_note(arguments.id)
+        case "search":
+            desk.search_tickets(arguments.text, arguments.k, arguments.team, arguments.node)
+    token_path.write_text(session.get_token())
+
+
+def main() -> None:
+    """Run the command line."""
+    arguments = parse_arguments()
+    try:
+        with tidegate.Client(arguments.url) as client:
+            run_command(arguments, client)
+    except tidegate.TidegateError as error:
+        sys.exit(str(error))
+
+
+if __name__ == "__main__":
+    main()
