@@ -18,6 +18,7 @@ fn promises_hold_under_faults() {
     for arguments in [
         "--replicas=3 --seed-count=4 --seconds=10",
         "--replicas=5 --seed-count=2 --seconds=10",
+        "--replicas=5 --seed-count=2 --seconds=10 --removable-replicas=2",
     ] {
         let (has_passed, output) = run_simulation(arguments);
         assert!(has_passed, "simulate {arguments}:\n{output}");

@@ -88,8 +88,38 @@ impl Nodes {
             .is_some_and(|node| node.log.get_status().is_voter)
     }
 
+    /// A replica that was removed while it was cut off still counts itself as a voter.
+    pub fn is_voting_member(&self, replica: ReplicaId) -> bool {
+        let is_listed = |node: Rc<Node>| {
+            node.log
+                .get_status()
+                .members
+                .iter()
+                .any(|member| member.replica == replica)
+        };
+        self.is_voting(replica)
+            && (0..self.get_count())
+                .filter_map(|other| self.get_node(other))
+                .all(is_listed)
+    }
+
     pub fn are_all_voting(&self) -> bool {
-        (0..self.get_count()).all(|replica| self.is_voting(replica))
+        (0..self.get_count()).all(|replica| self.is_voting_member(replica))
+    }
+
+    /// Returns one line for each replica.
+    pub fn describe(&self) -> String {
+        let describe_replica = |replica| {
+            format!(
+                "  {replica}: {}",
+                self.get_node(replica)
+                    .map_or("down".into(), |node| node.describe())
+            )
+        };
+        (0..self.get_count())
+            .map(describe_replica)
+            .collect::<Vec<_>>()
+            .join("\n")
     }
 
     /// Returns the rows that every replica has, if all are running and agree.
@@ -153,9 +183,8 @@ impl Cluster {
         let deadline = self.simulation.elapsed() + timeout;
         while !is_done(&self.nodes) {
             if self.simulation.elapsed() > deadline {
-                let describe = |replica| self.nodes.get_node(replica).map(|node| node.describe());
-                let states: Vec<_> = (0..self.nodes.get_count()).map(describe).collect();
-                return Err(format!("{goal} took more than {timeout:?}: {states:#?}").into());
+                let states = self.nodes.describe();
+                return Err(format!("{goal} took more than {timeout:?}:\n{states}").into());
             }
             self.run_for(Duration::from_millis(50))?;
         }

@@ -8,7 +8,8 @@ use std::{fs, io};
 use rand::seq::IndexedRandom;
 use tidegate_log::{LogFaults, ReplicaId};
 
-use crate::cluster::{Cluster, get_host_name};
+use crate::Arguments;
+use crate::cluster::{Cluster, Nodes, get_host_name};
 
 #[derive(Clone, Copy, Debug)]
 enum Fault {
@@ -28,11 +29,14 @@ enum Fault {
     DelayIndexing,
     MoveClock,
     FillDisk,
-    /// Ends all faults except crashes.
+    HandOverLeadership,
+    RemoveMember,
+    AddMember,
+    /// Ends all faults except crashes and removals.
     Heal,
 }
 
-const FAULT_WEIGHTS: [(Fault, u32); 14] = [
+const FAULT_WEIGHTS: [(Fault, u32); 17] = [
     (Fault::Crash, 4),
     (Fault::CrashAll, 1),
     (Fault::RestartAll, 8),
@@ -46,12 +50,17 @@ const FAULT_WEIGHTS: [(Fault, u32); 14] = [
     (Fault::DelayIndexing, 2),
     (Fault::MoveClock, 1),
     (Fault::FillDisk, 1),
+    (Fault::HandOverLeadership, 2),
+    (Fault::RemoveMember, 4),
+    (Fault::AddMember, 4),
     (Fault::Heal, 8),
 ];
 
 /// Chooses and applies faults.
 pub struct FaultInjector {
     can_lose_all_disks: bool,
+    /// The replicas below this number may be removed.
+    removable_count: u32,
     is_verbose: bool,
     /// Replicas that restarted from an old or empty disk and have not voted since.
     damaged: BTreeSet<ReplicaId>,
@@ -59,10 +68,11 @@ pub struct FaultInjector {
 }
 
 impl FaultInjector {
-    pub fn new(can_lose_all_disks: bool, is_verbose: bool) -> Self {
+    pub fn new(arguments: &Arguments) -> Self {
         Self {
-            can_lose_all_disks,
-            is_verbose,
+            can_lose_all_disks: arguments.lose_all_disks,
+            removable_count: arguments.removable_replicas,
+            is_verbose: arguments.verbose,
             damaged: BTreeSet::new(),
             fault_count: 0,
         }
@@ -109,6 +119,16 @@ impl FaultInjector {
         self.apply_fault(cluster, Fault::RestartAll, 0)
     }
 
+    /// Occasionally asks for the addition of a removable replica that does not vote.
+    pub fn restore_members(&self, nodes: &Nodes) {
+        if let Some(member) =
+            (0..self.removable_count).find(|&replica| !nodes.is_voting_member(replica))
+            && rand::random_bool(0.1)
+        {
+            change_membership(nodes, member, true);
+        }
+    }
+
     fn apply_fault(
         &mut self,
         cluster: &mut Cluster,
@@ -116,6 +136,7 @@ impl FaultInjector {
         replica: ReplicaId,
     ) -> io::Result<()> {
         if self.is_verbose {
+            println!("{}", cluster.nodes.describe());
             println!(
                 "{:?}: {fault:?} {replica}; damaged {:?}",
                 cluster.simulation.elapsed(),
@@ -147,7 +168,8 @@ impl FaultInjector {
                     .iter()
                     .filter(|&&other| other != replica)
                     .count();
-                if self.can_lose_all_disks || 2 * (other_count + 1) < replicas.len() {
+                let min_voter_count = replicas.len().saturating_sub(self.removable_count as usize);
+                if self.can_lose_all_disks || 2 * (other_count + 1) < min_voter_count {
                     self.damaged.insert(replica);
                     crash_replica(cluster, replica);
                     let saved = get_saved_directory(&directory);
@@ -185,6 +207,17 @@ impl FaultInjector {
                     rand::random_range(-60_000..60_000)
             }
             Fault::FillDisk => machine.borrow_mut().log_faults.is_disk_full = true,
+            Fault::HandOverLeadership => {
+                if let Some(node) = nodes.get_node(replica) {
+                    let log = node.log.clone();
+                    node.start_task(async move { log.hand_over_leadership().await });
+                }
+            }
+            Fault::RemoveMember | Fault::AddMember => {
+                if let Some(member) = replica.checked_rem(self.removable_count) {
+                    change_membership(&nodes, member, matches!(fault, Fault::AddMember));
+                }
+            }
             Fault::Heal => {
                 for a in replicas {
                     let mut machine = nodes.get_machine(a).borrow_mut();
@@ -200,6 +233,23 @@ impl FaultInjector {
         }
         Ok(())
     }
+}
+
+/// Sends the request through any replica. It may fail, or be interrupted by a later fault.
+fn change_membership(nodes: &Nodes, member: ReplicaId, is_addition: bool) {
+    let Some(node) = nodes.get_node(nodes.choose_replica()) else {
+        return;
+    };
+    let (log, url) = (
+        node.log.clone(),
+        nodes.list_urls().swap_remove(member as usize),
+    );
+    node.start_task(async move {
+        drop(match is_addition {
+            true => log.add_member(url).await,
+            false => log.remove_member(member).await,
+        });
+    });
 }
 
 fn crash_replica(cluster: &mut Cluster, replica: ReplicaId) {

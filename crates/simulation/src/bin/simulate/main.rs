@@ -46,10 +46,13 @@ struct Arguments {
     /// Simulated seconds of faults.
     #[arg(long, default_value_t = 30)]
     seconds: u64,
+    /// How many of the replicas are repeatedly removed from the cluster and added again.
+    #[arg(long, default_value_t = 0)]
+    removable_replicas: u32,
     /// Let every disk be lost or rolled back at once, which the promises do not cover.
     #[arg(long)]
     lose_all_disks: bool,
-    /// Print each fault, and the replicas' state if they do not recover.
+    /// Print each fault and the state of the replicas before it.
     #[arg(long)]
     verbose: bool,
 }
@@ -82,6 +85,10 @@ fn run_seeds(arguments: &Arguments) -> bool {
             Command::new(program)
                 .arg(format!("--seed={seed}"))
                 .arg(format!("--replicas={}", arguments.replicas))
+                .arg(format!(
+                    "--removable-replicas={}",
+                    arguments.removable_replicas
+                ))
                 .arg(format!("--seconds={}", arguments.seconds))
                 .args(arguments.lose_all_disks.then_some("--lose-all-disks"))
                 .status()
@@ -116,9 +123,15 @@ fn run_simulation(arguments: &Arguments) -> turmoil::Result<String> {
     let workload = workload::start_workload(&mut cluster, history.clone());
     cluster.run_until("founding", RECOVERY_TIMEOUT, |_| workload.has_started())?;
 
-    let mut injector = FaultInjector::new(arguments.lose_all_disks, arguments.verbose);
+    let mut injector = FaultInjector::new(arguments);
     injector.inject_faults(&mut cluster, Duration::from_secs(arguments.seconds))?;
     injector.remove_faults(&mut cluster)?;
+    // Membership changes that a partition held arrive now.
+    cluster.run_for(Duration::from_secs(2))?;
+    cluster.run_until("readmission", RECOVERY_TIMEOUT, |nodes| {
+        injector.restore_members(nodes);
+        nodes.are_all_voting()
+    })?;
     let write_count = history.borrow().count_acknowledged_writes();
     cluster.run_until("recovery", RECOVERY_TIMEOUT, |nodes| {
         nodes.are_all_voting() && history.borrow().count_acknowledged_writes() > write_count

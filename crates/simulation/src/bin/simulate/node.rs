@@ -82,11 +82,17 @@ pub struct Node {
 impl Node {
     pub fn describe(&self) -> String {
         let status = self.log.get_status();
+        let members: Vec<_> = status.members.iter().map(|member| member.replica).collect();
         let applied = self.store.get_applied_timestamp();
         format!(
-            "leader {:?}, term {}, {:?}, applied {applied}",
+            "leader {:?}, term {}, members {members:?}, {:?}, applied {applied}",
             status.leader, status.term, status.recovery_cause
         )
+    }
+
+    /// Runs `task` on this replica's runtime.
+    pub fn start_task(&self, task: impl Future<Output = ()> + 'static) {
+        self.requests.borrow_mut().push(task.boxed_local());
     }
 
     pub fn read(
@@ -140,7 +146,7 @@ pub async fn call_node<T: 'static, F: Future<Output = Result<T>> + 'static>(
             drop(sender.send(request(node).await));
         }
     };
-    node.requests.borrow_mut().push(task.boxed_local());
+    node.start_task(task);
     drop(node);
     receiver
         .await
