@@ -86,11 +86,23 @@ pub fn generate_attributes(version: Version) -> Value {
         "group": format!("group-{}", get_group(version)),
         "rank": get_rank(version),
         "tags": get_tags(version),
+    "source": "upsert",
     });
     if is_urgent(version) {
         attributes["urgent"] = true.into();
     }
     attributes
+}
+
+/// Returns the update that turns the attributes of any version into those of `version`. It leaves
+/// out `source`, which the merge must keep.
+pub fn generate_attribute_update(version: Version) -> Value {
+    let mut update = generate_attributes(version);
+    update["urgent"] = is_urgent(version).then_some(true).into();
+    if let Some(fields) = update.as_object_mut() {
+        fields.remove("source");
+    }
+    update
 }
 
 /// Returns the version whose attributes are exactly `attributes`, if there is one.
@@ -123,7 +135,7 @@ impl QueryVector {
 }
 
 /// A filter over [`generate_attributes`]. Together the variants use every filter operator.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Filter {
     /// Matches one version of one row.
     Version(Version),

@@ -12,6 +12,7 @@ mod model;
 mod real_time;
 mod refusals;
 mod report;
+mod scan;
 mod search;
 mod snapshot;
 #[cfg(test)]
@@ -41,7 +42,8 @@ pub fn check_history(history: &History, clock_error: Duration) -> Report {
     envelope::check_envelopes(history, &acknowledged, &mut report);
     let writes = writes::resolve_writes(history, &acknowledged, &watermarks, &mut report);
     let models = model::build_models(&writes, &mut report);
-    refusals::check_refusals(history, &writes, &models, &mut report);
+    refusals::check_refusals(&writes, &models, &mut report);
+    scan::check_scans(history, &models, &mut report);
     let mut report = report.merge(snapshot::check_snapshots(history, &models));
     search::check_recall(&mut report);
     report

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap};
 use super::report::{Promise, Report};
 use super::writes::{Outcome, Write};
 use crate::history::{Mutation, RowChanges, Timestamp};
-use crate::rows::{Key, Metric, Version};
+use crate::rows::{Filter, Key, Metric, Version};
 
 /// A half-open interval of timestamps.
 #[derive(Clone, Copy, Debug)]
@@ -67,7 +67,7 @@ pub(super) fn build_models(
         match write.outcome {
             Outcome::Committed(timestamp) => committed.push((timestamp, write)),
             Outcome::Unresolved { lower_bound } => {
-                model.add_uncertainty(write.mutation, lower_bound)
+                model.add_uncertainty(write, lower_bound, writes)
             }
             Outcome::Refused => {}
         }
@@ -76,34 +76,58 @@ pub(super) fn build_models(
     for (timestamp, write) in committed {
         let model = models.entry(write.first_copy.collection).or_default();
         if model.is_certain(timestamp)
-            && let Err(reason) = model.apply_mutation(write.mutation, timestamp)
+            && let Err((promise, reason)) = model.apply_mutation(write.mutation, timestamp)
         {
             let reason = format!("the write committed at {timestamp}, but {reason}");
-            report.reject(Promise::Snapshot, write.first_copy, reason);
+            report.reject(promise, write.first_copy, reason);
         }
     }
     models
 }
 
 impl CollectionModel {
-    fn add_uncertainty(&mut self, mutation: &Mutation, lower_bound: Timestamp) {
-        let Mutation::Rows(changes) = mutation else {
-            self.certain_through = Some(lower_bound.min(self.certain_through.unwrap_or(u64::MAX)));
-            return;
+    fn add_uncertainty(
+        &mut self,
+        write: &Write<'_>,
+        lower_bound: Timestamp,
+        all_writes: &[Write<'_>],
+    ) {
+        let changes = match write.mutation {
+            Mutation::Rows(changes) => changes,
+            Mutation::RebuildIndex(_) => return,
+            Mutation::Create(_) | Mutation::Drop => {
+                self.certain_through =
+                    Some(lower_bound.min(self.certain_through.unwrap_or(u64::MAX)));
+                return;
+            }
         };
-        for key in changes
-            .upserts
-            .iter()
-            .map(|(key, _)| key)
-            .chain(&changes.deletes)
-        {
-            let bound = self.row_certain_through.entry(*key).or_insert(lower_bound);
+        let mut keys = changes.deletes.clone();
+        keys.extend(changes.iterate_versions().map(|(key, _)| key));
+        if let Some(filter) = changes.delete_filter {
+            for other in all_writes {
+                if let Mutation::Rows(other_changes) = other.mutation
+                    && other.first_copy.collection == write.first_copy.collection
+                {
+                    let versions = other_changes.iterate_versions();
+                    keys.extend(
+                        versions
+                            .filter_map(|(key, version)| filter.matches(version).then_some(key)),
+                    );
+                }
+            }
+        }
+        for key in keys {
+            let bound = self.row_certain_through.entry(key).or_insert(lower_bound);
             *bound = lower_bound.min(*bound);
         }
     }
 
     /// Applies a committed write, or returns why it cannot have succeeded.
-    fn apply_mutation(&mut self, mutation: &Mutation, timestamp: Timestamp) -> Result<(), String> {
+    fn apply_mutation(
+        &mut self,
+        mutation: &Mutation,
+        timestamp: Timestamp,
+    ) -> Result<(), (Promise, String)> {
         match (mutation, self.get_metric(timestamp)) {
             (&Mutation::Create(metric), None) => {
                 self.incarnations
@@ -111,9 +135,13 @@ impl CollectionModel {
             }
             (&Mutation::Create(metric), Some(existing)) if metric == existing => {}
             (Mutation::Create(_), Some(existing)) => {
-                return Err(format!("the collection existed with metric {existing:?}"));
+                return Err((
+                    Promise::Snapshot,
+                    format!("the collection had metric {existing:?}"),
+                ));
             }
-            (_, None) => return Err("the collection did not exist".into()),
+            (_, None) => return Err((Promise::Snapshot, "the collection did not exist".into())),
+            (Mutation::RebuildIndex(_), Some(_)) => {}
             (Mutation::Drop, Some(_)) => {
                 let incarnation = self.incarnations.last_mut().map(|(lifetime, _)| lifetime);
                 let newest_versions = self.versions.values_mut().filter_map(|row| row.last_mut());
@@ -124,12 +152,83 @@ impl CollectionModel {
                     lifetime.expiry = lifetime.expiry.min(timestamp);
                 }
             }
-            (Mutation::Rows(changes), Some(_)) => self.apply_row_changes(changes, timestamp),
+            (Mutation::Rows(changes), Some(_)) => {
+                let failed_key = self.find_failed_precondition(changes, timestamp);
+                self.apply_row_changes(changes, timestamp);
+                if let Some(key) = failed_key {
+                    return Err((
+                        Promise::Precondition,
+                        format!("the precondition on key {key} was false"),
+                    ));
+                }
+            }
         }
         Ok(())
     }
 
+    /// Returns a row whose known state at `timestamp` contradicts a condition or an update.
+    fn find_failed_precondition(&self, changes: &RowChanges, timestamp: Timestamp) -> Option<Key> {
+        let get_commit = |key| {
+            self.get_live_version(key, timestamp)
+                .map_or(0, |row| row.lifetime.commit)
+        };
+        let conditions = changes
+            .conditions
+            .iter()
+            .filter(|&&(key, expected)| get_commit(key) != expected);
+        let updates = changes
+            .updates
+            .iter()
+            .filter(|&&(key, _)| get_commit(key) == 0);
+        conditions
+            .chain(updates)
+            .map(|&(key, _)| key)
+            .find(|&key| self.is_row_certain(key, timestamp))
+    }
+
+    /// Returns whether every condition and update of `changes` was valid throughout `first..=last`.
+    pub(super) fn holds_preconditions(
+        &self,
+        changes: &RowChanges,
+        first: Timestamp,
+        last: Timestamp,
+    ) -> bool {
+        let mut keys = changes
+            .conditions
+            .iter()
+            .chain(&changes.updates)
+            .map(|&(key, _)| key);
+        let is_unchanged = |key| {
+            let newest = self.get_newest_version(key, last).map(|row| row.lifetime);
+            self.is_row_certain(key, last)
+                && newest.is_none_or(|row| {
+                    !row.overlaps(first, last) || row.contains(first) && row.contains(last)
+                })
+        };
+        keys.all(is_unchanged) && self.find_failed_precondition(changes, last).is_none()
+    }
+
     fn apply_row_changes(&mut self, changes: &RowChanges, timestamp: Timestamp) {
+        // An unresolved write may have replaced the vector that an update keeps. Then the new version is unknown.
+        let updated = Vec::from_iter(changes.updates.iter().map(|&(key, attributes)| {
+            let row = self
+                .get_live_version(key, timestamp)
+                .filter(|_| self.is_row_certain(key, timestamp));
+            (key, row.map(|row| row.vector), attributes)
+        }));
+        if let Some(filter) = changes.delete_filter {
+            for row in self.versions.values_mut().filter_map(|row| row.last_mut()) {
+                if filter.matches(row.attributes) {
+                    row.lifetime.expiry = row.lifetime.expiry.min(timestamp);
+                }
+            }
+        }
+        for (key, vector, attributes) in updated {
+            match vector {
+                Some(vector) => self.replace_row(key, vector, attributes, timestamp),
+                None => self.expire_row(key, timestamp),
+            }
+        }
         for &key in &changes.deletes {
             self.expire_row(key, timestamp);
         }
@@ -163,6 +262,14 @@ impl CollectionModel {
     /// Returns whether the state of the row at `timestamp` is known.
     pub(super) fn is_row_certain(&self, key: Key, timestamp: Timestamp) -> bool {
         self.get_row_certainty_bound(key) >= timestamp
+    }
+
+    /// Returns the number of rows whose state at `timestamp` is unknown.
+    pub(super) fn count_uncertain_rows(&self, timestamp: Timestamp) -> usize {
+        self.row_certain_through
+            .values()
+            .filter(|&&bound| bound < timestamp)
+            .count()
     }
 
     /// Returns the last timestamp at which the state of the row is known.
@@ -199,6 +306,25 @@ impl CollectionModel {
     pub(super) fn get_live_version(&self, key: Key, timestamp: Timestamp) -> Option<&RowVersion> {
         self.get_newest_version(key, timestamp)
             .filter(|row| row.lifetime.contains(timestamp))
+    }
+
+    /// Returns whether the row exists and passes `filter` from the commit of `row` through `last`.
+    pub(super) fn matches_throughout<'model>(
+        &'model self,
+        mut row: &'model RowVersion,
+        filter: Option<Filter>,
+        last: Timestamp,
+    ) -> bool {
+        while filter.is_none_or(|filter| filter.matches(row.attributes)) {
+            if row.lifetime.contains(last) {
+                return true;
+            }
+            let Some(successor) = self.get_live_version(row.key, row.lifetime.expiry) else {
+                break;
+            };
+            row = successor;
+        }
+        false
     }
 
     /// Returns the versions that are live at some timestamp in `first..=last`.

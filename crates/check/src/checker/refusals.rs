@@ -8,10 +8,9 @@ use std::collections::BTreeMap;
 use super::model::CollectionModel;
 use super::report::{Promise, Report};
 use super::writes::{Outcome, Write};
-use crate::history::{Exchange, Failure, History, Timestamp};
+use crate::history::{Failure, Mutation, Timestamp};
 
 pub(super) fn check_refusals(
-    history: &History,
     writes: &[Write<'_>],
     models: &BTreeMap<u8, CollectionModel>,
     report: &mut Report,
@@ -28,30 +27,37 @@ pub(super) fn check_refusals(
         .collect();
     commits.sort_unstable();
 
-    for operation in &history.operations {
-        let Exchange::Write {
-            result: Err(failure),
-            ..
-        } = &operation.exchange
-        else {
+    for write in writes {
+        let Some((operation, failure)) = write.refusal else {
             continue;
         };
         let model = &models[&operation.collection];
-        let first = operation.sent_token.unwrap_or(0);
+        let first = write.lowest_token;
         let next =
             commits.partition_point(|&(start, _)| start <= (operation.recorder, operation.end_us));
         let last = match commits.get(next) {
             Some(&((recorder, _), timestamp)) if recorder == operation.recorder => timestamp,
             _ => Timestamp::MAX - 1,
         };
-        if *failure == Failure::NotFound
-            && model.is_certain(last)
-            && model
-                .get_incarnation(first)
-                .is_some_and(|(lifetime, _)| lifetime.contains(last))
-        {
-            let reason = format!("NOT_FOUND, but the collection existed from {first} to {last}");
-            report.reject(Promise::NeverSilentlyOld, operation, reason);
-        }
+        let incarnation = model
+            .get_incarnation(first)
+            .filter(|(lifetime, _)| lifetime.contains(last));
+        let Some((_, existing_metric)) = incarnation.filter(|_| model.is_certain(last)) else {
+            continue;
+        };
+        let promise = match (failure, write.mutation) {
+            (Failure::NotFound, _) => Promise::NeverSilentlyOld,
+            (Failure::AlreadyExists, &Mutation::Create(metric)) if metric == existing_metric => {
+                Promise::Contract
+            }
+            (Failure::FailedPrecondition, Mutation::Rows(changes))
+                if model.holds_preconditions(changes, first, last) =>
+            {
+                Promise::Precondition
+            }
+            _ => continue,
+        };
+        let reason = format!("{failure:?} was not true at any timestamp from {first} to {last}");
+        report.reject(promise, operation, reason);
     }
 }

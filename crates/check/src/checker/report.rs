@@ -40,6 +40,10 @@ pub enum Promise {
     StalenessBound,
     /// A write that was refused or `UNAVAILABLE` changes nothing.
     RefusedWrite,
+    /// A conditional write or an update applies exactly when its precondition holds.
+    Precondition,
+    /// A finished scan returns each row that was live throughout, and no id twice.
+    CompleteScan,
     /// Recall@10 is at least 0.95, and 99.99% of rows are found by their own vector.
     Recall,
     /// Responses have the documented fields and order, and errors have a documented cause.

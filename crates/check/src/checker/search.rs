@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use super::model::RowVersion;
 use super::report::{Promise, Report};
 use super::snapshot::Snapshot;
-use crate::history::{Hit, Search, Timestamp};
+use crate::history::{Hit, Search, SearchTarget, Timestamp};
 use crate::rows::{Key, Metric, QueryVector, generate_vector, get_score_tolerance};
 
 /// Recall is judged only on at least this many searches.
@@ -64,9 +64,11 @@ struct Ranking<'search> {
 
 impl Ranking<'_> {
     fn passes_filter(&self, row: &RowVersion) -> bool {
-        self.search
-            .filter
-            .is_none_or(|filter| filter.matches(row.attributes))
+        self.search.target != SearchTarget::Row(row.key)
+            && self
+                .search
+                .filter
+                .is_none_or(|filter| filter.matches(row.attributes))
     }
 
     fn compute_similarity(&self, vector: &[f32]) -> f32 {
@@ -89,18 +91,23 @@ pub(super) fn check_search(
     candidates: &Candidates,
     report: &mut Report,
 ) {
+    let Some(query) = resolve_target(snapshot, search.target, report) else {
+        return;
+    };
     let is_full = hits.len() >= search.k as usize;
+    let worst_score = hits
+        .last()
+        .filter(|_| is_full)
+        .map(|hit| hit.score)
+        .or(search.score_threshold);
     let ranking = Ranking {
         metric,
         search,
-        query: search.vector.generate(snapshot.dimension),
+        query,
         returned_keys: hits.iter().map(|hit| hit.key).collect(),
-        similarity_to_beat: match hits.last() {
-            Some(last) if is_full => {
-                metric.to_similarity(last.score) + get_score_tolerance(last.score)
-            }
-            _ => f32::NEG_INFINITY,
-        },
+        similarity_to_beat: worst_score.map_or(f32::NEG_INFINITY, |score| {
+            metric.to_similarity(score) + get_score_tolerance(score)
+        }),
     };
     check_hits(snapshot, &ranking, hits, report);
     check_own_rows(snapshot, &ranking, report);
@@ -108,7 +115,7 @@ pub(super) fn check_search(
     let mut missed = candidates
         .iterate_live(snapshot)
         .filter(|(row, vector)| ranking.is_missed(row, vector));
-    if search.is_exact || !is_full {
+    if search.is_exact || worst_score.is_none() {
         report.add_to_statistic("searches_checked_exhaustively", 1);
         if let Some((row, _)) = missed.next() {
             let reason = format!("{row:?} belongs among the {} hits", hits.len());
@@ -117,6 +124,7 @@ pub(super) fn check_search(
         return;
     }
     if search.k == 10
+        && is_full
         && snapshot
             .operation
             .start_us
@@ -138,7 +146,7 @@ pub(super) fn check_search(
         report.add_to_statistic("recall_searches", 1);
         report.add_to_statistic("recall_neighbors_missed", 10 - found_count);
     }
-    if let QueryVector::EqualTo(version) = search.vector
+    if let SearchTarget::Vector(QueryVector::EqualTo(version)) = search.target
         && metric != Metric::Dot
         && let Some((row, vector)) = candidates
             .iterate_live(snapshot)
@@ -147,6 +155,30 @@ pub(super) fn check_search(
         report.add_to_statistic("own_vector_searches", 1);
         report.add_to_statistic("own_vector_misses", ranking.is_missed(row, vector).into());
     }
+}
+
+/// Returns the query vector, or `None` if it is that of a row whose state is unknown or absent.
+fn resolve_target(
+    snapshot: &Snapshot<'_>,
+    target: SearchTarget,
+    report: &mut Report,
+) -> Option<Vec<f32>> {
+    let key = match target {
+        SearchTarget::Vector(vector) => return Some(vector.generate(snapshot.dimension)),
+        SearchTarget::Row(key) => key,
+    };
+    if !snapshot.model.is_row_certain(key, snapshot.watermark) {
+        return None;
+    }
+    let row = snapshot.model.get_live_version(key, snapshot.watermark);
+    if row.is_none() {
+        snapshot.reject(
+            Promise::Snapshot,
+            format!("key {key} was searched by but was absent"),
+            report,
+        );
+    }
+    row.map(|row| generate_vector(row.vector, snapshot.dimension))
 }
 
 fn check_hits(snapshot: &Snapshot<'_>, ranking: &Ranking<'_>, hits: &[Hit], report: &mut Report) {
@@ -163,6 +195,15 @@ fn check_hits(snapshot: &Snapshot<'_>, ranking: &Ranking<'_>, hits: &[Hit], repo
         && hits
             .iter()
             .all(|hit| hit.attributes.is_some() == search.includes_attributes);
+    if let (Some(threshold), Some(last)) = (search.score_threshold, hits.last())
+        && metric.to_similarity(last.score) < metric.to_similarity(threshold)
+    {
+        snapshot.reject(
+            Promise::Contract,
+            "a hit is worse than score_threshold".into(),
+            report,
+        );
+    }
     if !is_well_formed {
         let reason = "the hits exceed k, are not best first, or ignore include_attributes";
         snapshot.reject(Promise::Contract, reason.into(), report);
@@ -182,7 +223,7 @@ fn check_hits(snapshot: &Snapshot<'_>, ranking: &Ranking<'_>, hits: &[Hit], repo
         if !ranking.passes_filter(row) {
             snapshot.reject(
                 Promise::Snapshot,
-                format!("{row:?} fails the filter"),
+                format!("{row:?} fails the filter or is the query row"),
                 report,
             );
         }

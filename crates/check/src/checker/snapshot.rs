@@ -7,8 +7,10 @@ use rayon::prelude::*;
 use super::model::{CollectionModel, RowVersion};
 use super::report::{Promise, Report};
 use super::search::{Candidates, check_search};
-use crate::history::{AnswerBody, Exchange, History, Operation, Query, Row, Timestamp};
-use crate::rows::{Key, Metric, Version, compute_vector_checksum, generate_vector};
+use crate::history::{
+    AnswerBody, Exchange, History, Operation, Query, Row, ScanPage, SearchTarget, Timestamp,
+};
+use crate::rows::{Filter, Key, Metric, Version, compute_vector_checksum, generate_vector};
 
 /// Reads with adjacent watermarks share one list of candidate rows and are checked on one thread.
 const READS_PER_CHUNK: usize = 1024;
@@ -84,6 +86,7 @@ impl<'history> Snapshot<'history> {
             return report.add_to_statistic("reads_of_absent_collection", 1);
         };
         match (self.query, self.body) {
+            (_, AnswerBody::NotFound) if self.may_lack_target_row() => {}
             (_, AnswerBody::NotFound) => {
                 let reason = format!("NOT_FOUND, but the collection existed in {lifetime:?}");
                 self.reject(self.classify_omission(lifetime.commit), reason, report);
@@ -92,9 +95,15 @@ impl<'history> Snapshot<'history> {
                 self.check_metric(metric, actual, report);
             }
             (Query::Get(keys), AnswerBody::Rows(rows)) => self.check_get(keys, rows, report),
-            (Query::Search(search), AnswerBody::Hits(hits)) => {
-                check_search(self, metric, search, hits, candidates, report);
+            (query, AnswerBody::Hits(results)) if query.list_searches().len() == results.len() => {
+                for (search, hits) in query.list_searches().iter().zip(results) {
+                    check_search(self, metric, search, hits, candidates, report);
+                }
             }
+            (&Query::Count(filter), &AnswerBody::Count(count)) => {
+                self.check_count(filter, count as usize, candidates, report)
+            }
+            (Query::Scan(page), AnswerBody::Page(rows, _)) => self.check_page(page, rows, report),
             _ => self.reject(
                 Promise::Contract,
                 "the answer is of another kind".into(),
@@ -116,6 +125,59 @@ impl<'history> Snapshot<'history> {
             Promise::NeverSilentlyOld
         } else {
             Promise::Snapshot
+        }
+    }
+
+    /// Returns whether the query searches by the id of a row that is not certainly live.
+    fn may_lack_target_row(&self) -> bool {
+        self.query.list_searches().iter().any(|search| {
+        matches!(search.target, SearchTarget::Row(key) if !self.model.is_row_certain(key, self.watermark)
+            || self.model.get_live_version(key, self.watermark).is_none())
+    })
+    }
+
+    fn check_count(
+        &self,
+        filter: Option<Filter>,
+        count: usize,
+        candidates: &Candidates,
+        report: &mut Report,
+    ) {
+        report.add_to_statistic("counts_checked", 1);
+        let live_rows = candidates.iterate_live(self);
+        let minimum = live_rows
+            .filter(|(row, _)| filter.is_none_or(|filter| filter.matches(row.attributes)))
+            .count();
+        let expected = minimum..=minimum + self.model.count_uncertain_rows(self.watermark);
+        if !expected.contains(&count) {
+            self.reject(
+                Promise::Snapshot,
+                format!("the count was in {expected:?}"),
+                report,
+            );
+        }
+    }
+
+    fn check_page(&self, page: &ScanPage, rows: &[Row], report: &mut Report) {
+        if rows.len() > page.limit as usize {
+            self.reject(
+                Promise::Contract,
+                "the page exceeds its limit".into(),
+                report,
+            );
+        }
+        for row in rows {
+            self.check_row(row, report);
+            if page
+                .filter
+                .is_some_and(|filter| !filter.matches(row.attributes))
+            {
+                self.reject(
+                    Promise::Snapshot,
+                    format!("{row:?} fails the filter"),
+                    report,
+                );
+            }
         }
     }
 

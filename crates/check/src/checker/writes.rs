@@ -1,7 +1,7 @@
 //! Groups the copies of each write and decides whether and when it committed.
 //!
 //! A write is committed if a copy was acknowledged or a read returned one of its versions. It is
-//! refused if every copy got a definite refusal. Otherwise it is unresolved: it may have committed
+//! refused if one copy got a final refusal, or no copy can have applied. Otherwise it is unresolved: it may have committed
 //! at any timestamp above a lower bound, or never.
 
 use std::collections::{HashMap, HashSet};
@@ -19,8 +19,11 @@ pub(super) struct Write<'history> {
     pub first_copy: &'history Operation,
     pub mutation: &'history Mutation,
     pub outcome: Outcome,
-    /// The earliest acknowledgement.
-    acknowledgement: Option<&'history Operation>,
+    /// A copy that was refused because of the stored state or its own content.
+    pub refusal: Option<(&'history Operation, &'history Failure)>,
+    /// The lowest T among the copies.
+    pub lowest_token: Timestamp,
+    is_acknowledged: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -77,9 +80,9 @@ pub(super) fn resolve_writes<'history>(
     raise_lower_bounds(history, &mut writes);
 
     for write in &writes {
-        let name = match (write.outcome, write.acknowledgement) {
-            (Outcome::Committed(_), Some(_)) => "writes_acknowledged",
-            (Outcome::Committed(_), None) => "writes_resolved_by_reads",
+        let name = match (write.outcome, write.is_acknowledged) {
+            (Outcome::Committed(_), true) => "writes_acknowledged",
+            (Outcome::Committed(_), false) => "writes_resolved_by_reads",
             (Outcome::Refused, _) => "writes_refused",
             (Outcome::Unresolved { .. }, _) => "writes_unresolved",
         };
@@ -106,45 +109,43 @@ fn group_copies<'history>(history: &'history History, report: &mut Report) -> Ve
     let mut writes = Vec::new();
     for group in copies.chunk_by(|left, right| left.0 == right.0) {
         let (_, first_copy, mutation, _) = group[0];
+        let tokens = group
+            .iter()
+            .map(|(_, copy, ..)| copy.sent_token.unwrap_or(0));
         let mut write = Write {
             first_copy,
             mutation,
             outcome: Outcome::Refused,
-            acknowledgement: None,
+            refusal: None,
+            lowest_token: tokens.min().unwrap_or(0),
+            is_acknowledged: false,
         };
         report.add_to_statistic("write_copies_repeated", group.len() - 1);
+        let mut may_have_applied = false;
         for &(_, copy, _, result) in group {
-            let follows_acknowledgement = write
-                .acknowledgement
-                .is_some_and(|first| first.end_us < copy.start_us);
             match (result, write.outcome) {
                 (&Ok(timestamp), Outcome::Committed(first)) if timestamp != first => {
                     let reason = format!("copies committed at {first} and {timestamp}");
                     report.reject(Promise::AtMostOnce, copy, reason);
                 }
-                (&Ok(timestamp), _) => {
-                    write.outcome = Outcome::Committed(timestamp);
-                    if write
-                        .acknowledgement
-                        .is_none_or(|first| copy.end_us < first.end_us)
-                    {
-                        write.acknowledgement = Some(copy);
-                    }
-                }
-                (Err(failure), Outcome::Committed(first))
-                    if follows_acknowledgement
-                        && !failure.is_transient()
-                        && *failure != Failure::RequestExpired =>
-                {
-                    let reason = format!("a repeat did not return the first result, {first}");
-                    report.reject(Promise::AtMostOnce, copy, reason);
-                }
-                (Err(failure), Outcome::Refused) if failure.is_indefinite() => {
-                    write.outcome = Outcome::Unresolved { lower_bound: 0 };
-                }
-                (Err(_), _) => {}
+                (&Ok(timestamp), _) => write.outcome = Outcome::Committed(timestamp),
+                (Err(failure), _) if failure.is_final() => write.refusal = Some((copy, failure)),
+                (Err(failure), _) => may_have_applied |= failure.is_indefinite(),
             }
         }
+        let is_invalid = matches!(mutation, Mutation::Rows(changes) if changes.is_invalid);
+        match (write.outcome, write.refusal) {
+            (Outcome::Committed(timestamp), Some((copy, _))) => {
+                let reason = format!("this copy was refused, but another committed at {timestamp}");
+                report.reject(Promise::AtMostOnce, copy, reason);
+                write.refusal = None;
+            }
+            (Outcome::Refused, None) if may_have_applied && !is_invalid => {
+                write.outcome = Outcome::Unresolved { lower_bound: 0 };
+            }
+            _ => {}
+        }
+        write.is_acknowledged = matches!(write.outcome, Outcome::Committed(_));
         writes.push(write);
     }
     writes
@@ -155,7 +156,11 @@ fn resolve_from_reads(history: &History, writes: &mut [Write<'_>], report: &mut 
     let mut write_by_version = HashMap::<Version, usize>::new();
     for (index, write) in writes.iter().enumerate() {
         if let Mutation::Rows(changes) = write.mutation {
-            write_by_version.extend(changes.upserts.iter().map(|&(_, version)| (version, index)));
+            write_by_version.extend(
+                changes
+                    .iterate_versions()
+                    .map(|(_, version)| (version, index)),
+            );
         }
     }
     for operation in &history.operations {
@@ -190,18 +195,18 @@ fn resolve_from_reads(history: &History, writes: &mut [Write<'_>], report: &mut 
             }
         };
         match &answer.body {
-            AnswerBody::Rows(rows) => {
+            AnswerBody::Rows(rows) | AnswerBody::Page(rows, _) => {
                 rows.iter()
                     .for_each(|row| observe(row.attributes, row.commit_timestamp));
             }
             AnswerBody::Hits(hits) => {
-                for hit in hits {
+                for hit in hits.iter().flatten() {
                     if let Some(version) = hit.attributes {
                         observe(version, hit.commit_timestamp);
                     }
                 }
             }
-            AnswerBody::NotFound | AnswerBody::Settings(_) => {}
+            AnswerBody::NotFound | AnswerBody::Settings(_) | AnswerBody::Count(_) => {}
         }
     }
 }
@@ -213,16 +218,18 @@ fn resolve_from_reads(history: &History, writes: &mut [Write<'_>], report: &mut 
 fn raise_lower_bounds(history: &History, writes: &mut [Write<'_>]) {
     let mut removable_rows = HashSet::<(u8, Key)>::new();
     let mut dropped_collections = HashSet::new();
+    let mut delete_filters = HashSet::new();
     let mut unresolved_by_row = HashMap::<(u8, Key), Vec<usize>>::new();
     for (index, write) in writes.iter().enumerate() {
         let collection = write.first_copy.collection;
         match write.mutation {
-            Mutation::Create(_) => {}
+            Mutation::Create(_) | Mutation::RebuildIndex(_) => {}
             Mutation::Drop => {
                 dropped_collections.insert(collection);
             }
             Mutation::Rows(changes) => {
                 removable_rows.extend(changes.deletes.iter().map(|&key| (collection, key)));
+                delete_filters.extend(changes.delete_filter);
                 if matches!(write.outcome, Outcome::Unresolved { .. }) {
                     for &(key, _) in &changes.upserts {
                         unresolved_by_row
@@ -236,6 +243,20 @@ fn raise_lower_bounds(history: &History, writes: &mut [Write<'_>]) {
     }
     unresolved_by_row
         .retain(|row, _| !removable_rows.contains(row) && !dropped_collections.contains(&row.0));
+
+    for write in writes.iter() {
+        let Mutation::Rows(changes) = write.mutation else {
+            continue;
+        };
+        for (key, version) in changes.iterate_versions() {
+            let row = (write.first_copy.collection, key);
+            if unresolved_by_row.contains_key(&row)
+                && delete_filters.iter().any(|filter| filter.matches(version))
+            {
+                unresolved_by_row.remove(&row);
+            }
+        }
+    }
 
     for operation in &history.operations {
         let Exchange::Read {

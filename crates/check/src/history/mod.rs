@@ -104,6 +104,8 @@ pub enum Mutation {
     Create(Metric),
     /// Drops the collection.
     Drop,
+    /// Rebuilds the vector index, which changes no answer. The flag selects the graph index.
+    RebuildIndex(bool),
     /// Changes rows atomically.
     Rows(RowChanges),
 }
@@ -115,8 +117,21 @@ pub struct RowChanges {
     pub upserts: Vec<(Key, Version)>,
     /// The rows to delete.
     pub deletes: Vec<Key>,
+    /// The rows whose attributes become those of the given version. Each must exist.
+    pub updates: Vec<(Key, Version)>,
+    /// Deletes the rows that matched before the write.
+    pub delete_filter: Option<Filter>,
+    /// The commit timestamp that each of these rows must have, or 0 if it must be absent.
+    pub conditions: Vec<(Key, Timestamp)>,
     /// Gives the last upsert a wrong dimension, so that the server must refuse the whole write.
     pub is_invalid: bool,
+}
+
+impl RowChanges {
+    /// Returns the rows that get a new version, by upsert or by update.
+    pub fn iterate_versions(&self) -> impl Iterator<Item = (Key, Version)> {
+        self.upserts.iter().chain(&self.updates).copied()
+    }
 }
 
 /// What a node may do when it is behind the token.
@@ -154,15 +169,65 @@ pub enum Query {
     Describe,
     /// Gets rows by id.
     Get(Vec<Key>),
-    /// Searches by vector.
+    /// Searches.
     Search(Search),
+    /// Runs several searches at one watermark.
+    BatchSearch(Vec<Search>),
+    /// Counts the rows that pass a filter.
+    Count(Option<Filter>),
+    /// Reads one page of a scan.
+    Scan(ScanPage),
+}
+
+impl Query {
+    /// Returns the searches that the query holds.
+    pub fn list_searches(&self) -> &[Search] {
+        match self {
+            Self::Search(search) => std::slice::from_ref(search),
+            Self::BatchSearch(searches) => searches,
+            _ => &[],
+        }
+    }
+
+    /// Returns the searches that the query holds, for modification.
+    pub fn list_searches_mut(&mut self) -> &mut [Search] {
+        match self {
+            Self::Search(search) => std::slice::from_mut(search),
+            Self::BatchSearch(searches) => searches,
+            _ => &mut [],
+        }
+    }
+}
+
+/// The parameters of one page of a scan.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ScanPage {
+    /// Shared by the pages of one scan.
+    pub scan_id: u64,
+    /// The filter.
+    pub filter: Option<Filter>,
+    /// The maximum number of rows.
+    pub limit: u32,
+    /// The `next_cursor` of the previous page.
+    pub cursor: Option<String>,
+}
+
+/// What the hits of a search must be similar to.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum SearchTarget {
+    /// A vector in the request.
+    Vector(QueryVector),
+    /// The vector of a stored row, which is itself excluded.
+    Row(Key),
 }
 
 /// The parameters of a search.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Search {
-    /// The query vector.
-    pub vector: QueryVector,
+    /// The query.
+    pub target: SearchTarget,
+    /// The worst score that a hit may have.
+    pub score_threshold: Option<f32>,
     /// The number of hits requested.
     pub k: u32,
     /// The filter.
@@ -189,14 +254,18 @@ pub struct Answer {
 /// The data in an [`Answer`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum AnswerBody {
-    /// The collection does not exist.
+    /// The collection does not exist, or the row that a search names.
     NotFound,
     /// The metric of the collection.
     Settings(Metric),
     /// The rows of a get.
     Rows(Vec<Row>),
-    /// The hits of a search, in response order.
-    Hits(Vec<Hit>),
+    /// The hits of each search, in response order.
+    Hits(Vec<Vec<Hit>>),
+    /// The result of a count.
+    Count(u64),
+    /// The rows of a page of a scan, and its `next_cursor`.
+    Page(Vec<Row>, Option<String>),
 }
 
 /// A row in a response.
@@ -246,6 +315,8 @@ pub enum Failure {
     NotFound,
     /// `ALREADY_EXISTS`.
     AlreadyExists,
+    /// `FAILED_PRECONDITION`.
+    FailedPrecondition,
     /// `INVALID_ARGUMENT`, with its message.
     InvalidArgument(String),
     /// A response that the API does not allow for any request of the workload.
@@ -258,6 +329,17 @@ impl Failure {
         matches!(
             self,
             Self::NoResponse | Self::OutcomeUnknown | Self::Malformed(_)
+        )
+    }
+
+    /// Returns whether this is a write's result, which every other copy must get as well.
+    pub fn is_final(&self) -> bool {
+        matches!(
+            self,
+            Self::NotFound
+                | Self::AlreadyExists
+                | Self::FailedPrecondition
+                | Self::InvalidArgument(_)
         )
     }
 

@@ -1,4 +1,4 @@
-//! The `Multiplex` gRPC stream. Responses are converted to the JSON form of the HTTP interface.
+//! The `Multiplex` gRPC stream.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -8,15 +8,14 @@ use anyhow::Result;
 use futures::StreamExt;
 use futures::channel::{mpsc, oneshot};
 use parking_lot::Mutex;
-use serde_json::{Value, json};
 use tidegate_proto::tidegate_client::TidegateClient;
 use tidegate_proto::{self as proto, request, response};
 use tonic::metadata::AsciiMetadataValue;
 use tonic::transport::{self, Certificate, ClientTlsConfig};
 
-use super::{Reply, Request, RequestBody};
-use crate::history::{Failure, Mutation, OnLag, Query, ReadOptions};
-use crate::rows::{Key, format_id, generate_attributes};
+use super::Reply;
+use super::grpc_codec::decode_response;
+use crate::history::Failure;
 
 /// Detects a connection whose other end lost power or was cut off.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
@@ -137,193 +136,4 @@ async fn deliver_responses(
             }
         }
     }
-}
-
-fn format_ids(keys: &[Key]) -> Vec<String> {
-    keys.iter().copied().map(format_id).collect()
-}
-
-pub(super) fn encode_request(request: &Request<'_>) -> request::Body {
-    let token = request.token.unwrap_or_default().to_owned();
-    match request.body {
-        RequestBody::Write {
-            request_id,
-            mutation,
-            timeout_ms,
-        } => {
-            let request_id = request_id.to_string();
-            let options = proto::WriteOptions {
-                token,
-                request_id,
-                timeout_ms: Some(timeout_ms),
-            };
-            encode_mutation(request, mutation, Some(options))
-        }
-        RequestBody::Read(options, query) => {
-            encode_query(request, query, Some(encode_read_options(options, token)))
-        }
-    }
-}
-
-#[allow(
-    clippy::needless_update,
-    reason = "fields that the workload does not use keep their defaults"
-)]
-fn encode_mutation(
-    request: &Request<'_>,
-    mutation: &Mutation,
-    options: Option<proto::WriteOptions>,
-) -> request::Body {
-    let collection = request.collection.to_owned();
-    match mutation {
-        Mutation::Create(metric) => {
-            request::Body::CreateCollection(proto::CreateCollectionRequest {
-                collection,
-                dimension: request.dimension as u32,
-                metric: format!("{metric:?}").to_lowercase(),
-                options,
-                ..Default::default()
-            })
-        }
-        Mutation::Drop => request::Body::DeleteCollection(proto::DeleteCollectionRequest {
-            collection,
-            options,
-        }),
-        Mutation::Rows(changes) => {
-            let upserts = changes.upserts.iter().map(|&(key, version)| proto::Upsert {
-                id: format_id(key),
-                vector: request.build_vector(changes, version),
-                attributes: generate_attributes(version).to_string(),
-                ..Default::default()
-            });
-            request::Body::Write(proto::WriteRequest {
-                collection,
-                upserts: upserts.collect(),
-                deletes: format_ids(&changes.deletes),
-                options,
-                ..Default::default()
-            })
-        }
-    }
-}
-
-#[allow(
-    clippy::needless_update,
-    reason = "fields that the workload does not use keep their defaults"
-)]
-fn encode_query(
-    request: &Request<'_>,
-    query: &Query,
-    options: Option<proto::ReadOptions>,
-) -> request::Body {
-    let collection = request.collection.to_owned();
-    match query {
-        Query::Describe => request::Body::GetCollection(proto::GetCollectionRequest {
-            collection,
-            options,
-        }),
-        Query::Get(keys) => request::Body::Get(proto::GetRequest {
-            collection,
-            ids: format_ids(keys),
-            options,
-            ..Default::default()
-        }),
-        Query::Search(search) => request::Body::Search(proto::SearchRequest {
-            collection,
-            vector: search.vector.generate(request.dimension),
-            k: search.k,
-            filter: search
-                .filter
-                .map(|filter| filter.to_json().to_string())
-                .unwrap_or_default(),
-            exact: search.is_exact,
-            include_attributes: (!search.includes_attributes).then_some(false),
-            options,
-            ..Default::default()
-        }),
-    }
-}
-
-fn encode_read_options(options: &ReadOptions, token: String) -> proto::ReadOptions {
-    let mut encoded = proto::ReadOptions {
-        token,
-        timeout_ms: options.timeout_ms,
-        max_staleness_ms: options.max_staleness_ms,
-        ..Default::default()
-    };
-    encoded.set_on_lag(match options.on_lag {
-        OnLag::Auto => proto::OnLag::Auto,
-        OnLag::Wait => proto::OnLag::Wait,
-        OnLag::Fail => proto::OnLag::Fail,
-    });
-    if options.is_strong {
-        encoded.set_consistency(proto::Consistency::Strong);
-    }
-    encoded
-}
-
-/// Parses attribute text. Invalid text becomes a string, which matches no version.
-fn parse_attributes(text: &str) -> Value {
-    if text.is_empty() {
-        return Value::Null;
-    }
-    serde_json::from_str(text).unwrap_or_else(|_| text.into())
-}
-
-fn convert_hit(hit: &proto::Hit) -> Value {
-    json!({
-        "id": hit.id,
-        "score": hit.score,
-        "commit_timestamp": hit.commit_timestamp.to_string(),
-        "attributes": parse_attributes(&hit.attributes),
-    })
-}
-
-fn convert_row(row: &proto::Row) -> Value {
-    json!({
-        "id": row.id,
-        "vector": row.vector,
-        "commit_timestamp": row.commit_timestamp.to_string(),
-        "attributes": parse_attributes(&row.attributes),
-    })
-}
-
-fn decode_response(body: response::Body) -> Result<Reply, Failure> {
-    let (mut fields, receipt) = match body {
-        response::Body::Error(error) => {
-            return Ok(Reply::Error(json!({
-                "code": error.code,
-                "message": error.message,
-                "watermark": error.watermark.map(|watermark| watermark.to_string()),
-                "token": error.token,
-                "retry_after_ms": error.retry_after_ms,
-            })));
-        }
-        response::Body::Write(write) => {
-            let commit_timestamp = write.commit_timestamp.to_string();
-            (
-                json!({"commit_timestamp": commit_timestamp, "token": write.token}),
-                None,
-            )
-        }
-        response::Body::Search(search) => (
-            json!({"hits": Value::from_iter(search.hits.iter().map(convert_hit))}),
-            search.receipt,
-        ),
-        response::Body::Get(get) => (
-            json!({"rows": Value::from_iter(get.rows.iter().map(convert_row))}),
-            get.receipt,
-        ),
-        response::Body::GetCollection(settings) => {
-            let metric = settings.collection.map(|collection| collection.metric);
-            (json!({"metric": metric}), settings.receipt)
-        }
-        other => return Err(Failure::Malformed(format!("{other:?}"))),
-    };
-    if let Some(receipt) = receipt {
-        fields["watermark"] = receipt.watermark.to_string().into();
-        fields["token"] = receipt.token.into();
-        fields["served_by"] = receipt.served_by.into();
-    }
-    Ok(Reply::Success(fields))
 }

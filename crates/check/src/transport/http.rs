@@ -6,9 +6,9 @@ use anyhow::Result;
 use reqwest::{Certificate, Client, Method, RequestBuilder, header};
 use serde_json::{Value, json};
 
-use super::{Reply, Request, RequestBody};
-use crate::history::{Failure, Mutation, Query, ReadOptions};
-use crate::rows::{Filter, Key, format_id, generate_attributes};
+use super::{Reply, Request, RequestBody, get_index_name};
+use crate::history::{Failure, Mutation, Query, ReadOptions, Search, SearchTarget};
+use crate::rows::{Filter, Key, format_id, generate_attribute_update, generate_attributes};
 
 pub(super) struct HttpTransport {
     url: String,
@@ -39,9 +39,7 @@ impl HttpTransport {
         mut body: Value,
         timeout: Duration,
     ) -> Result<Reply, Failure> {
-        if let Some(fields) = body.as_object_mut() {
-            fields.retain(|_, value| !value.is_null());
-        }
+        remove_null_fields(&mut body);
         let has_query = matches!(method, Method::GET | Method::DELETE);
         let request = self
             .client
@@ -113,8 +111,7 @@ fn is_documented_status(status: u16, code: &Value) -> bool {
         ) | (401, "UNAUTHENTICATED")
             | (403, "PERMISSION_DENIED")
             | (404, "NOT_FOUND")
-            | (409, "ALREADY_EXISTS")
-            | (409 | 412, "FAILED_PRECONDITION")
+            | (409, "ALREADY_EXISTS" | "FAILED_PRECONDITION")
             | (413, "INVALID_ARGUMENT")
             | (429, "OVERLOADED")
             | (503, "NOT_READY" | "UNAVAILABLE")
@@ -164,6 +161,11 @@ fn encode_mutation(
             json!({"dimension": request.dimension, "metric": metric}),
         ),
         Mutation::Drop => (Method::DELETE, "", json!({})),
+        &Mutation::RebuildIndex(is_graph) => (
+            Method::POST,
+            "/rebuild",
+            json!({"index": get_index_name(is_graph)}),
+        ),
         Mutation::Rows(changes) => {
             let upserts = changes.upserts.iter().map(|&(key, version)| {
                 json!({
@@ -172,8 +174,13 @@ fn encode_mutation(
                     "attributes": generate_attributes(version),
                 })
             });
+            let updates = changes.updates.iter().map(|&(key, version)| json!({"id": format_id(key), "attributes": generate_attribute_update(version)}));
+            let conditions = changes.conditions.iter().map(|&(key, commit)| json!({"id": format_id(key), "commit_timestamp": commit.to_string()}));
             let body = json!({
                 "upserts": upserts.collect::<Value>(),
+                "updates": updates.collect::<Value>(),
+                "conditions": conditions.collect::<Value>(),
+                "delete_filter": changes.delete_filter.map(Filter::to_json),
                 "deletes": format_ids(&changes.deletes),
                 "timeout_ms": timeout_ms,
             });
@@ -186,16 +193,56 @@ fn encode_query(request: &Request<'_>, query: &Query) -> (Method, &'static str, 
     match query {
         Query::Describe => (Method::GET, "", json!({})),
         Query::Get(keys) => (Method::POST, "/get", json!({"ids": format_ids(keys)})),
-        Query::Search(search) => {
-            let body = json!({
-                "vector": search.vector.generate(request.dimension),
-                "k": search.k,
-                "filter": search.filter.map(Filter::to_json),
-                "exact": search.is_exact.then_some(true),
-                "include_attributes": (!search.includes_attributes).then_some(false),
-            });
-            (Method::POST, "/search", body)
+        Query::Search(search) => (
+            Method::POST,
+            "/search",
+            encode_search(search, request.dimension),
+        ),
+        Query::BatchSearch(searches) => {
+            let searches = searches
+                .iter()
+                .map(|search| encode_search(search, request.dimension));
+            (
+                Method::POST,
+                "/search/batch",
+                json!({"searches": searches.collect::<Value>()}),
+            )
         }
+        Query::Count(filter) => (
+            Method::POST,
+            "/count",
+            json!({"filter": filter.map(Filter::to_json)}),
+        ),
+        Query::Scan(page) => {
+            let filter = page.filter.map(Filter::to_json);
+            (
+                Method::POST,
+                "/scan",
+                json!({"filter": filter, "limit": page.limit, "cursor": page.cursor}),
+            )
+        }
+    }
+}
+
+fn encode_search(search: &Search, dimension: usize) -> Value {
+    let mut body = json!({
+        "k": search.k,
+        "filter": search.filter.map(Filter::to_json),
+        "exact": search.is_exact.then_some(true),
+        "include_attributes": (!search.includes_attributes).then_some(false),
+        "score_threshold": search.score_threshold,
+    });
+    match search.target {
+        SearchTarget::Vector(vector) => body["vector"] = vector.generate(dimension).into(),
+        SearchTarget::Row(key) => body["id"] = format_id(key).into(),
+    }
+    remove_null_fields(&mut body);
+    body
+}
+
+fn remove_null_fields(body: &mut Value) {
+    if let Some(fields) = body.as_object_mut() {
+        fields.retain(|_, value| !value.is_null());
     }
 }
 

@@ -4,6 +4,7 @@
 //! in the history, and a fault in the client library cannot hide a fault in the server.
 
 mod grpc;
+mod grpc_codec;
 mod http;
 mod response;
 
@@ -83,6 +84,10 @@ impl Request<'_> {
     }
 }
 
+fn get_index_name(is_graph: bool) -> &'static str {
+    if is_graph { "graph" } else { "partitioned" }
+}
+
 /// The connections to one node.
 pub struct Endpoint {
     url: String,
@@ -126,7 +131,7 @@ impl Endpoint {
                 self.send_json(method, &path, body, timeout).await
             }
             Protocol::Grpc => {
-                self.send_message(grpc::encode_request(request), timeout)
+                self.send_message(grpc_codec::encode_request(request), timeout)
                     .await
             }
         }

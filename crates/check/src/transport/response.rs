@@ -77,6 +77,7 @@ fn decode_error(error: &Value) -> Failure {
         "NOT_READY" if has_retry_hint && has_watermark => Failure::NotReady,
         "REQUEST_EXPIRED" => Failure::RequestExpired,
         "NOT_FOUND" => Failure::NotFound,
+        "FAILED_PRECONDITION" => Failure::FailedPrecondition,
         "ALREADY_EXISTS" => Failure::AlreadyExists,
         "INVALID_ARGUMENT" => Failure::InvalidArgument(error["message"].to_string()),
         _ => Failure::Malformed(error.to_string()),
@@ -92,7 +93,13 @@ fn decode_body(query: &Query, fields: &Value) -> Option<AnswerBody> {
             AnswerBody::Settings(serde_json::from_value(fields["metric"].clone()).ok()?)
         }
         Query::Get(_) => AnswerBody::Rows(decode_array(&fields["rows"], decode_row)?),
-        Query::Search(_) => AnswerBody::Hits(decode_array(&fields["hits"], decode_hit)?),
+        Query::Search(_) => AnswerBody::Hits(vec![decode_hits(fields)?]),
+        Query::BatchSearch(_) => AnswerBody::Hits(decode_array(&fields["results"], decode_hits)?),
+        Query::Count(_) => AnswerBody::Count(fields["count"].as_u64()?),
+        Query::Scan(_) => {
+            let next_cursor = fields["next_cursor"].as_str().map(str::to_owned);
+            AnswerBody::Page(decode_array(&fields["rows"], decode_row)?, next_cursor)
+        }
     })
 }
 
@@ -111,6 +118,10 @@ fn decode_row(row: &Value) -> Option<Row> {
         attributes: identify_attributes(&row["attributes"])?,
         vector_checksum: compute_vector_checksum(&decode_array(&row["vector"], decode_float)?),
     })
+}
+
+fn decode_hits(result: &Value) -> Option<Vec<Hit>> {
+    decode_array(&result["hits"], decode_hit)
 }
 
 fn decode_hit(hit: &Value) -> Option<Hit> {

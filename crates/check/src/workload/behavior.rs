@@ -14,7 +14,7 @@ use uuid::Uuid;
 use super::WorkloadOptions;
 use super::generator::{Generator, VOLATILE_COLLECTION};
 use super::recorder::{Caller, Recorder};
-use crate::history::{Failure, Mutation, Query, Timestamp};
+use crate::history::{AnswerBody, Failure, Mutation, Query, ScanPage, Timestamp};
 use crate::rows::{Key, Metric, Version};
 
 /// Bounds the writes that are being retried during an outage, so that reads continue.
@@ -22,6 +22,9 @@ const MAX_PENDING_WRITES: usize = 40;
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// The mean number of steps per second that drop and re-create the volatile collection.
 const DROPS_PER_SECOND: f64 = 0.7;
+
+/// The mean number of steps per second that rebuild the index of a collection.
+const REBUILDS_PER_SECOND: f64 = 0.05;
 
 /// The state that all steps share.
 pub(super) struct Context {
@@ -80,13 +83,18 @@ impl Step {
     }
 
     pub(super) async fn run(mut self) {
-        let drop_probability = DROPS_PER_SECOND / f64::from(self.context.options.rate);
-        if self.rng.random_bool(drop_probability.min(0.05)) {
+        let rate = f64::from(self.context.options.rate);
+        if self.rng.random_bool((DROPS_PER_SECOND / rate).min(0.05)) {
             self.with_collection(VOLATILE_COLLECTION)
                 .recreate_collection()
                 .await;
+        } else if self.rng.random_bool(REBUILDS_PER_SECOND / rate) {
+            let rebuild = Mutation::RebuildIndex(self.rng.random());
+            let _ = self.retry_write(Uuid::now_v7(), &rebuild).await;
         } else if self.rng.random_bool(0.35) {
             self.write_rows().await;
+        } else if self.rng.random_bool(0.01) {
+            self.scan_rows().await;
         } else {
             let query = self
                 .context
@@ -96,15 +104,49 @@ impl Step {
         }
     }
 
-    async fn read(&mut self, query: Query) {
+    async fn read(&mut self, query: Query) -> Option<AnswerBody> {
         let route = self.context.recorder.choose_route(&mut self.rng);
         let options = Generator::draw_read_options(&mut self.rng);
-        // The outcome is in the history.
-        let _ = self
+        let answer = self
             .context
             .recorder
             .send_read(self.caller, &route, options, query)
             .await;
+        answer.ok().map(|answer| answer.body)
+    }
+
+    /// Scans to the end, each page on any node, unless several pages fail.
+    async fn scan_rows(&mut self) {
+        let mut page = ScanPage {
+            scan_id: self.rng.random(),
+            filter: self
+                .context
+                .generator
+                .draw_scan_filter(self.caller.collection, &mut self.rng),
+            limit: self.rng.random_range(10..150),
+            cursor: None,
+        };
+        let mut failure_count = 0;
+        while failure_count < 5 {
+            match self.read(Query::Scan(page.clone())).await {
+                Some(AnswerBody::Page(_, next_cursor @ Some(_))) => page.cursor = next_cursor,
+                Some(_) => return,
+                None => failure_count += 1,
+            }
+        }
+    }
+
+    /// Reads `keys` and returns the conditions that they are still unchanged.
+    async fn read_conditions(&mut self, keys: &[Key]) -> Vec<(Key, Timestamp)> {
+        let Some(AnswerBody::Rows(rows)) = self.read(Query::Get(keys.to_vec())).await else {
+            return Vec::new();
+        };
+        let get_commit = |key| {
+            rows.iter()
+                .find(|row| row.key == key)
+                .map_or(0, |row| row.commit_timestamp)
+        };
+        keys.iter().map(|&key| (key, get_commit(key))).collect()
     }
 
     async fn write_rows(&mut self) {
@@ -120,6 +162,9 @@ impl Step {
             .upserts
             .choose(&mut self.rng)
             .map(|&(_, version)| version);
+        if self.rng.random_bool(0.15) {
+            changes.conditions = self.read_conditions(&keys).await;
+        }
         let has_receipt = collection != VOLATILE_COLLECTION && self.rng.random_bool(0.08);
         if has_receipt {
             changes.upserts.push(generator.create_receipt(collection));
@@ -164,6 +209,7 @@ impl Step {
         let results = futures::future::join_all(copies).await.into_iter();
         let result = results.max_by_key(|result| match result {
             Ok(_) => 2,
+            Err(failure) if failure.is_final() => 2,
             Err(failure) => u8::from(failure.is_indefinite()),
         });
         result.expect("at least one copy was sent")

@@ -8,7 +8,7 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::WorkloadOptions;
-use crate::history::{OnLag, Query, ReadOptions, RowChanges, Search};
+use crate::history::{OnLag, Query, ReadOptions, RowChanges, Search, SearchTarget};
 use crate::rows::{Filter, Key, Metric, QueryVector, Version};
 
 /// Collection `n` below this number has the metric `Metric::ALL[n]` and is never dropped.
@@ -19,6 +19,8 @@ pub(super) const VOLATILE_COLLECTION: u8 = STABLE_COLLECTION_COUNT;
 /// A third of all keys drawn are among this many, so sessions contend for them.
 const HOT_KEY_COUNT: u64 = 12;
 const VOLATILE_KEY_COUNT: u64 = 40;
+/// Deletes by filter take only ranks below this, and receipts only ranks from this on.
+const FIRST_RECEIPT_RANK: u64 = 900;
 /// Each recorder draws versions from its own range of this many bits.
 const VERSION_BITS: u32 = 40;
 
@@ -74,7 +76,14 @@ impl Generator {
     /// Returns the upsert of a row that nothing else writes. Reading it back later shows whether
     /// the write that held it committed, so that write need not be retried.
     pub(super) fn create_receipt(&self, collection: u8) -> (Key, Version) {
-        let version = self.allocate_version();
+        let deletable = Filter::RankRange {
+            start: 0,
+            end: FIRST_RECEIPT_RANK,
+        };
+        let mut version = self.allocate_version();
+        while deletable.matches(version) {
+            version = self.allocate_version();
+        }
         self.receipt_keys[usize::from(collection)]
             .lock()
             .push(version);
@@ -125,7 +134,7 @@ impl Generator {
         keys
     }
 
-    /// Draws a write that upserts or deletes each of `keys`.
+    /// Draws a write that upserts, updates or deletes each of `keys`.
     pub(super) fn draw_changes(
         &self,
         collection: u8,
@@ -134,11 +143,24 @@ impl Generator {
     ) -> RowChanges {
         let mut changes = RowChanges::default();
         for &key in keys {
-            if rng.random_bool(0.25) {
-                changes.deletes.push(key);
-            } else {
-                changes.upserts.push(self.create_upsert(collection, key));
+            match rng.random_range(0..100) {
+                0..25 => changes.deletes.push(key),
+                // An update of an absent row refuses the whole write, so large writes have none.
+                25..35 if keys.len() < 8 => changes.updates.push((key, self.allocate_version())),
+                _ => changes.upserts.push(self.create_upsert(collection, key)),
             }
+        }
+        if rng.random_bool(0.02) {
+            let start = rng.random_range(0..FIRST_RECEIPT_RANK - 100);
+            let width = if collection == VOLATILE_COLLECTION {
+                100
+            } else {
+                1
+            };
+            changes.delete_filter = Some(Filter::RankRange {
+                start,
+                end: start + width,
+            });
         }
         changes.is_invalid = !changes.upserts.is_empty() && rng.random_bool(0.01);
         changes
@@ -147,13 +169,46 @@ impl Generator {
     pub(super) fn draw_query(&self, collection: u8, rng: &mut impl Rng) -> Query {
         match rng.random_range(0..100) {
             0..3 => Query::Describe,
-            3..25 => Query::Get(self.draw_keys(collection, rng)),
-            25..50 => Query::Search(Self::draw_search(rng.random::<u32>().into(), rng)),
-            _ => {
-                let version = self.get_latest_version(collection, self.draw_key(collection, rng));
-                Query::Search(Self::draw_search(version, rng))
+            3..8 => Query::Count(rng.random_bool(0.7).then(|| Self::draw_filter(0, rng))),
+            8..12 => {
+                let search_count = rng.random_range(1..6);
+                Query::BatchSearch(
+                    (0..search_count)
+                        .map(|_| self.draw_any_search(collection, rng))
+                        .collect(),
+                )
             }
+            12..30 => Query::Get(self.draw_keys(collection, rng)),
+            _ => Query::Search(self.draw_any_search(collection, rng)),
         }
+    }
+
+    /// Draws a search by a new vector, by the latest vector of a row, or by the id of a row.
+    fn draw_any_search(&self, collection: u8, rng: &mut impl Rng) -> Search {
+        let key = self.draw_key(collection, rng);
+        let version = match rng.random_ratio(1, 3) {
+            true => rng.random::<u32>().into(),
+            false => self.get_latest_version(collection, key),
+        };
+        let mut search = Self::draw_search(version, rng);
+        if rng.random_bool(0.1) {
+            search.target = SearchTarget::Row(key);
+        }
+        if rng.random_bool(0.1) {
+            // Ranges in which a threshold cuts the top 10 of a stable collection at dimension 16.
+            let range = [0.8..1.0, 5.0..10.0, 0.5..2.0]
+                [usize::from(collection % STABLE_COLLECTION_COUNT)]
+            .clone();
+            search.score_threshold = Some(rng.random_range(range));
+        }
+        search
+    }
+
+    /// Draws the filter of a scan, which passes a few hundred rows at most.
+    pub(super) fn draw_scan_filter(&self, collection: u8, rng: &mut impl Rng) -> Option<Filter> {
+        let start = rng.random_range(0..1000);
+        let end = start + 1 + 200_000 / self.rows_per_collection;
+        (collection != VOLATILE_COLLECTION).then_some(Filter::RankRange { start, end })
     }
 
     /// Draws a search at or near the vector of `version`.
@@ -164,7 +219,8 @@ impl Generator {
             QueryVector::Near(version)
         };
         Search {
-            vector,
+            target: SearchTarget::Vector(vector),
+            score_threshold: None,
             k: *[1, 3, 10, 10, 10, 10, 10, 10, 10, 50]
                 .choose(rng)
                 .expect("the list is not empty"),

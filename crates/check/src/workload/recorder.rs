@@ -196,7 +196,7 @@ impl Recorder {
             Ok(reply) => decode_answer(&query, reply),
             Err(failure) => Err(failure.clone()),
         };
-        if let Query::Search(search) = &mut query {
+        for search in query.list_searches_mut() {
             search.own_keys = attempt.sent.list_own_keys(caller.collection);
         }
         let exchange = Exchange::Read {

@@ -1,0 +1,173 @@
+//! Updates, conditions, deletes by filter, counts, scans and the variants of search.
+
+use super::*;
+
+fn require_commit(key: Key, commit: Timestamp) -> Mutation {
+    Mutation::Rows(RowChanges {
+        deletes: vec![key],
+        conditions: vec![(key, commit)],
+        ..RowChanges::default()
+    })
+}
+
+fn update_row(key: Key, version: Version) -> Mutation {
+    Mutation::Rows(RowChanges {
+        updates: vec![(key, version)],
+        ..RowChanges::default()
+    })
+}
+
+fn delete_version(version: Version) -> Mutation {
+    Mutation::Rows(RowChanges {
+        delete_filter: Some(Filter::Version(version)),
+        ..RowChanges::default()
+    })
+}
+
+fn build_search_by_row(key: Key) -> Search {
+    Search {
+        target: SearchTarget::Row(key),
+        ..build_search(0, 2)
+    }
+}
+
+/// Adds a scan that returns the given unchanged rows, after a page with row 0.
+fn add_scan(scenario: &mut Scenario, keys: impl Iterator<Item = Key>) {
+    let page = ScanPage {
+        scan_id: 1,
+        filter: None,
+        limit: 100,
+        cursor: None,
+    };
+    let body = AnswerBody::Page(vec![build_row(0, 100, OVERWRITTEN)], Some("next".into()));
+    scenario.add_read(Query::Scan(page.clone()), OVERWRITTEN, body);
+    let rows = keys.map(|key| build_row(key, key, LOADED)).collect();
+    let page = ScanPage {
+        cursor: Some("next".into()),
+        ..page
+    };
+    scenario.add_read(Query::Scan(page), DELETED, AnswerBody::Page(rows, None));
+}
+
+#[test]
+fn accepts_correct_results() {
+    let mut scenario = Scenario::new();
+    add_scan(&mut scenario, 2..ROW_COUNT);
+    let ranked = rank_rows(5, DELETED);
+    let limited = Search {
+        score_threshold: Some(ranked[1].score),
+        is_exact: true,
+        ..build_search(5, 10)
+    };
+    let results = AnswerBody::Hits(vec![ranked[1..3].to_vec(), ranked[..2].to_vec()]);
+    scenario.add_read(
+        Query::BatchSearch(vec![build_search_by_row(5), limited]),
+        DELETED,
+        results,
+    );
+    scenario.add_read(
+        Query::Search(build_search_by_row(1)),
+        DELETED,
+        AnswerBody::NotFound,
+    );
+
+    scenario
+        .add_write(
+            5,
+            require_commit(0, LOADED),
+            Err(Failure::FailedPrecondition),
+        )
+        .sent_token = Some(DELETED);
+    scenario.add_write(6, require_commit(0, OVERWRITTEN), Ok(50));
+    scenario.add_write(7, update_row(2, 101), Ok(60));
+    let updated = Row {
+        attributes: 101,
+        ..build_row(2, 2, 60)
+    };
+    scenario.add_read(Query::Get(vec![2]), 60, AnswerBody::Rows(vec![updated]));
+    scenario.add_write(8, delete_version(101), Ok(70));
+    scenario.add_read(Query::Count(None), 70, AnswerBody::Count(ROW_COUNT - 3));
+    scenario.assert_violations(&[]);
+}
+
+#[test]
+fn rejects_ignored_and_invented_preconditions() {
+    for mutation in [
+        require_commit(0, LOADED),
+        require_commit(0, 0),
+        update_row(1, 101),
+    ] {
+        assert_rejected(Promise::Precondition, |scenario| {
+            scenario.add_write(5, mutation, Ok(50));
+        });
+    }
+    for mutation in [
+        require_commit(0, OVERWRITTEN),
+        require_commit(1, 0),
+        update_row(2, 101),
+    ] {
+        assert_rejected(Promise::Precondition, |scenario| {
+            scenario
+                .add_write(5, mutation, Err(Failure::FailedPrecondition))
+                .sent_token = Some(DELETED);
+        });
+    }
+}
+
+#[test]
+fn rejects_update_that_changes_the_vector() {
+    assert_rejected(Promise::Snapshot, |scenario| {
+        scenario.add_write(5, update_row(2, 101), Ok(50));
+        scenario.add_get(2, 50, Some((101, 50)));
+    });
+}
+
+#[test]
+fn rejects_row_that_survives_delete_by_filter() {
+    assert_rejected(Promise::NoStaleRow, |scenario| {
+        scenario.add_write(5, delete_version(2), Ok(50));
+        scenario.add_get(2, 50, Some((2, LOADED))).sent_token = Some(50);
+    });
+}
+
+#[test]
+fn accepts_either_outcome_of_unknown_delete_by_filter() {
+    for count in [ROW_COUNT - 1, ROW_COUNT - 2] {
+        let mut scenario = Scenario::new();
+        scenario.add_write(5, delete_version(2), Err(Failure::NoResponse));
+        scenario.add_read(Query::Count(None), 60, AnswerBody::Count(count));
+        scenario.assert_violations(&[]);
+    }
+}
+
+#[test]
+fn rejects_wrong_count() {
+    assert_rejected(Promise::Snapshot, |scenario| {
+        scenario.add_read(Query::Count(None), DELETED, AnswerBody::Count(ROW_COUNT));
+    });
+}
+
+#[test]
+fn rejects_scan_that_skips_or_repeats_a_row() {
+    assert_rejected(Promise::CompleteScan, |scenario| {
+        add_scan(scenario, 3..ROW_COUNT)
+    });
+    assert_rejected(Promise::CompleteScan, |scenario| {
+        add_scan(scenario, (2..ROW_COUNT).chain([2]))
+    });
+}
+
+#[test]
+fn rejects_query_row_among_hits_and_hit_beyond_threshold() {
+    let ranked = rank_rows(5, DELETED);
+    assert_rejected(Promise::Snapshot, |scenario| {
+        scenario.add_search(build_search_by_row(5), DELETED, &ranked[..2]);
+    });
+    assert_rejected(Promise::Contract, |scenario| {
+        let search = Search {
+            score_threshold: Some(0.0),
+            ..build_search(5, 2)
+        };
+        scenario.add_search(search, DELETED, &ranked[..2]);
+    });
+}

@@ -1,0 +1,277 @@
+//! Encodes requests as gRPC messages, and converts responses to the JSON form of the HTTP interface.
+
+use serde_json::{Value, json};
+use tidegate_proto::{self as proto, request, response};
+
+use super::{Reply, Request, RequestBody, get_index_name};
+use crate::history::{Failure, Mutation, OnLag, Query, ReadOptions, Search, SearchTarget};
+use crate::rows::{Filter, Key, format_id, generate_attribute_update, generate_attributes};
+
+fn format_ids(keys: &[Key]) -> Vec<String> {
+    keys.iter().copied().map(format_id).collect()
+}
+
+pub(super) fn encode_request(request: &Request<'_>) -> request::Body {
+    let token = request.token.unwrap_or_default().to_owned();
+    match request.body {
+        RequestBody::Write {
+            request_id,
+            mutation,
+            timeout_ms,
+        } => {
+            let request_id = request_id.to_string();
+            let options = proto::WriteOptions {
+                token,
+                request_id,
+                timeout_ms: Some(timeout_ms),
+            };
+            encode_mutation(request, mutation, Some(options))
+        }
+        RequestBody::Read(options, query) => {
+            encode_query(request, query, Some(encode_read_options(options, token)))
+        }
+    }
+}
+
+fn format_filter(filter: Option<Filter>) -> String {
+    filter
+        .map(|filter| filter.to_json().to_string())
+        .unwrap_or_default()
+}
+
+fn encode_mutation(
+    request: &Request<'_>,
+    mutation: &Mutation,
+    options: Option<proto::WriteOptions>,
+) -> request::Body {
+    let collection = request.collection.to_owned();
+    match mutation {
+        Mutation::Create(metric) => {
+            request::Body::CreateCollection(proto::CreateCollectionRequest {
+                collection,
+                dimension: request.dimension as u32,
+                metric: format!("{metric:?}").to_lowercase(),
+                options,
+            })
+        }
+        Mutation::Drop => request::Body::DeleteCollection(proto::DeleteCollectionRequest {
+            collection,
+            options,
+        }),
+        &Mutation::RebuildIndex(is_graph) => {
+            let index = get_index_name(is_graph).to_owned();
+            request::Body::RebuildIndex(proto::RebuildIndexRequest {
+                collection,
+                index,
+                options,
+            })
+        }
+        Mutation::Rows(changes) => {
+            let upserts = changes.upserts.iter().map(|&(key, version)| proto::Upsert {
+                id: format_id(key),
+                vector: request.build_vector(changes, version),
+                attributes: generate_attributes(version).to_string(),
+            });
+            let updates = changes.updates.iter().map(|&(key, version)| proto::Update {
+                id: format_id(key),
+                attributes: generate_attribute_update(version).to_string(),
+            });
+            let conditions =
+                changes
+                    .conditions
+                    .iter()
+                    .map(|&(key, commit_timestamp)| proto::Condition {
+                        id: format_id(key),
+                        commit_timestamp,
+                    });
+            request::Body::Write(proto::WriteRequest {
+                collection,
+                upserts: upserts.collect(),
+                deletes: format_ids(&changes.deletes),
+                updates: updates.collect(),
+                conditions: conditions.collect(),
+                delete_filter: format_filter(changes.delete_filter),
+                options,
+            })
+        }
+    }
+}
+
+fn encode_query(
+    request: &Request<'_>,
+    query: &Query,
+    options: Option<proto::ReadOptions>,
+) -> request::Body {
+    let collection = request.collection.to_owned();
+    match query {
+        Query::Describe => request::Body::GetCollection(proto::GetCollectionRequest {
+            collection,
+            options,
+        }),
+        Query::Get(keys) => request::Body::Get(proto::GetRequest {
+            collection,
+            ids: format_ids(keys),
+            options,
+        }),
+        Query::Search(search) => {
+            let proto::Query {
+                vector,
+                k,
+                filter,
+                exact,
+                include_attributes,
+                id,
+                score_threshold,
+            } = encode_search(search, request.dimension);
+            request::Body::Search(proto::SearchRequest {
+                collection,
+                vector,
+                k,
+                filter,
+                exact,
+                include_attributes,
+                id,
+                score_threshold,
+                options,
+            })
+        }
+        Query::BatchSearch(searches) => {
+            let searches = searches
+                .iter()
+                .map(|search| encode_search(search, request.dimension))
+                .collect();
+            request::Body::BatchSearch(proto::BatchSearchRequest {
+                collection,
+                searches,
+                options,
+            })
+        }
+        &Query::Count(filter) => request::Body::Count(proto::CountRequest {
+            collection,
+            filter: format_filter(filter),
+            options,
+        }),
+        Query::Scan(page) => request::Body::Scan(proto::ScanRequest {
+            collection,
+            filter: format_filter(page.filter),
+            limit: Some(page.limit),
+            cursor: page.cursor.clone().unwrap_or_default(),
+            include_vectors: None,
+            options,
+        }),
+    }
+}
+
+fn encode_search(search: &Search, dimension: usize) -> proto::Query {
+    let (vector, id) = match search.target {
+        SearchTarget::Vector(vector) => (vector.generate(dimension), String::new()),
+        SearchTarget::Row(key) => (Vec::new(), format_id(key)),
+    };
+    proto::Query {
+        vector,
+        id,
+        k: search.k,
+        filter: format_filter(search.filter),
+        exact: search.is_exact,
+        include_attributes: (!search.includes_attributes).then_some(false),
+        score_threshold: search.score_threshold,
+    }
+}
+
+fn encode_read_options(options: &ReadOptions, token: String) -> proto::ReadOptions {
+    let mut encoded = proto::ReadOptions {
+        token,
+        timeout_ms: options.timeout_ms,
+        max_staleness_ms: options.max_staleness_ms,
+        ..Default::default()
+    };
+    encoded.set_on_lag(match options.on_lag {
+        OnLag::Auto => proto::OnLag::Auto,
+        OnLag::Wait => proto::OnLag::Wait,
+        OnLag::Fail => proto::OnLag::Fail,
+    });
+    if options.is_strong {
+        encoded.set_consistency(proto::Consistency::Strong);
+    }
+    encoded
+}
+
+/// Parses attribute text. Invalid text becomes a string, which matches no version.
+fn parse_attributes(text: &str) -> Value {
+    if text.is_empty() {
+        return Value::Null;
+    }
+    serde_json::from_str(text).unwrap_or_else(|_| text.into())
+}
+
+fn convert_hits(hits: &[proto::Hit]) -> Value {
+    let hits = hits.iter().map(|hit| {
+        json!({
+            "id": hit.id,
+            "score": hit.score,
+            "commit_timestamp": hit.commit_timestamp.to_string(),
+            "attributes": parse_attributes(&hit.attributes),
+        })
+    });
+    json!({"hits": Value::from_iter(hits)})
+}
+
+fn convert_rows(rows: &[proto::Row]) -> Value {
+    Value::from_iter(rows.iter().map(|row| {
+        json!({
+            "id": row.id,
+            "vector": row.vector,
+            "commit_timestamp": row.commit_timestamp.to_string(),
+            "attributes": parse_attributes(&row.attributes),
+        })
+    }))
+}
+
+pub(super) fn decode_response(body: response::Body) -> Result<Reply, Failure> {
+    let (mut fields, receipt) = match body {
+        response::Body::Error(error) => {
+            return Ok(Reply::Error(json!({
+                "code": error.code,
+                "message": error.message,
+                "watermark": error.watermark.map(|watermark| watermark.to_string()),
+                "token": error.token,
+                "retry_after_ms": error.retry_after_ms,
+            })));
+        }
+        response::Body::Write(write) => {
+            let commit_timestamp = write.commit_timestamp.to_string();
+            (
+                json!({"commit_timestamp": commit_timestamp, "token": write.token}),
+                None,
+            )
+        }
+        response::Body::Search(search) => (convert_hits(&search.hits), search.receipt),
+        response::Body::BatchSearch(batch) => {
+            let results = batch
+                .results
+                .iter()
+                .map(|result| convert_hits(&result.hits));
+            (json!({"results": Value::from_iter(results)}), batch.receipt)
+        }
+        response::Body::Get(get) => (json!({"rows": convert_rows(&get.rows)}), get.receipt),
+        response::Body::Count(count) => (json!({"count": count.count}), count.receipt),
+        response::Body::Scan(page) => {
+            let next_cursor = Some(page.next_cursor).filter(|cursor| !cursor.is_empty());
+            (
+                json!({"rows": convert_rows(&page.rows), "next_cursor": next_cursor}),
+                page.receipt,
+            )
+        }
+        response::Body::GetCollection(settings) => {
+            let metric = settings.collection.map(|collection| collection.metric);
+            (json!({"metric": metric}), settings.receipt)
+        }
+        other => return Err(Failure::Malformed(format!("{other:?}"))),
+    };
+    if let Some(receipt) = receipt {
+        fields["watermark"] = receipt.watermark.to_string().into();
+        fields["token"] = receipt.token.into();
+        fields["served_by"] = receipt.served_by.into();
+    }
+    Ok(Reply::Success(fields))
+}
