@@ -68,9 +68,9 @@ impl FromStr for Metric {
 #[serde(rename_all = "lowercase")]
 pub enum IndexKind {
     /// A proximity graph.
-    #[default]
     Graph,
     /// Quantized posting lists under a hierarchy of centroids.
+    #[default]
     Partitioned,
 }
 

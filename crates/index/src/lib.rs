@@ -19,11 +19,14 @@ mod attribute;
 mod calibration;
 mod checkpoint;
 mod collection;
+#[cfg(test)]
+mod conformance;
 mod context;
 mod engine;
 pub mod graph;
 mod managed_vector_index;
 mod partial;
+pub mod partition;
 mod pipeline;
 mod read;
 mod signal;

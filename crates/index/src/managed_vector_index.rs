@@ -17,6 +17,7 @@ use crate::checkpoint::{self, CheckpointSchedule};
 use crate::context::EngineContext;
 use crate::graph::GraphIndex;
 use crate::partial::PartialIndexes;
+use crate::partition::PartitionIndex;
 use crate::pipeline::tracked_index::{DerivedIndex, TrackedIndex};
 use crate::slot_set::SlotSet;
 use crate::vector_index::{UpdateContext, VectorIndex, VectorSource};
@@ -25,7 +26,8 @@ use crate::vector_index::{UpdateContext, VectorIndex, VectorSource};
 pub(crate) fn create_index(kind: IndexKind, settings: CollectionSettings) -> Box<dyn VectorIndex> {
     let CollectionSettings { dimension, metric } = settings;
     match kind {
-        IndexKind::Graph | IndexKind::Partitioned => Box::new(GraphIndex::new(dimension, metric)),
+        IndexKind::Graph => Box::new(GraphIndex::new(dimension, metric)),
+        IndexKind::Partitioned => Box::new(PartitionIndex::new(dimension, metric)),
     }
 }
 

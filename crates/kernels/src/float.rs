@@ -5,9 +5,7 @@
 
 use tidegate_core::Metric;
 
-use crate::run_vectorized;
-
-const LANE_COUNT: usize = 16;
+use crate::{LANE_COUNT, run_vectorized};
 
 /// Below this squared norm, float32 squares may have underflowed.
 const MIN_ACCURATE_SQUARED_NORM: f32 = 1e-30;

@@ -1,8 +1,8 @@
 //! Distance kernels, quantization and aligned memory.
 //!
 //! This crate holds the workspace's `unsafe` code. Every kernel has AVX-512, AVX2, NEON and scalar
-//! versions, and [`InstructionSet::get_active`] picks one at run time. All versions of a kernel
-//! return identical results, so replicas on different hardware report the same scores.
+//! versions, and [`InstructionSet::get_active`] picks one at run time. Exact distances are
+//! identical in all of them, so replicas on different hardware report the same scores.
 //!
 //! A *distance* is lower for a better match: the negated cosine, the negated dot product, or the
 //! squared Euclidean distance.
@@ -10,11 +10,22 @@
 #![allow(unsafe_code)]
 
 mod arch;
+mod candidates;
 mod float;
 mod int8;
 mod memory;
+mod residual;
+mod rotation;
 
+pub use arch::lanes::LANE_COUNT;
 pub use arch::{INSTRUCTION_SET_VARIABLE, InstructionSet, run_vectorized};
+pub use candidates::Candidates;
 pub use float::{ExactQuery, compute_dot, compute_dot_matrix, compute_squared_l2, normalize};
 pub use int8::{QuantizedQuery, QuantizedRows};
-pub use memory::{AlignedBuffer, CACHE_LINE_BYTES, SegmentedArray, prefetch};
+pub use memory::{
+    AlignedBuffer, AtomicLine, CACHE_LINE_BYTES, SegmentedArray, prefetch, prefetch_address,
+};
+pub use residual::{
+    Centroid, CodeWidth, Residual, ScoreFormula, VACANT_ENTRY, decode_residual_norm,
+};
+pub use rotation::Rotation;

@@ -4,6 +4,8 @@ use std::arch::x86_64::*;
 
 use bytemuck::cast;
 
+use super::lanes::{CodeSums, LANE_COUNT, Lanes, intrinsic_methods};
+use crate::AtomicLine;
 use crate::int8::CodeLine;
 
 pub(crate) fn is_supported() -> bool {
@@ -45,5 +47,126 @@ with_features! {
             }
             emit(position, cast::<_, [i32; 8]>(sums).iter().sum());
         }
+    }
+}
+
+/// For each 8-bit mask, the indexes of its set bits.
+static COMPRESS_INDEXES: [[u8; 8]; 256] = {
+    let mut table = [[0; 8]; 256];
+    let mut mask = 0;
+    while mask < 256 {
+        let (mut remaining, mut count) = (mask as u8, 0);
+        while remaining != 0 {
+            table[mask][count] = remaining.trailing_zeros() as u8;
+            remaining &= remaining - 1;
+            count += 1;
+        }
+        mask += 1;
+    }
+    table
+};
+
+/// Evaluates `$body` for the low and the high eight lanes.
+macro_rules! map_halves {
+    (|$half:ident| $body:expr) => {
+        [
+            {
+                let $half = 0;
+                $body
+            },
+            {
+                let $half = 1;
+                $body
+            },
+        ]
+    };
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Vector([__m256; 2]);
+
+impl Lanes for Vector {
+    type Sums = Sums;
+
+    intrinsic_methods! {
+        fn load(values: [f32; LANE_COUNT]) -> Self { Self(cast(values)) }
+        fn splat(value: f32) -> Self { Self([_mm256_set1_ps(value); 2]) }
+        fn convert_i16(values: [i16; LANE_COUNT]) -> Self {
+            let values: [__m128i; 2] = cast(values);
+            Self(map_halves!(|half| _mm256_cvtepi32_ps(_mm256_cvtepi16_epi32(values[half]))))
+        }
+        fn convert_i32(values: [i32; LANE_COUNT]) -> Self {
+            let values: [__m256i; 2] = cast(values);
+            Self(map_halves!(|half| _mm256_cvtepi32_ps(values[half])))
+        }
+        fn split_bfloat16_pairs(line: &AtomicLine) -> (Self, Self) {
+            let words: [__m256i; 2] = line.load_as();
+            let high = map_halves!(|half| _mm256_and_si256(words[half], _mm256_set1_epi32(-1 << 16)));
+            (Self(cast(high)), Self(cast(map_halves!(|half| _mm256_slli_epi32::<16>(words[half])))))
+        }
+        fn to_array(self) -> [f32; LANE_COUNT] { cast(self.0) }
+        fn round_to_i8(self) -> [i8; LANE_COUNT] {
+            let [low, high] = map_halves!(|half| _mm256_cvtps_epi32(self.0[half]));
+            let words = _mm256_permute4x64_epi64::<0b11_01_10_00>(_mm256_packs_epi32(low, high));
+            let [low, high]: [__m128i; 2] = cast(words);
+            cast(_mm_packs_epi16(low, high))
+        }
+        fn add(self, other: Self) -> Self { Self(map_halves!(|half| _mm256_add_ps(self.0[half], other.0[half]))) }
+        fn sub(self, other: Self) -> Self { Self(map_halves!(|half| _mm256_sub_ps(self.0[half], other.0[half]))) }
+        fn mul(self, other: Self) -> Self { Self(map_halves!(|half| _mm256_mul_ps(self.0[half], other.0[half]))) }
+        fn min(self, other: Self) -> Self { Self(map_halves!(|half| _mm256_min_ps(self.0[half], other.0[half]))) }
+        fn max(self, other: Self) -> Self { Self(map_halves!(|half| _mm256_max_ps(self.0[half], other.0[half]))) }
+        fn mul_add(self, factor: Self, addend: Self) -> Self {
+            Self(map_halves!(|half| _mm256_fmadd_ps(self.0[half], factor.0[half], addend.0[half])))
+        }
+        fn swap_lanes<const DISTANCE: usize>(self) -> Self {
+            Self(map_halves!(|half| match DISTANCE {
+                1 => _mm256_permute_ps::<0b10_11_00_01>(self.0[half]),
+                2 => _mm256_permute_ps::<0b01_00_11_10>(self.0[half]),
+                4 => _mm256_permute2f128_ps::<1>(self.0[half], self.0[half]),
+                _ => self.0[1 - half],
+            }))
+        }
+        fn compare_below(self, limit: Self) -> u16 {
+            u16::from_le_bytes(map_halves!(|half| {
+                _mm256_movemask_ps(_mm256_cmp_ps::<_CMP_LT_OQ>(self.0[half], limit.0[half])) as u8
+            }))
+        }
+        fn compress(values: [u32; LANE_COUNT], mask: u16, output: &mut [u32; LANE_COUNT]) {
+            let (values, masks): ([__m256i; 2], _) = (cast(values), mask.to_le_bytes());
+            let [low, high]: [[u32; 8]; 2] = cast(map_halves!(|half| {
+                let indexes = _mm_cvtsi64_si128(cast(COMPRESS_INDEXES[usize::from(masks[half])]));
+                _mm256_permutevar8x32_epi32(values[half], _mm256_cvtepu8_epi32(indexes))
+            }));
+            output[..8].copy_from_slice(&low);
+            output[masks[0].count_ones() as usize..][..8].copy_from_slice(&high);
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Sums([__m256i; 2]);
+
+impl CodeSums for Sums {
+    intrinsic_methods! {
+        fn create_zero() -> Self { Self([_mm256_setzero_si256(); 2]) }
+
+        fn add_line<const BITS: usize>(&mut self, line: &AtomicLine, query: &[[i8; 4]]) {
+            let words: [__m256i; 2] = line.load_as();
+            let mask = _mm256_set1_epi8((1 << BITS) - 1);
+            self.0 = map_halves!(|half| {
+                // The products of one line sum to at most 4 * 15 * 127, which fits in 16 bits.
+                let mut pairs = _mm256_setzero_si256();
+                for (field, &values) in query[..8 / BITS].iter().enumerate() {
+                    let shift = _mm_cvtsi32_si128((field * BITS) as i32);
+                    let codes = _mm256_and_si256(_mm256_srl_epi16(words[half], shift), mask);
+                    let products = _mm256_maddubs_epi16(codes, _mm256_set1_epi32(cast(values)));
+                    pairs = _mm256_add_epi16(pairs, products);
+                }
+                _mm256_add_epi32(self.0[half], _mm256_madd_epi16(pairs, _mm256_set1_epi16(1)))
+            });
+        }
+
+        fn get_totals<const BITS: usize>(self) -> [i32; LANE_COUNT] { cast(self.0) }
     }
 }

@@ -4,6 +4,8 @@ use std::arch::x86_64::*;
 
 use bytemuck::cast;
 
+use super::lanes::{CodeSums, LANE_COUNT, Lanes, intrinsic_methods};
+use crate::AtomicLine;
 use crate::int8::CodeLine;
 
 pub(crate) fn is_supported() -> bool {
@@ -46,6 +48,83 @@ with_features! {
                 _mm512_dpbusd_epi32(sums, unsigned, cast(query_line))
             });
             emit(position, _mm512_reduce_add_epi32(sums));
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Vector(__m512);
+
+impl Lanes for Vector {
+    type Sums = Sums;
+
+    intrinsic_methods! {
+        fn load(values: [f32; LANE_COUNT]) -> Self { Self(cast(values)) }
+        fn splat(value: f32) -> Self { Self(_mm512_set1_ps(value)) }
+        fn convert_i16(values: [i16; LANE_COUNT]) -> Self {
+            Self(_mm512_cvtepi32_ps(_mm512_cvtepi16_epi32(cast(values))))
+        }
+        fn convert_i32(values: [i32; LANE_COUNT]) -> Self { Self(_mm512_cvtepi32_ps(cast(values))) }
+        fn split_bfloat16_pairs(line: &AtomicLine) -> (Self, Self) {
+            let words = line.load_as();
+            let high = _mm512_and_si512(words, _mm512_set1_epi32(-1 << 16));
+            (Self(cast(high)), Self(cast(_mm512_slli_epi32::<16>(words))))
+        }
+        fn to_array(self) -> [f32; LANE_COUNT] { cast(self.0) }
+        fn round_to_i8(self) -> [i8; LANE_COUNT] {
+            cast(_mm512_cvtepi32_epi8(_mm512_cvtps_epi32(self.0)))
+        }
+        fn add(self, other: Self) -> Self { Self(_mm512_add_ps(self.0, other.0)) }
+        fn sub(self, other: Self) -> Self { Self(_mm512_sub_ps(self.0, other.0)) }
+        fn mul(self, other: Self) -> Self { Self(_mm512_mul_ps(self.0, other.0)) }
+        fn min(self, other: Self) -> Self { Self(_mm512_min_ps(self.0, other.0)) }
+        fn max(self, other: Self) -> Self { Self(_mm512_max_ps(self.0, other.0)) }
+        fn mul_add(self, factor: Self, addend: Self) -> Self {
+            Self(_mm512_fmadd_ps(self.0, factor.0, addend.0))
+        }
+        fn swap_lanes<const DISTANCE: usize>(self) -> Self {
+            Self(match DISTANCE {
+                1 => _mm512_permute_ps::<0b10_11_00_01>(self.0),
+                2 => _mm512_permute_ps::<0b01_00_11_10>(self.0),
+                4 => _mm512_shuffle_f32x4::<0b10_11_00_01>(self.0, self.0),
+                _ => _mm512_shuffle_f32x4::<0b01_00_11_10>(self.0, self.0),
+            })
+        }
+        fn compare_below(self, limit: Self) -> u16 {
+            _mm512_cmp_ps_mask::<_CMP_LT_OQ>(self.0, limit.0)
+        }
+        fn compress(values: [u32; LANE_COUNT], mask: u16, output: &mut [u32; LANE_COUNT]) {
+            // Merging into the source avoids a false dependency of the zeroing form on AMD CPUs.
+            *output = cast(_mm512_mask_compress_epi32(cast(values), mask, cast(values)));
+        }
+    }
+}
+
+/// One accumulator for each field. Fields are masked but not shifted until the end.
+#[derive(Clone, Copy)]
+pub(crate) struct Sums([__m512i; 8]);
+
+impl CodeSums for Sums {
+    intrinsic_methods! {
+        fn create_zero() -> Self { Self([_mm512_setzero_si512(); 8]) }
+
+        fn add_line<const BITS: usize>(&mut self, line: &AtomicLine, query: &[[i8; 4]]) {
+            let words = line.load_as();
+            for (field, &values) in query[..8 / BITS].iter().enumerate() {
+                let mask = _mm512_set1_epi8((((1 << BITS) - 1) << (field * BITS)) as i8);
+                let codes = _mm512_and_si512(words, mask);
+                self.0[field] =
+                    _mm512_dpbusd_epi32(self.0[field], codes, _mm512_set1_epi32(cast(values)));
+            }
+        }
+
+        fn get_totals<const BITS: usize>(self) -> [i32; LANE_COUNT] {
+            let mut totals = self.0[0];
+            for field in 1..8 / BITS {
+                let shift = _mm512_set1_epi32((field * BITS) as i32);
+                totals = _mm512_add_epi32(totals, _mm512_srav_epi32(self.0[field], shift));
+            }
+            cast(totals)
         }
     }
 }

@@ -1,6 +1,11 @@
 //! Portable kernels. They define the results that the other instruction sets must match.
 
-use crate::int8::CodeLine;
+use std::array::from_fn;
+use std::marker::PhantomData;
+
+use super::lanes::{CodeSums, LANE_COUNT, Lanes};
+use crate::AtomicLine;
+use crate::int8::{CodeLine, round_to_integer};
 
 #[inline]
 pub(crate) fn run<R>(body: impl FnOnce() -> R) -> R {
@@ -23,5 +28,122 @@ pub(crate) fn compute_int8_dots<'a>(
             position,
             pairs.map(|(&a, &b)| i32::from(a) * i32::from(b)).sum(),
         );
+    }
+}
+
+/// Lanes in an array, which the compiler vectorizes for the target's baseline instruction set.
+#[derive(Clone, Copy)]
+pub(crate) struct Vector<S>([f32; LANE_COUNT], PhantomData<S>);
+
+impl<S> Vector<S> {
+    #[inline(always)]
+    fn from_fn(compute_lane: impl FnMut(usize) -> f32) -> Self {
+        Self(from_fn(compute_lane), PhantomData)
+    }
+}
+
+impl<S: CodeSums> Lanes for Vector<S> {
+    type Sums = S;
+
+    #[inline]
+    fn load(values: [f32; LANE_COUNT]) -> Self {
+        Self(values, PhantomData)
+    }
+    #[inline]
+    fn splat(value: f32) -> Self {
+        Self::load([value; LANE_COUNT])
+    }
+    #[inline]
+    fn convert_i16(values: [i16; LANE_COUNT]) -> Self {
+        Self::from_fn(|lane| f32::from(values[lane]))
+    }
+    #[inline]
+    fn convert_i32(values: [i32; LANE_COUNT]) -> Self {
+        Self::from_fn(|lane| values[lane] as f32)
+    }
+    #[inline]
+    fn split_bfloat16_pairs(line: &AtomicLine) -> (Self, Self) {
+        let words: [u32; LANE_COUNT] = line.load_as();
+        (
+            Self::from_fn(|lane| f32::from_bits(words[lane] & 0xffff_0000)),
+            Self::from_fn(|lane| f32::from_bits(words[lane] << 16)),
+        )
+    }
+    #[inline]
+    fn to_array(self) -> [f32; LANE_COUNT] {
+        self.0
+    }
+    #[inline]
+    fn round_to_i8(self) -> [i8; LANE_COUNT] {
+        from_fn(|lane| round_to_integer(self.0[lane]) as i8)
+    }
+    #[inline]
+    fn add(self, other: Self) -> Self {
+        Self::from_fn(|lane| self.0[lane] + other.0[lane])
+    }
+    #[inline]
+    fn sub(self, other: Self) -> Self {
+        Self::from_fn(|lane| self.0[lane] - other.0[lane])
+    }
+    #[inline]
+    fn mul(self, other: Self) -> Self {
+        Self::from_fn(|lane| self.0[lane] * other.0[lane])
+    }
+    #[inline]
+    fn min(self, other: Self) -> Self {
+        Self::from_fn(|lane| self.0[lane].min(other.0[lane]))
+    }
+    #[inline]
+    fn max(self, other: Self) -> Self {
+        Self::from_fn(|lane| self.0[lane].max(other.0[lane]))
+    }
+    #[inline]
+    fn mul_add(self, factor: Self, addend: Self) -> Self {
+        self.mul(factor).add(addend)
+    }
+    #[inline]
+    fn swap_lanes<const DISTANCE: usize>(self) -> Self {
+        Self::from_fn(|lane| self.0[lane ^ DISTANCE])
+    }
+    #[inline]
+    fn compare_below(self, limit: Self) -> u16 {
+        (0..LANE_COUNT)
+            .map(|lane| u16::from(self.0[lane] < limit.0[lane]) << lane)
+            .sum()
+    }
+    #[inline]
+    fn compress(values: [u32; LANE_COUNT], mut mask: u16, output: &mut [u32; LANE_COUNT]) {
+        for value in &mut output[..mask.count_ones() as usize] {
+            *value = values[mask.trailing_zeros() as usize];
+            mask &= mask - 1;
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Sums([i32; LANE_COUNT]);
+
+impl CodeSums for Sums {
+    #[inline]
+    fn create_zero() -> Self {
+        Self([0; LANE_COUNT])
+    }
+
+    #[inline]
+    fn add_line<const BITS: usize>(&mut self, line: &AtomicLine, query: &[[i8; 4]]) {
+        let words: [u32; LANE_COUNT] = line.load_as();
+        for (field, values) in query[..8 / BITS].iter().enumerate() {
+            for (byte, &value) in values.iter().enumerate() {
+                for (sum, word) in self.0.iter_mut().zip(words) {
+                    let code = word >> (byte * 8 + field * BITS) & ((1 << BITS) - 1);
+                    *sum += code as i32 * i32::from(value);
+                }
+            }
+        }
+    }
+
+    #[inline]
+    fn get_totals<const BITS: usize>(self) -> [i32; LANE_COUNT] {
+        self.0
     }
 }

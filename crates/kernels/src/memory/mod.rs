@@ -1,9 +1,11 @@
 //! Aligned memory and prefetching.
 
 mod aligned_buffer;
+mod atomic_line;
 mod segmented_array;
 
 pub use aligned_buffer::AlignedBuffer;
+pub use atomic_line::AtomicLine;
 pub use segmented_array::SegmentedArray;
 
 /// The size of a cache line, and the minimum alignment of an [`AlignedBuffer`].
@@ -12,12 +14,14 @@ pub const CACHE_LINE_BYTES: usize = 64;
 /// Starts loading every cache line of `values`, without waiting for them.
 #[inline(always)]
 pub fn prefetch<T>(values: &[T]) {
-    let range = values.as_ptr_range();
-    let mut line = range
-        .start
-        .cast::<u8>()
-        .map_addr(|address| address & !(CACHE_LINE_BYTES - 1));
-    while line < range.end.cast() {
+    prefetch_address(values.as_ptr().cast(), size_of_val(values));
+}
+
+/// Starts loading `size_bytes` from `address`, which need not be valid.
+#[inline(always)]
+pub fn prefetch_address(address: *const u8, size_bytes: usize) {
+    let mut line = address.map_addr(|address| address & !(CACHE_LINE_BYTES - 1));
+    while line < address.wrapping_add(size_bytes) {
         prefetch_line(line);
         line = line.wrapping_add(CACHE_LINE_BYTES);
     }

@@ -119,8 +119,9 @@ impl<T: Zeroable> SegmentedArray<T> {
         unsafe { std::ptr::copy(values.as_ptr(), self.get_row_pointer(index), values.len()) }
     }
 
+    /// Returns the address of row `index` without borrowing it.
     #[inline(always)]
-    fn get_row_pointer(&self, index: usize) -> *mut T {
+    pub fn get_row_pointer(&self, index: usize) -> *mut T {
         let (segment, offset) = locate_row(index);
         let Some(buffer) = self.segments.get(segment).and_then(OnceLock::get) else {
             panic_on_unreserved_row(index)

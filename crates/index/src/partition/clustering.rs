@@ -1,0 +1,138 @@
+//! Dividing the vectors of an overfull list by recursive 2-means.
+
+use tidegate_kernels::{compute_dot, compute_squared_l2, run_vectorized};
+
+const MAX_ITERATIONS: usize = 6;
+const POWER_ITERATIONS: usize = 3;
+
+/// The smaller side of a division gets at least this fraction of the vectors.
+const MIN_SIDE_FRACTION: f32 = 0.2;
+
+/// Contiguous vectors, addressed by index.
+#[derive(Clone, Copy)]
+pub(super) struct Vectors<'a> {
+    pub values: &'a [f32],
+    pub dimension: usize,
+}
+
+impl<'a> Vectors<'a> {
+    #[inline(always)]
+    pub fn get_vector(self, index: usize) -> &'a [f32] {
+        &self.values[index * self.dimension..][..self.dimension]
+    }
+
+    /// Returns the mean of the vectors `members`, of which there must be at least one.
+    pub fn compute_mean(self, members: &[usize]) -> Vec<f32> {
+        let mut mean = vec![0.0; self.dimension];
+        run_vectorized(
+            #[inline(always)]
+            || {
+                for &member in members {
+                    mean.iter_mut()
+                        .zip(self.get_vector(member))
+                        .for_each(|(sum, value)| *sum += value);
+                }
+                mean.iter_mut().for_each(|sum| *sum /= members.len() as f32);
+            },
+        );
+        mean
+    }
+
+    /// Returns clusters of at most `max_size` indexes that cover all vectors.
+    pub fn divide(self, max_size: usize) -> Vec<Vec<usize>> {
+        let mut pending = vec![(0..self.values.len() / self.dimension).collect::<Vec<_>>()];
+        let mut clusters = Vec::new();
+        while let Some(mut members) = pending.pop() {
+            if members.len() > max_size {
+                let boundary = self.bisect(&mut members);
+                pending.push(members.split_off(boundary));
+                pending.push(members);
+            } else if !members.is_empty() {
+                clusters.push(members);
+            }
+        }
+        clusters
+    }
+
+    /// Reorders `members` into two clusters and returns the index at which the second begins.
+    fn bisect(self, members: &mut [usize]) -> usize {
+        let count = members.len();
+        let min_side = (count as f32 * MIN_SIDE_FRACTION).ceil() as usize;
+        let mut direction = self.find_principal_direction(members);
+        let mut threshold = compute_dot(&direction, &self.compute_mean(members));
+        let mut projections = Vec::with_capacity(count);
+        let mut boundary = 0;
+        for _ in 0..MAX_ITERATIONS {
+            projections.clear();
+            projections.extend(
+                members
+                    .iter()
+                    .map(|&member| (compute_dot(&direction, self.get_vector(member)), member)),
+            );
+            let is_stable = projections
+                .iter()
+                .enumerate()
+                .all(|(index, pair)| (pair.0 < threshold) == (index < boundary));
+            if is_stable && boundary > 0 {
+                break;
+            }
+            boundary = match projections.iter().filter(|pair| pair.0 < threshold).count() {
+                // Identical vectors have no better division than an even one.
+                below_count if below_count % count == 0 => count / 2,
+                below_count => below_count.clamp(min_side, count - min_side),
+            };
+            projections.select_nth_unstable_by(boundary, |a, b| a.0.total_cmp(&b.0));
+            members
+                .iter_mut()
+                .zip(&projections)
+                .for_each(|(member, pair)| *member = pair.1);
+            let (low, high) = (
+                self.compute_mean(&members[..boundary]),
+                self.compute_mean(&members[boundary..]),
+            );
+            direction
+                .iter_mut()
+                .zip(high.iter().zip(&low))
+                .for_each(|(value, (high, low))| *value = high - low);
+            threshold = 0.5 * (compute_dot(&direction, &low) + compute_dot(&direction, &high));
+        }
+        boundary
+    }
+
+    /// Approximates the direction of greatest variance by power iteration from the farthest vector.
+    fn find_principal_direction(self, members: &[usize]) -> Vec<f32> {
+        let mean = self.compute_mean(members);
+        let distances = members
+            .iter()
+            .map(|&member| (compute_squared_l2(self.get_vector(member), &mean), member));
+        let (_, farthest) = distances
+            .max_by(|a, b| a.0.total_cmp(&b.0))
+            .expect("members is not empty");
+        let mut direction: Vec<f32> = self
+            .get_vector(farthest)
+            .iter()
+            .zip(&mean)
+            .map(|(a, b)| a - b)
+            .collect();
+        for _ in 0..POWER_ITERATIONS {
+            tidegate_kernels::normalize(&mut direction);
+            let center = compute_dot(&direction, &mean);
+            let mut next = vec![0.0; self.dimension];
+            run_vectorized(
+                #[inline(always)]
+                || {
+                    for &member in members {
+                        let vector = self.get_vector(member);
+                        let weight = compute_dot(&direction, vector) - center;
+                        for (sum, (value, mean)) in next.iter_mut().zip(vector.iter().zip(&mean)) {
+                            *sum += weight * (value - mean);
+                        }
+                    }
+                },
+            );
+            direction = next;
+        }
+        tidegate_kernels::normalize(&mut direction);
+        direction
+    }
+}

@@ -1,0 +1,285 @@
+//! Replacing lists: splits, merges, new centroids, and the reassignment that follows them.
+//!
+//! A list's centroid never changes, because its entries are encoded against it. A rebuild writes
+//! new lists, links them into the layer above, and only then retires the old list.
+
+use tidegate_kernels::{AtomicLine, Centroid, Residual};
+
+use super::clustering::Vectors;
+use super::layer::{Band, Location};
+use super::placement::{Destination, Overflow};
+use super::position_set::PositionSet;
+use super::tree::LEVEL_COUNT;
+use super::writer::{DeferredStep, ListState, PREFETCH_DISTANCE, Writer};
+
+/// An item looks for better lists when a rebuild multiplies its squared residual by more than this.
+const ROW_DISPLACEMENT_RATIO: f32 = 1.01;
+const CENTROID_DISPLACEMENT_RATIO: f32 = 0.9;
+
+/// A list to replace, if any, and items to add to its replacements.
+struct Rebuild {
+    old_list: Option<u32>,
+    band: Band,
+    new_items: Vec<u32>,
+}
+
+/// An item and its entry in the list being replaced, or [`Location::NONE`].
+pub(super) type Member = (u32, Location);
+
+/// A list that is encoded but not yet in the tree.
+pub(super) struct ListImage {
+    centroid: Vec<f32>,
+    band: Band,
+    members: Vec<Member>,
+    words: Vec<u32>,
+    squared_norms: Vec<f32>,
+}
+
+impl Writer<'_> {
+    fn get_members(&self, level: usize, list: u32) -> Vec<Member> {
+        let (layer, state) = (&self.tree.layers[level], &self.state.layers[level]);
+        let locations = (0..layer.get_length(list)).map(|position| Location::new(list, position));
+        let current = locations.filter(|&location| state.is_current(location));
+        current
+            .map(|location| (layer.get_item(location), location))
+            .collect()
+    }
+
+    fn create_rebuild(&self, level: usize, list: u32, new_items: Vec<u32>) -> Rebuild {
+        Rebuild {
+            old_list: Some(list),
+            band: self.tree.layers[level].get_band(list),
+            new_items,
+        }
+    }
+
+    /// Splits each full list in `overflow` together with the items that did not fit. Items without
+    /// a list start new ones.
+    pub fn split_lists(&mut self, level: usize, mut overflow: Vec<Overflow>) {
+        overflow.sort_unstable();
+        let rebuilds = overflow.chunk_by(|a, b| a.0 == b.0).map(|pairs| {
+            let new_items = pairs.iter().map(|pair| pair.1).collect();
+            match pairs[0].0 {
+                Destination::FullList(list) => self.create_rebuild(level, list, new_items),
+                Destination::NewList(band) => Rebuild {
+                    old_list: None,
+                    band,
+                    new_items,
+                },
+            }
+        });
+        self.rebuild_lists(level, &rebuilds.collect::<Vec<_>>());
+    }
+
+    /// Merges or rebuilds some of the lists that are due, and returns whether more are.
+    pub fn rebuild_due_lists(&mut self) -> bool {
+        let thread_count = self
+            .context
+            .thread_pool
+            .map(|pool| pool.current_num_threads());
+        let max_count = thread_count.map_or(8, |count| 32 * count);
+        for level in 0..LEVEL_COUNT {
+            let min_size = self.tree.layers[level].get_min_size();
+            let state = &mut self.state.layers[level];
+            let (mut stale_lists, mut small_lists) = (Vec::new(), Vec::new());
+            for list in state
+                .due_lists
+                .drain(..max_count.min(state.due_lists.len()))
+            {
+                let list_state = &mut state.lists[list as usize];
+                if !std::mem::take(&mut list_state.is_due) || !state.live_lists.contains(list) {
+                    continue;
+                }
+                // The last list of a layer has no neighbor to merge into.
+                if list_state.size == 0 || list_state.size < min_size.min(state.entry_count) {
+                    small_lists.push(list);
+                } else if list_state.new_entry_count >= min_size {
+                    stale_lists.push(list);
+                }
+            }
+            let rebuilds = stale_lists
+                .into_iter()
+                .map(|list| self.create_rebuild(level, list, Vec::new()));
+            // Rebuilds come first, because a merge can split and so replace a stale list.
+            self.rebuild_lists(level, &rebuilds.collect::<Vec<_>>());
+            self.merge_lists(level, &small_lists);
+        }
+        self.state
+            .layers
+            .iter()
+            .any(|state| !state.due_lists.is_empty())
+    }
+
+    /// Stops using `list` for entries. Searches still see it, until [`Self::retire_list`].
+    fn close_list(&mut self, level: usize, list: u32) {
+        let state = &mut self.state.layers[level];
+        let list_state = &mut state.lists[list as usize];
+        state.entry_count -= list_state.size;
+        (list_state.current, list_state.size) = (PositionSet::default(), 0);
+        state.live_lists.remove(list);
+    }
+
+    /// Unlinks a closed list whose items are all reachable through other lists.
+    fn retire_list(&mut self, level: usize, list: u32) {
+        if level + 1 < LEVEL_COUNT {
+            self.take_locations(level + 1, list)
+                .for_each(|location| self.retire_entry(level + 1, location));
+        }
+        self.state
+            .deferred_steps
+            .push(DeferredStep::HideList { level, list });
+    }
+
+    fn merge_lists(&mut self, level: usize, lists: &[u32]) {
+        let mut items = Vec::new();
+        for &list in lists {
+            for (item, location) in self.get_members(level, list) {
+                self.state.layers[level].replace_location(item, location, Location::NONE);
+                items.push(item);
+            }
+            self.close_list(level, list);
+        }
+        items.sort_unstable();
+        items.dedup();
+        self.insert_items(level, &items);
+        lists.iter().for_each(|&list| self.retire_list(level, list));
+    }
+
+    fn rebuild_lists(&mut self, level: usize, rebuilds: &[Rebuild]) {
+        let (mut new_lists, mut displaced_items) = (Vec::new(), Vec::new());
+        // Old and new lists coexist for a while, so limit how many are replaced at once.
+        let chunk_length = (self.state.layers[level].lists.len() / 64).max(1);
+        for rebuilds in rebuilds.chunks(chunk_length) {
+            let plans = self.map_chunks(rebuilds, 1, |rebuilds| {
+                rebuilds
+                    .iter()
+                    .map(|rebuild| self.plan_rebuild(level, rebuild))
+                    .collect::<Vec<_>>()
+            });
+            let old_lists = rebuilds.iter().filter_map(|rebuild| rebuild.old_list);
+            old_lists
+                .clone()
+                .for_each(|list| self.close_list(level, list));
+            let mut images = Vec::new();
+            for (new_images, items) in plans.into_iter().flatten() {
+                images.extend(new_images);
+                displaced_items.extend(items);
+            }
+            new_lists.extend(self.add_lists(level, &images));
+            old_lists.for_each(|list| self.retire_list(level, list));
+            self.reclaim();
+        }
+        displaced_items.sort_unstable();
+        displaced_items.dedup();
+        let mut plans = self.map_chunks(&displaced_items, 32, |items| {
+            self.plan_best_lists(level, items)
+        });
+        plans.extend(self.map_chunks(&new_lists, 1, |lists| self.plan_arrivals(level, lists)));
+        for plan in plans {
+            // Every item already has an entry, so one that does not fit can stay where it is.
+            self.apply_plan(level, &plan, false);
+        }
+        self.reclaim();
+    }
+
+    /// Returns the replacement lists, and the items that another list may now suit better.
+    fn plan_rebuild(&self, level: usize, rebuild: &Rebuild) -> (Vec<ListImage>, Vec<u32>) {
+        let layer = &self.tree.layers[level];
+        let mut members = rebuild
+            .old_list
+            .map_or_else(Vec::new, |list| self.get_members(level, list));
+        members.extend(rebuild.new_items.iter().map(|&item| (item, Location::NONE)));
+        let values = self.load_vectors(
+            level,
+            &members.iter().map(|member| member.0).collect::<Vec<_>>(),
+        );
+        let vectors = Vectors {
+            values: &values,
+            dimension: self.tree.get_dimension(),
+        };
+        let (mut images, mut displaced_items) = (Vec::new(), Vec::new());
+        for cluster in vectors.divide(layer.capacity * 7 / 8) {
+            let entries = cluster
+                .iter()
+                .map(|&index| (members[index], vectors.get_vector(index)));
+            let image =
+                self.encode_list(level, rebuild.band, vectors.compute_mean(&cluster), entries);
+            for (&(item, source), &squared_norm) in image.members.iter().zip(&image.squared_norms) {
+                let tolerance = if level == 0 {
+                    ROW_DISPLACEMENT_RATIO
+                } else {
+                    CENTROID_DISPLACEMENT_RATIO
+                };
+                if source != Location::NONE
+                    && squared_norm > tolerance * layer.get_residual_norm(source).powi(2)
+                {
+                    displaced_items.push(item);
+                }
+            }
+            images.push(image);
+        }
+        (images, displaced_items)
+    }
+
+    pub fn encode_list<'v>(
+        &self,
+        level: usize,
+        band: Band,
+        centroid: Vec<f32>,
+        entries: impl Iterator<Item = (Member, &'v [f32])>,
+    ) -> ListImage {
+        let lines: Vec<_> = (0..Centroid::get_line_count(centroid.len()))
+            .map(|_| AtomicLine::default())
+            .collect();
+        let rounded_centroid = Centroid::write(&centroid, &lines);
+        let mut image = ListImage {
+            centroid,
+            band,
+            members: Vec::new(),
+            words: Vec::new(),
+            squared_norms: Vec::new(),
+        };
+        let mut residual = Residual::default();
+        for (member, vector) in entries {
+            residual.set(vector, rounded_centroid);
+            residual.encode(self.tree.layers[level].width, &mut image.words);
+            image.members.push(member);
+            image.squared_norms.push(residual.get_squared_norm());
+        }
+        image
+    }
+
+    /// Writes `images` into unused lists, links those into the layer above, and returns them.
+    pub fn add_lists(&mut self, level: usize, images: &[ListImage]) -> Vec<u32> {
+        let layer = &self.tree.layers[level];
+        let mut lists = Vec::new();
+        for image in images {
+            let state = &mut self.state.layers[level];
+            let list = state
+                .unused_lists
+                .pop()
+                .unwrap_or_else(|| layer.allocate_list());
+            state
+                .lists
+                .resize(layer.get_list_count() as usize, ListState::default());
+            state.lists[list as usize] = ListState::default();
+            state.live_lists.insert(list);
+            layer.initialize_list(list, &image.centroid, image.band);
+            for (index, words) in image.words.chunks_exact(layer.entry_word_count).enumerate() {
+                if let Some(&(item, _)) = image.members.get(index + 2 * PREFETCH_DISTANCE) {
+                    self.state.layers[level].prefetch_locations(item);
+                }
+                let (item, source) = image.members[index];
+                assert!(
+                    self.add_entry(level, list, item, source, words),
+                    "an image exceeds the list capacity"
+                );
+            }
+            lists.push(list);
+        }
+        if level + 1 < LEVEL_COUNT {
+            self.insert_items(level + 1, &lists);
+        }
+        lists
+    }
+}

@@ -1,0 +1,204 @@
+//! Scoring the entries of lists against one vector, and deciding when to stop.
+//!
+//! Lists are scanned best first. The *yield* is the share of the best candidates so far that came
+//! from the later half of the scanned lists. A low yield means that further lists will add little,
+//! so an easy query stops early and a hard one goes on, whatever the scale and dimension of the data.
+
+use tidegate_kernels::{Candidates, Centroid, Residual, ScoreFormula, prefetch};
+
+use super::layer::{ListView, Location};
+use super::tree::Tree;
+use crate::slot_set::SlotSet;
+
+/// The lists whose memory is requested ahead of the one being scanned.
+const PREFETCH_DISTANCE: usize = 2;
+
+/// A scan covers its typical number of lists at this yield, and proportionally more above it.
+const TYPICAL_YIELD: f32 = 0.1;
+
+/// Added to both yields, so that a scan with no yield still covers some lists.
+const YIELD_OFFSET: f32 = 0.02;
+
+/// Under `dot`, the best row of a list beats its centroid by about this fraction of its band's norm,
+/// for a unit query. A group of lists spreads wider than one list.
+const LIST_BAND_WEIGHT: f32 = 0.4;
+const GROUP_BAND_WEIGHT: f32 = 0.6;
+
+/// What an entry's score estimates. Lower is better.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Scoring {
+    /// The squared distance to the query.
+    #[default]
+    SquaredDistance,
+    /// The negated dot product with the query.
+    NegatedDot,
+    /// The squared distance to the query minus the squared distance to the entry's own centroid.
+    DistanceChange,
+}
+
+/// One scan of a sequence of lists.
+#[derive(Clone, Copy)]
+pub(super) struct Scan<'a> {
+    pub level: usize,
+    /// The lists that may be scanned, best first.
+    pub lists: &'a [u32],
+    /// How many of them to scan at the typical yield; infinity scans all.
+    pub typical_list_count: f32,
+    /// How many entries to keep.
+    pub candidate_count: usize,
+    /// Entries must score below this.
+    pub limit: f32,
+    /// Each score is lowered by this many standard errors.
+    pub margin: f32,
+    /// When present, other items are dropped.
+    pub allowed_items: Option<&'a SlotSet>,
+}
+
+impl Scan<'_> {
+    /// Converts a candidate, which names its list by rank, to the location of its entry.
+    #[inline]
+    pub fn locate(&self, candidate: u32) -> Location {
+        let ranked = Location(candidate);
+        Location::new(
+            self.lists[ranked.get_list() as usize],
+            ranked.get_position(),
+        )
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Scanner {
+    /// The query minus the last centroid; under [`Scoring::NegatedDot`] the query itself.
+    pub residual: Residual,
+    query: Vec<f32>,
+    scoring: Scoring,
+}
+
+impl Scanner {
+    /// Prepares to score entries against the rotated vector `query` times `scale`.
+    pub fn set_query(&mut self, query: &[f32], scale: f32, scoring: Scoring) {
+        self.query.clear();
+        self.query.extend(query.iter().map(|value| value * scale));
+        self.scoring = scoring;
+        if scoring == Scoring::NegatedDot {
+            self.residual.set_uncentered(&self.query);
+        }
+    }
+
+    /// Returns the exact score of `centroid`, and prepares to scan its list.
+    #[inline(always)]
+    pub fn score_centroid(&mut self, centroid: Centroid) -> f32 {
+        if self.scoring == Scoring::NegatedDot {
+            return -centroid.compute_dot(&self.query);
+        }
+        self.residual.set(&self.query, centroid);
+        self.residual.get_squared_norm()
+    }
+
+    /// Sets `candidates` to the best entries, in any order, and returns the last measured yield.
+    pub fn run(&mut self, tree: &Tree, scan: &Scan, candidates: &mut Candidates) -> f32 {
+        let layer = &tree.layers[scan.level];
+        let (quadratic, dot_factor) = match self.scoring {
+            Scoring::SquaredDistance => (1.0, -2.0),
+            Scoring::NegatedDot => (0.0, -1.0),
+            Scoring::DistanceChange => (0.0, -2.0),
+        };
+        let relative_margin =
+            scan.margin * dot_factor * layer.width.get_standard_error(self.query.len());
+        let band_weight = match scan.level {
+            0 => 0.0,
+            1 => LIST_BAND_WEIGHT,
+            _ => GROUP_BAND_WEIGHT,
+        };
+        candidates.reset(scan.limit);
+        let mut lists = scan.lists;
+        lists
+            .iter()
+            .take(4 * PREFETCH_DISTANCE)
+            .for_each(|&list| layer.prefetch_summary(list));
+        let mut views: [Option<ListView>; 8] = [None; 8];
+        for (view, &list) in views.iter_mut().zip(lists).take(PREFETCH_DISTANCE) {
+            prefetch(view.insert(layer.get_list(list)).lines);
+        }
+        let (mut next_check, mut last_yield) =
+            ((scan.typical_list_count / 4.0).max(4.0) as usize, 0.0);
+        let mut rank = 0;
+        while let Some(&list) = lists.get(rank) {
+            lists
+                .get(rank + 4 * PREFETCH_DISTANCE)
+                .inspect(|&&list| layer.prefetch_summary(list));
+            let view = views[rank % 8].expect("each list was prefetched");
+            let upcoming = lists
+                .get(rank + PREFETCH_DISTANCE)
+                .map(|&list| layer.get_list(list));
+            views[(rank + PREFETCH_DISTANCE) % 8] = upcoming;
+
+            let mut constant = self.score_centroid(view.centroid);
+            let residual_norm = self.residual.get_squared_norm().sqrt();
+            if self.scoring == Scoring::NegatedDot {
+                constant -= band_weight * residual_norm * layer.get_band(list).get_norm();
+            }
+            let formula = ScoreFormula {
+                constant,
+                linear: relative_margin * residual_norm,
+                quadratic,
+                dot_factor,
+            };
+            let lines = (view.blocks, upcoming.map_or(&[][..], |view| view.lines));
+            let start = candidates.get_items().len();
+            self.residual.scan(
+                layer.width,
+                formula,
+                lines,
+                Location::new(rank as u32, 0).0,
+                candidates,
+            );
+            if let Some(allowed_items) = scan.allowed_items {
+                lists
+                    .get(rank + 1)
+                    .inspect(|&&list| layer.prefetch_items(list));
+                candidates.update_from(start, |score, candidate| {
+                    allowed_items
+                        .contains(layer.get_item(scan.locate(candidate)))
+                        .then_some((score, candidate))
+                });
+            }
+            rank += 1;
+
+            if rank >= next_check {
+                candidates.keep_best(scan.candidate_count);
+                last_yield = measure_yield(candidates, rank, scan.candidate_count);
+                let target = scan.typical_list_count * (last_yield + YIELD_OFFSET)
+                    / (TYPICAL_YIELD + YIELD_OFFSET);
+                next_check =
+                    (rank + 1).max((rank as f32 * target.min(4.0 * rank as f32)).sqrt() as usize);
+                // The lists that are already being prefetched are nearly free, so scan those too.
+                if target <= (rank + PREFETCH_DISTANCE) as f32 {
+                    lists = &lists[..lists.len().min(rank + PREFETCH_DISTANCE)];
+                    next_check = usize::MAX;
+                }
+            } else if candidates.get_items().len() > 3 * scan.candidate_count + 128 {
+                candidates.keep_best(scan.candidate_count);
+            }
+        }
+        candidates.keep_best(scan.candidate_count);
+        last_yield
+    }
+}
+
+/// Returns the share of `candidates` from the later half of `list_count` lists.
+fn measure_yield(candidates: &Candidates, list_count: usize, expected_count: usize) -> f32 {
+    let items = candidates.get_items();
+    let boundary = Location::new(list_count as u32 / 2, 0).0;
+    let late_count = items
+        .iter()
+        .map(|&item| u32::from(item >= boundary))
+        .sum::<u32>() as usize;
+    // Candidates that are still missing must come from later lists, unless the limit excludes them.
+    let missing_count = if candidates.get_limit() == f32::INFINITY {
+        expected_count.saturating_sub(items.len())
+    } else {
+        0
+    };
+    (late_count + missing_count) as f32 / (items.len() + missing_count).max(1) as f32
+}

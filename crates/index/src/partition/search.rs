@@ -1,0 +1,230 @@
+//! One search: choose lists, scan them, and submit the best estimates for exact scoring.
+
+use std::cell::RefCell;
+
+use tidegate_core::Metric;
+use tidegate_kernels::Candidates;
+
+use super::exact_matches::VectorHash;
+use super::layer::Location;
+use super::scanner::{Scan, Scoring};
+use super::tree::{Beam, Descent, Tree};
+use crate::vector_index::{IndexQuery, Reranker};
+
+/// The lists typically scanned for 10 hits at effort 1, per fourth root of the number of lists.
+const LIST_COUNT_FACTOR: f32 = 4.0;
+
+/// The number of lists grows with this power of the rank of the last hit.
+const RANK_EXPONENT: f32 = 0.35;
+
+/// Even the least effort typically scans this many lists.
+const MIN_LIST_COUNT: f32 = 8.0;
+
+/// The groups typically scanned for each list.
+const GROUPS_PER_LIST: f32 = 0.3;
+const MIN_GROUP_COUNT: f32 = 8.0;
+
+/// Under `cosine`, lists are ranked for a query that is longer by this factor. That favors compact
+/// lists, whose centroids are long, over diffuse ones, whose centroids are near every query.
+const COSINE_ROUTING_SCALE: f32 = 1.4;
+
+/// A row is scored exactly if its estimate is within this many standard errors of the result.
+const ERROR_MARGIN: f32 = 1.6;
+
+/// The candidates kept for exact scoring, besides those for each hit.
+const BASE_CANDIDATE_COUNT: f32 = 80.0;
+const CANDIDATES_PER_HIT: f32 = 8.0;
+
+/// Candidates in one call to the reranker. Their cache misses overlap.
+const RERANK_BATCH_LENGTH: usize = 16;
+
+/// A yield this high after all chosen lists means that the matching rows lie elsewhere.
+const RETRY_YIELD: f32 = 0.5;
+
+/// A retry needs the rows at the end of its candidates, not their majority, so the number of lists
+/// also grows with this power of the retry's factor.
+const RETRY_EXPONENT: f32 = 0.3;
+
+/// The factor by which a retry raises the expected rank of the last hit.
+const RETRY_GROWTH: f32 = 16.0;
+
+#[derive(Default)]
+struct Scratch {
+    vector: Vec<f32>,
+    descent: Descent,
+    rows: Candidates,
+}
+
+thread_local! {
+    static SCRATCH: RefCell<Scratch> = RefCell::default();
+}
+
+pub(super) fn search_tree(tree: &Tree, query: &IndexQuery<'_>, reranker: &mut dyn Reranker) {
+    let _epoch = tree.epochs.pin();
+    SCRATCH.with_borrow_mut(|scratch| {
+        scratch.vector.resize(tree.get_dimension(), 0.0);
+        tree.rotation.rotate(query.vector, &mut scratch.vector);
+        let (exact_matches, hash) = (tree.exact_matches.load(), VectorHash::new(&scratch.vector));
+        exact_matches.prefetch_bucket(hash);
+        let mut search = Search {
+            tree,
+            query,
+            reranker,
+            scratch,
+        };
+        let mut hit_count = query.k as f32;
+        while !search.run_pass(hit_count) {
+            hit_count *= RETRY_GROWTH;
+        }
+        for slot in exact_matches.find_slots(hash) {
+            if query.allowed_slots.is_none_or(|slots| slots.contains(slot)) {
+                reranker.rerank(&[slot]);
+            }
+        }
+    });
+}
+
+struct Search<'a> {
+    tree: &'a Tree,
+    query: &'a IndexQuery<'a>,
+    reranker: &'a mut dyn Reranker,
+    scratch: &'a mut Scratch,
+}
+
+impl Search<'_> {
+    /// Searches as if for `hit_count` hits, and returns whether the result can be trusted.
+    fn run_pass(&mut self, hit_count: f32) -> bool {
+        let (query, layer) = (self.query, &self.tree.layers[0]);
+        let total_list_count = layer.get_list_count() as f32;
+        let entry_count = total_list_count * layer.capacity as f32;
+        // The last hit is expected at this rank among all rows.
+        let rank = (hit_count / query.match_fraction).min(entry_count);
+        let list_count = LIST_COUNT_FACTOR
+            * query.effort
+            * total_list_count.powf(0.25)
+            * (rank.max(4.0) / 10.0).powf(RANK_EXPONENT);
+        let list_count = (list_count * (hit_count / query.k as f32).powf(RETRY_EXPONENT)
+            + rank / 64.0)
+            .clamp(MIN_LIST_COUNT, MIN_LIST_COUNT + 8.0 * total_list_count);
+        let group_count = list_count * GROUPS_PER_LIST + MIN_GROUP_COUNT;
+        let beams = [
+            list_count,
+            group_count,
+            group_count / 4.0 + 12.0,
+            group_count / 16.0 + 12.0,
+        ]
+        .map(Beam::new);
+
+        let bound = self.get_score_bound();
+        let Scratch {
+            vector,
+            descent,
+            rows,
+        } = self.scratch;
+        let (scoring, routing_scale) = match self.tree.metric {
+            Metric::Cosine => (Scoring::SquaredDistance, COSINE_ROUTING_SCALE),
+            Metric::Dot => (Scoring::NegatedDot, 1.0),
+            Metric::L2 => (Scoring::SquaredDistance, 1.0),
+        };
+        descent.scanner.set_query(vector, routing_scale, scoring);
+        self.tree.find_lists(0, None, &beams, descent);
+
+        let submitted_count = if query.allowed_slots.is_some() {
+            hit_count
+        } else {
+            rank
+        };
+        let candidate_count = (BASE_CANDIDATE_COUNT + CANDIDATES_PER_HIT * submitted_count)
+            * query.effort.max(1.0).sqrt();
+        let scan = Scan {
+            level: 0,
+            lists: descent.lists.get_items(),
+            typical_list_count: list_count,
+            candidate_count: candidate_count.min(entry_count + 1.0) as usize,
+            limit: bound,
+            // More effort trusts the estimates less, so that recall tends to 1.
+            margin: ERROR_MARGIN + 0.4 * query.effort.log2().max(0.0),
+            allowed_items: query.allowed_slots,
+        };
+        descent.scanner.set_query(vector, 1.0, scoring);
+        let last_yield = descent.scanner.run(self.tree, &scan, rows);
+        let has_unchosen_lists = (beams[0].entry_count as f32) < 2.0 * total_list_count;
+        rows.sort_roughly();
+        rows.update_from(0, |score, candidate| {
+            Some((score, scan.locate(candidate).0))
+        });
+        self.rerank_rows();
+
+        let bound = self.get_score_bound();
+        let were_rejected = self.scratch.rows.get_limit() < bound
+            && self.scratch.rows.get_limit() + self.estimate_max_error() < bound;
+        let lie_elsewhere =
+            has_unchosen_lists && (bound == f32::INFINITY || last_yield >= RETRY_YIELD);
+        !(were_rejected || lie_elsewhere) || hit_count >= entry_count
+    }
+
+    /// Returns the score that a row must beat to enter the result.
+    fn get_score_bound(&self) -> f32 {
+        let distance = self.reranker.get_distance_bound();
+        // Unit vectors at a squared distance `s` have a negated cosine of `s / 2 - 1`.
+        if self.tree.metric == Metric::Cosine {
+            2.0 + 2.0 * distance
+        } else {
+            distance
+        }
+    }
+
+    /// Returns a likely bound on how far the last candidate's score can be below its exact value.
+    /// A result that is worse than this shows that the reranker rejected most candidates.
+    fn estimate_max_error(&mut self) -> f32 {
+        let (layer, scanner) = (&self.tree.layers[0], &mut self.scratch.descent.scanner);
+        let Some(&location) = self.scratch.rows.get_items().last() else {
+            return 0.0;
+        };
+        let location = Location(location);
+        let score = scanner.score_centroid(layer.get_list(location.get_list()).centroid);
+        let norm_product =
+            scanner.residual.get_squared_norm().sqrt() * layer.get_residual_norm(location).max(0.0);
+        let standard_error =
+            2.0 * norm_product * layer.width.get_standard_error(self.tree.get_dimension());
+        let rounding_error = 1e-3 * score.abs()
+            + if self.tree.metric == Metric::Cosine {
+                1e-5
+            } else {
+                0.0
+            };
+        2.0 * standard_error + rounding_error
+    }
+
+    /// Submits the collected rows, best first, while they could enter the result.
+    fn rerank_rows(&mut self) {
+        let layer = &self.tree.layers[0];
+        let (scores, locations) = (
+            self.scratch.rows.get_scores(),
+            self.scratch.rows.get_items(),
+        );
+        let mut upcoming = locations.iter().map(|&location| Location(location));
+        upcoming
+            .by_ref()
+            .take(RERANK_BATCH_LENGTH)
+            .for_each(|location| layer.prefetch_item(location));
+        for (scores, locations) in scores
+            .chunks(RERANK_BATCH_LENGTH)
+            .zip(locations.chunks(RERANK_BATCH_LENGTH))
+        {
+            let bound = self.get_score_bound();
+            let (mut slots, mut length) = ([0; RERANK_BATCH_LENGTH], 0);
+            for (_, &location) in scores.iter().zip(locations).filter(|pair| *pair.0 < bound) {
+                upcoming
+                    .next()
+                    .inspect(|&location| layer.prefetch_item(location));
+                slots[length] = layer.get_item(Location(location));
+                length += 1;
+            }
+            if length == 0 {
+                return;
+            }
+            self.reranker.rerank(&slots[..length]);
+        }
+    }
+}

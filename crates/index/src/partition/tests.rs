@@ -1,0 +1,175 @@
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use super::layer::Location;
+use super::tree::LEVEL_COUNT;
+use super::*;
+use crate::conformance::define_conformance_tests;
+use crate::conformance::fixture::{Fixture, TestedIndex, generate_data};
+use crate::vector_index::VectorSource;
+
+impl TestedIndex for PartitionIndex {
+    /// Nearly full lists split when their sizes fluctuate.
+    const MAX_MEMORY_GROWTH: f64 = 1.2;
+
+    fn create(dimension: usize, metric: Metric) -> Self {
+        Self::new(dimension, metric)
+    }
+
+    /// Asserts that the entries of each layer are exactly those that its items' locations name.
+    fn assert_structure(&self, slots: &SlotSet) {
+        let writer_state = self.writer_state.lock();
+        for level in 0..LEVEL_COUNT {
+            let (layer, state) = (&self.tree.layers[level], &writer_state.layers[level]);
+            let items = level
+                .checked_sub(1)
+                .map_or(slots, |below| &writer_state.layers[below].live_lists);
+            let mut entry_count = 0;
+            for item in items.iter() {
+                let locations = state.get_locations(item);
+                assert_ne!(
+                    locations[0].get_list(),
+                    locations[1].get_list(),
+                    "level {level}, item {item}"
+                );
+                for location in locations
+                    .into_iter()
+                    .filter(|&location| location != Location::NONE)
+                {
+                    assert!(
+                        state.live_lists.contains(location.get_list())
+                            && state.is_current(location)
+                    );
+                    assert!(location.get_position() < layer.get_length(location.get_list()));
+                    assert!(layer.get_residual_norm(location).is_finite());
+                    assert_eq!(layer.get_item(location), item);
+                    entry_count += 1;
+                }
+            }
+            assert_eq!(state.entry_count, entry_count);
+            assert_eq!(
+                state.lists.iter().map(|list| list.size).sum::<usize>(),
+                entry_count
+            );
+        }
+    }
+}
+
+define_conformance_tests!(PartitionIndex);
+
+fn build_fixture(row_count: usize, inserted_count: u32) -> Fixture<PartitionIndex> {
+    let mut fixture = Fixture::new(Metric::Cosine, generate_data(32, row_count, |_, _| {}).0);
+    fixture.insert(&(0..inserted_count).collect::<Vec<_>>());
+    fixture
+}
+
+#[test]
+fn concurrent_searches_never_miss_a_row_that_splits_and_merges_move() {
+    let fixture = build_fixture(6000, 40);
+    let changing: Vec<u32> = (40..6000).collect();
+    let is_done = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            for _ in 0..8 {
+                changing
+                    .chunks(50)
+                    .for_each(|slots| fixture.index.insert(slots, fixture.get_context()));
+                for slots in changing.chunks(50) {
+                    fixture.index.remove(slots, fixture.get_context());
+                    fixture.index.maintain(fixture.get_context());
+                }
+            }
+            is_done.store(true, Ordering::Release);
+        });
+        for slot in (0..40)
+            .cycle()
+            .take_while(|_| !is_done.load(Ordering::Acquire))
+        {
+            // Another vector than the row's own keeps the table of exact matches out of the search.
+            let mut query = fixture.vectors.get_vector(slot).to_vec();
+            query[0] += 1e-3;
+            let hits = fixture.search(&query, 1.0, Some(&SlotSet::from_iter([slot])));
+            assert_eq!(hits.first().map(|hit| hit.1), Some(slot));
+        }
+    });
+    fixture.assert_structure();
+}
+
+#[test]
+fn a_paused_search_keeps_its_lists_and_blocks_no_update() {
+    let mut fixture = build_fixture(5000, 200);
+    let read_lists = |index: &PartitionIndex, lists: &SlotSet| -> Vec<Vec<u32>> {
+        let layer = &index.tree.layers[0];
+        let read_list = |list| {
+            let locations =
+                (0..layer.get_length(list)).map(|position| Location::new(list, position));
+            locations
+                .filter(|&location| !layer.get_residual_norm(location).is_nan())
+                .map(|location| layer.get_item(location))
+                .collect()
+        };
+        lists.iter().map(read_list).collect()
+    };
+    let epoch = fixture.index.tree.epochs.pin();
+    let lists: SlotSet = fixture.index.writer_state.lock().layers[0]
+        .live_lists
+        .iter()
+        .collect();
+    let before = read_lists(&fixture.index, &lists);
+    fixture.insert(&(200..5000).collect::<Vec<_>>());
+    for (before, after) in before.iter().zip(read_lists(&fixture.index, &lists)) {
+        assert!(before.iter().all(|slot| after.contains(slot)));
+    }
+    assert!(
+        fixture.index.writer_state.lock().layers[0]
+            .unused_lists
+            .is_empty()
+    );
+
+    drop(epoch);
+    fixture.index.maintain(fixture.get_context());
+    assert!(read_lists(&fixture.index, &lists).iter().all(Vec::is_empty));
+    fixture.assert_structure();
+}
+
+#[test]
+fn removing_most_rows_merges_their_lists() {
+    let mut fixture = build_fixture(20_000, 20_000);
+    fixture.remove(&(200..20_000).collect::<Vec<_>>());
+    let list_count = fixture.index.writer_state.lock().layers[0]
+        .live_lists
+        .count_slots();
+    assert!(
+        list_count <= 400 / fixture.index.tree.layers[0].get_min_size(),
+        "{list_count} lists"
+    );
+    fixture.assert_structure();
+}
+
+#[test]
+fn extreme_magnitudes_are_indexed_and_found() {
+    for metric in [Metric::Cosine, Metric::Dot, Metric::L2] {
+        let (rows, _) = generate_data(64, 3000, |index, vector| {
+            let scale = [tidegate_core::limits::MAX_COMPONENT_MAGNITUDE, 1.0, 1e-42][index % 3];
+            vector.iter_mut().for_each(|value| *value *= scale);
+        });
+        let queries = [
+            rows[0].clone(),
+            rows[1].clone(),
+            rows[3].clone(),
+            rows[4].clone(),
+        ];
+        let fixture = Fixture::<PartitionIndex>::build(metric, rows);
+        fixture.assert_structure();
+        fixture.assert_recall(&queries);
+    }
+}
+
+#[test]
+fn load_rejects_another_dimension() {
+    let fixture = build_fixture(10, 10);
+    let mut saved = Vec::new();
+    fixture.index.save(&mut saved).unwrap();
+    let result =
+        PartitionIndex::new(64, Metric::Cosine).load(&mut &saved[..], &[], fixture.get_context());
+    assert!(result.unwrap_err().to_string().contains("expected [1, 64]"));
+}

@@ -1,0 +1,367 @@
+//! Inserting and removing items.
+//!
+//! Work alternates between read-only planning, which can use the thread pool, and short sequential
+//! steps that write the plan into the tree.
+
+use std::collections::VecDeque;
+use std::sync::atomic::Ordering;
+
+use rayon::prelude::*;
+use tidegate_core::Metric;
+use tidegate_kernels::{normalize, prefetch};
+
+use super::exact_matches::{SlotHashes, VectorHash};
+use super::layer::Location;
+use super::position_set::PositionSet;
+use super::reclamation::DeferredSteps;
+use super::tree::{LEVEL_COUNT, Tree};
+use crate::slot_set::SlotSet;
+use crate::vector_index::UpdateContext;
+
+/// How many iterations ahead a loop prefetches.
+pub(super) const PREFETCH_DISTANCE: usize = 8;
+
+/// A list gets a new centroid once it has taken this many new entries for each that it holds.
+const STALE_FRACTION: f32 = 1.0;
+
+/// Extends `values` with `default` to include `index`, leaving at most an eighth unused.
+pub(super) fn grow_to_index<T: Clone>(values: &mut Vec<T>, index: usize, default: T) {
+    if index >= values.capacity() {
+        values.reserve_exact(index + 1 + index / 8 - values.len());
+    }
+    if index >= values.len() {
+        values.resize(index + 1, default);
+    }
+}
+
+/// What only the writer knows of a list.
+#[derive(Clone, Copy, Default)]
+pub(super) struct ListState {
+    /// The entries that their items' locations name.
+    pub current: PositionSet,
+    /// The current entries, and the moved ones that wait for a grace period.
+    pub occupied: PositionSet,
+    /// The number of current entries.
+    pub size: usize,
+    /// Entries of new items since the centroid was computed.
+    pub new_entry_count: usize,
+    pub is_due: bool,
+}
+
+#[derive(Default)]
+pub(super) struct LayerState {
+    pub lists: Vec<ListState>,
+    /// The lists that accept entries, as opposed to being replaced or unused.
+    pub live_lists: SlotSet,
+    pub unused_lists: Vec<u32>,
+    /// Lists to rebuild or merge.
+    pub due_lists: VecDeque<u32>,
+    /// The current entries of each item, in no order. They are in different lists.
+    locations: Vec<[Location; 2]>,
+    pub entry_count: usize,
+}
+
+impl LayerState {
+    pub fn get_locations(&self, item: u32) -> [Location; 2] {
+        self.locations
+            .get(item as usize)
+            .copied()
+            .unwrap_or([Location::NONE; 2])
+    }
+
+    /// Replaces the location `old` of `item`, which must have it, with `new`.
+    pub fn replace_location(&mut self, item: u32, old: Location, new: Location) {
+        grow_to_index(&mut self.locations, item as usize, [Location::NONE; 2]);
+        let locations = &mut self.locations[item as usize];
+        let copy = usize::from(locations[0] != old);
+        assert_eq!(
+            locations[copy], old,
+            "item {item} lacks the location to replace"
+        );
+        locations[copy] = new;
+    }
+
+    pub fn is_current(&self, location: Location) -> bool {
+        self.lists[location.get_list() as usize]
+            .current
+            .contains(location.get_position())
+    }
+
+    pub fn prefetch_locations(&self, item: u32) {
+        prefetch(
+            self.locations
+                .get(item as usize..=item as usize)
+                .unwrap_or_default(),
+        );
+    }
+
+    pub fn prefetch_list(&self, list: u32) {
+        prefetch(&self.lists[list as usize..=list as usize]);
+    }
+}
+
+/// A step that must not affect a search already in progress.
+pub(super) enum DeferredStep {
+    ClearEntry { level: usize, location: Location },
+    HideList { level: usize, list: u32 },
+    ReuseList { level: usize, list: u32 },
+}
+
+#[derive(Default)]
+pub(super) struct WriterState {
+    pub layers: [LayerState; LEVEL_COUNT],
+    pub slot_hashes: SlotHashes,
+    pub deferred_steps: DeferredSteps<DeferredStep>,
+}
+
+/// Exclusive write access to a tree.
+pub(super) struct Writer<'a> {
+    pub tree: &'a Tree,
+    pub state: &'a mut WriterState,
+    pub context: UpdateContext<'a>,
+}
+
+impl Writer<'_> {
+    /// Maps chunks of `inputs`, on the thread pool if there is one.
+    pub fn map_chunks<T: Sync, R: Send>(
+        &self,
+        inputs: &[T],
+        chunk_length: usize,
+        map: impl Fn(&[T]) -> R + Sync,
+    ) -> Vec<R> {
+        match self.context.thread_pool {
+            Some(pool) if inputs.len() > chunk_length => {
+                pool.install(|| inputs.par_chunks(chunk_length).map(&map).collect())
+            }
+            _ if inputs.is_empty() => Vec::new(),
+            _ => vec![map(inputs)],
+        }
+    }
+
+    /// Returns the rotated vectors of `items`, one after another.
+    pub fn load_vectors(&self, level: usize, items: &[u32]) -> Vec<f32> {
+        let dimension = self.tree.get_dimension();
+        let mut vectors = vec![0.0; items.len() * dimension];
+        let outputs = vectors.chunks_exact_mut(dimension);
+        if level > 0 {
+            let layer = &self.tree.layers[level - 1];
+            items
+                .iter()
+                .for_each(|&list| prefetch(layer.get_list(list).centroid.lines));
+            outputs
+                .zip(items)
+                .for_each(|(output, &list)| layer.get_list(list).centroid.read(output));
+            return vectors;
+        }
+        let (source, mut normalized) = (self.context.vectors, Vec::new());
+        items
+            .iter()
+            .take(PREFETCH_DISTANCE)
+            .for_each(|&slot| source.prefetch_vector(slot));
+        for (index, output) in outputs.enumerate() {
+            items
+                .get(index + PREFETCH_DISTANCE)
+                .inspect(|&&slot| source.prefetch_vector(slot));
+            let mut vector = source.get_vector(items[index]);
+            if self.tree.metric == Metric::Cosine {
+                // Normalizing before rotating, as searches do, gives equal vectors equal hashes.
+                vector.clone_into(&mut normalized);
+                normalize(&mut normalized);
+                vector = &normalized;
+            }
+            self.tree.rotation.rotate(vector, output);
+        }
+        vectors
+    }
+
+    /// Calls `visit(item, rotated vector)` for each of `items`.
+    pub fn visit_vectors(&self, level: usize, items: &[u32], mut visit: impl FnMut(u32, &[f32])) {
+        for items in items.chunks(64) {
+            items
+                .iter()
+                .for_each(|&item| self.state.layers[level].prefetch_locations(item));
+            let vectors = self.load_vectors(level, items);
+            for (&item, vector) in items
+                .iter()
+                .zip(vectors.chunks_exact(self.tree.get_dimension()))
+            {
+                visit(item, vector);
+            }
+        }
+    }
+
+    /// Gives the distinct `items` entries in their best lists, splitting lists that overflow.
+    pub fn insert_items(&mut self, level: usize, mut items: &[u32]) {
+        while !items.is_empty() {
+            // A batch chooses among the lists that existed before it, so it must be small beside them.
+            let batch_length = (self.state.layers[level].entry_count / 32).max(32);
+            let batch;
+            (batch, items) = items.split_at(batch_length.min(items.len()));
+            let plans = self.map_chunks(batch, 64, |items| self.plan_best_lists(level, items));
+            let overflow = plans
+                .iter()
+                .flat_map(|plan| self.apply_plan(level, plan, true))
+                .collect();
+            self.split_lists(level, overflow);
+            self.reclaim();
+        }
+    }
+
+    /// Adds an entry to `list` that takes over the location `source` of `item`. Returns `false` if
+    /// the list is full.
+    pub fn add_entry(
+        &mut self,
+        level: usize,
+        list: u32,
+        item: u32,
+        source: Location,
+        words: &[u32],
+    ) -> bool {
+        let (layer, state) = (&self.tree.layers[level], &mut self.state.layers[level]);
+        let list_state = &mut state.lists[list as usize];
+        let position = list_state.occupied.find_first_absent();
+        if position >= layer.capacity {
+            return false;
+        }
+        let location = Location::new(list, position);
+        layer.set_entry(location, item, words);
+        list_state.current.insert(position);
+        list_state.occupied.insert(position);
+        list_state.size += 1;
+        layer.set_length(list, list_state.occupied.get_end());
+        state.replace_location(item, source, location);
+        state.entry_count += 1;
+        true
+    }
+
+    /// Makes `list` due for a new centroid once enough of its entries postdate the current one.
+    pub fn count_new_entry(&mut self, level: usize, list: u32) {
+        let list_state = &mut self.state.layers[level].lists[list as usize];
+        list_state.new_entry_count += 1;
+        let size = list_state.size.max(self.tree.layers[level].get_min_size());
+        if list_state.new_entry_count as f32 > STALE_FRACTION * size as f32 {
+            self.mark_due(level, list);
+        }
+    }
+
+    pub fn mark_due(&mut self, level: usize, list: u32) {
+        let state = &mut self.state.layers[level];
+        if !std::mem::replace(&mut state.lists[list as usize].is_due, true) {
+            state.due_lists.push_back(list);
+        }
+    }
+
+    /// Ends the entry at `location` being current, and makes its list due if it has fewer than
+    /// `min_size` entries left. Searches see the entry until it is cleared.
+    fn detach_entry(&mut self, level: usize, location: Location, min_size: usize) {
+        let state = &mut self.state.layers[level];
+        debug_assert!(state.is_current(location));
+        let list_state = &mut state.lists[location.get_list() as usize];
+        list_state.current.remove(location.get_position());
+        list_state.size -= 1;
+        state.entry_count -= 1;
+        if list_state.size < min_size {
+            self.mark_due(level, location.get_list());
+        }
+    }
+
+    /// Removes the entry at `location` after a grace period. Its item must already be reachable
+    /// in another way.
+    pub fn retire_entry(&mut self, level: usize, location: Location) {
+        // Rows that move do not trigger a merge, which could move them back without end.
+        let min_size = if level == 0 {
+            1
+        } else {
+            self.tree.layers[level].get_min_size() / 2
+        };
+        self.detach_entry(level, location, min_size);
+        self.state
+            .deferred_steps
+            .push(DeferredStep::ClearEntry { level, location });
+    }
+
+    fn clear_entry(&mut self, level: usize, location: Location) {
+        let list_state = &mut self.state.layers[level].lists[location.get_list() as usize];
+        list_state.occupied.remove(location.get_position());
+        self.tree.layers[level].clear_entry(location);
+        self.tree.layers[level].set_length(location.get_list(), list_state.occupied.get_end());
+    }
+
+    /// Returns the locations of `item` and forgets them.
+    pub fn take_locations(
+        &mut self,
+        level: usize,
+        item: u32,
+    ) -> impl Iterator<Item = Location> + use<> {
+        let locations = self.state.layers[level].locations.get_mut(item as usize);
+        let locations =
+            locations.map(|locations| std::mem::replace(locations, [Location::NONE; 2]));
+        locations
+            .into_iter()
+            .flatten()
+            .filter(|&location| location != Location::NONE)
+    }
+
+    pub fn remove_rows(&mut self, slots: &[u32]) {
+        let layer = &self.tree.layers[0];
+        let changes: Vec<_> = slots
+            .iter()
+            .map(|&slot| (slot, VectorHash::default()))
+            .collect();
+        self.state
+            .slot_hashes
+            .update(&self.tree.exact_matches, &changes);
+        for slots in slots.chunks(32) {
+            slots
+                .iter()
+                .for_each(|&slot| self.state.layers[0].prefetch_locations(slot));
+            let locations: Vec<_> = slots
+                .iter()
+                .flat_map(|&slot| self.take_locations(0, slot))
+                .collect();
+            for &location in &locations {
+                self.state.layers[0].prefetch_list(location.get_list());
+                layer.prefetch_summary(location.get_list());
+                layer.prefetch_first_word(location);
+            }
+            for location in locations {
+                self.detach_entry(0, location, layer.get_min_size());
+                self.clear_entry(0, location);
+            }
+        }
+    }
+
+    /// Runs the deferred steps whose grace period is over.
+    pub fn reclaim(&mut self) {
+        while let Some(steps) = self.state.deferred_steps.pop_ready(&self.tree.epochs) {
+            for step in steps {
+                match step {
+                    DeferredStep::ClearEntry { level, location } => {
+                        self.clear_entry(level, location)
+                    }
+                    DeferredStep::HideList { level, list } => {
+                        // A search that began during the first grace period may still be reading it.
+                        self.tree.layers[level].set_length(list, 0);
+                        self.state
+                            .deferred_steps
+                            .push(DeferredStep::ReuseList { level, list });
+                    }
+                    DeferredStep::ReuseList { level, list } => {
+                        self.state.layers[level].unused_lists.push(list)
+                    }
+                }
+            }
+        }
+    }
+
+    pub fn publish_memory_bytes(&self) {
+        let layer_bytes = self.state.layers.iter().map(|state| {
+            state.lists.capacity() * size_of::<ListState>()
+                + state.locations.capacity() * size_of::<[Location; 2]>()
+        });
+        self.tree.writer_memory_bytes.store(
+            layer_bytes.sum::<usize>() + self.state.slot_hashes.get_memory_bytes(),
+            Ordering::Relaxed,
+        );
+    }
+}

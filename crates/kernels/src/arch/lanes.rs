@@ -1,0 +1,109 @@
+//! The operations on 16 lanes from which the block kernels are written once for all instruction sets.
+//!
+//! An implementation may execute its instructions unconditionally, so only [`vectorize`] names one.
+
+use crate::AtomicLine;
+
+/// The number of float32 lanes, which is also the number of rows in a block.
+pub const LANE_COUNT: usize = 16;
+
+/// Sixteen float32 values in registers.
+pub(crate) trait Lanes: Copy {
+    type Sums: CodeSums;
+
+    fn load(values: [f32; LANE_COUNT]) -> Self;
+    fn splat(value: f32) -> Self;
+    fn convert_i16(values: [i16; LANE_COUNT]) -> Self;
+    fn convert_i32(values: [i32; LANE_COUNT]) -> Self;
+    /// Returns the bfloat16 values in the high and in the low halves of the words.
+    fn split_bfloat16_pairs(line: &AtomicLine) -> (Self, Self);
+    fn to_array(self) -> [f32; LANE_COUNT];
+    /// Rounds values in `-127.0..=127.0` to the nearest integer.
+    fn round_to_i8(self) -> [i8; LANE_COUNT];
+
+    fn add(self, other: Self) -> Self;
+    fn sub(self, other: Self) -> Self;
+    fn mul(self, other: Self) -> Self;
+    fn min(self, other: Self) -> Self;
+    fn max(self, other: Self) -> Self;
+    /// Returns `self * factor + addend`.
+    fn mul_add(self, factor: Self, addend: Self) -> Self;
+    /// Exchanges lane `i` with lane `i ^ DISTANCE`, for a `DISTANCE` of 1, 2, 4 or 8.
+    fn swap_lanes<const DISTANCE: usize>(self) -> Self;
+
+    /// Returns one bit for each lane that is below `limit`. NaN is not below anything.
+    fn compare_below(self, limit: Self) -> u16;
+    /// Writes the values selected by `mask` to the start of `output`, and anything to the rest.
+    fn compress(values: [u32; LANE_COUNT], mask: u16, output: &mut [u32; LANE_COUNT]);
+
+    #[inline(always)]
+    fn reduce_sum(self) -> f32 {
+        self.reduce(Self::add)
+    }
+
+    #[inline(always)]
+    fn reduce(self, combine: impl Fn(Self, Self) -> Self) -> f32 {
+        let lanes = combine(self, self.swap_lanes::<8>());
+        let lanes = combine(lanes, lanes.swap_lanes::<4>());
+        let lanes = combine(lanes, lanes.swap_lanes::<2>());
+        combine(lanes, lanes.swap_lanes::<1>()).to_array()[0]
+    }
+}
+
+/// The running dot products of a query with the codes of 16 rows.
+pub(crate) trait CodeSums: Copy {
+    fn create_zero() -> Self;
+
+    /// Adds one line, which holds a word for each row. Bits `field * BITS..` of byte `j` of a word
+    /// are an unsigned code, which is multiplied by `query[field][j]`.
+    fn add_line<const BITS: usize>(&mut self, line: &AtomicLine, query: &[[i8; 4]]);
+
+    fn get_totals<const BITS: usize>(self) -> [i32; LANE_COUNT];
+}
+
+/// Calls `$function::<L, ..>`, which must be `#[inline(always)]`, with the [`Lanes`] of `$set`.
+macro_rules! vectorize {
+    ($set:expr, $function:ident$(::<$($constant:tt),*>)?($($argument:expr),* $(,)?)) => {{
+        use $crate::arch::{self, Level};
+        match $set.get_level() {
+            #[cfg(target_arch = "x86_64")]
+            Level::Avx512 => {
+                let body = $crate::arch::lanes::force_inline(#[inline(always)] || $function::<arch::avx512::Vector $($(, $constant)*)?>($($argument),*));
+                // SAFETY: an `InstructionSet` exists only for features that the CPU supports.
+                unsafe { arch::avx512::run(body) }
+            }
+            #[cfg(target_arch = "x86_64")]
+            Level::Avx2 => {
+                let body = $crate::arch::lanes::force_inline(#[inline(always)] || $function::<arch::avx2::Vector $($(, $constant)*)?>($($argument),*));
+                // SAFETY: as above.
+                unsafe { arch::avx2::run(body) }
+            }
+            #[cfg(target_arch = "aarch64")]
+            Level::Neon => $function::<arch::scalar::Vector<arch::neon::Sums> $($(, $constant)*)?>($($argument),*),
+            Level::Scalar => $function::<arch::scalar::Vector<arch::scalar::Sums> $($(, $constant)*)?>($($argument),*),
+        }
+    }};
+}
+pub(crate) use vectorize;
+
+/// Returns `body`. A closure can carry `#[inline(always)]` only as a function argument.
+#[cfg(target_arch = "x86_64")]
+#[inline(always)]
+pub(crate) fn force_inline<R, F: FnOnce() -> R>(body: F) -> F {
+    body
+}
+
+/// Implements inlined trait methods whose bodies call intrinsics on register values.
+#[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
+macro_rules! intrinsic_methods {
+    ($(fn $name:ident$(<const $constant:ident: usize>)?($($parameters:tt)*) $(-> $output:ty)? $body:block)*) => {$(
+        #[inline(always)]
+        #[allow(unused_unsafe)]
+        fn $name$(<const $constant: usize>)?($($parameters)*) $(-> $output)? {
+            // SAFETY: `vectorize` names this type only when the CPU supports its instruction set.
+            unsafe { $body }
+        }
+    )*};
+}
+#[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
+pub(crate) use intrinsic_methods;

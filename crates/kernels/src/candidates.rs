@@ -1,0 +1,358 @@
+//! Scored items, with selection and sorting that avoid unpredictable branches.
+
+use bytemuck::cast;
+
+use crate::arch::lanes::{Lanes, vectorize};
+use crate::int8::round_to_integer;
+use crate::{InstructionSet, LANE_COUNT};
+
+/// Up to this length, counting each item's rank with vector comparisons beats a comparison sort.
+const MAX_RANK_SORT_LENGTH: usize = 64;
+
+/// Longer sequences are sorted into this many equal ranges of score.
+const BUCKET_COUNT: usize = 256;
+
+/// Scores that crowd one bucket with more candidates than this get a comparison sort.
+const MAX_BUCKET_LENGTH: u16 = 16;
+
+/// Bisection steps before selection falls back to a comparison algorithm, as it must for ties.
+const MAX_BISECTION_STEPS: usize = 16;
+
+/// A list of items with scores, lower being better, that accepts only scores below its limit.
+#[derive(Debug)]
+pub struct Candidates {
+    /// Both arrays extend at least one vector past `length`.
+    scores: Vec<f32>,
+    items: Vec<u32>,
+    length: usize,
+    limit: f32,
+    pairs: Vec<(f32, u32)>,
+    buckets: Vec<u8>,
+}
+
+impl Default for Candidates {
+    fn default() -> Self {
+        Self {
+            scores: vec![0.0; LANE_COUNT],
+            items: vec![0; LANE_COUNT],
+            length: 0,
+            limit: f32::INFINITY,
+            pairs: Vec::new(),
+            buckets: Vec::new(),
+        }
+    }
+}
+
+/// Appends vectors of candidates to reserved space, keeping the length in a register.
+pub(crate) struct Appender<'a> {
+    scores: &'a mut [u32],
+    items: &'a mut [u32],
+    pub(crate) length: usize,
+}
+
+impl Appender<'_> {
+    #[inline(always)]
+    pub(crate) fn append_below<L: Lanes>(&mut self, scores: L, items: [u32; LANE_COUNT], limit: L) {
+        let mask = scores.compare_below(limit);
+        L::compress(
+            cast(scores.to_array()),
+            mask,
+            get_window(self.scores, self.length),
+        );
+        L::compress(items, mask, get_window(self.items, self.length));
+        self.length += mask.count_ones() as usize;
+    }
+}
+
+#[inline(always)]
+fn get_window(values: &mut [u32], start: usize) -> &mut [u32; LANE_COUNT] {
+    values[start..]
+        .first_chunk_mut()
+        .expect("space was reserved")
+}
+
+/// Converts the bits of a float to an integer with the same order, and back.
+#[inline(always)]
+fn get_ordered_bits(bits: i32) -> i32 {
+    bits ^ (bits >> 31 & i32::MAX)
+}
+
+impl Candidates {
+    /// Removes all candidates and sets the limit.
+    pub fn reset(&mut self, limit: f32) {
+        (self.length, self.limit) = (0, limit);
+    }
+
+    /// Returns the score below which no candidate has been rejected or dropped.
+    pub fn get_limit(&self) -> f32 {
+        self.limit
+    }
+
+    /// Returns the scores.
+    pub fn get_scores(&self) -> &[f32] {
+        &self.scores[..self.length]
+    }
+
+    /// Returns the items, in the order of the scores.
+    pub fn get_items(&self) -> &[u32] {
+        &self.items[..self.length]
+    }
+
+    /// Adds one candidate if `score` is below the limit.
+    pub fn push(&mut self, score: f32, item: u32) {
+        self.reserve(1);
+        (self.scores[self.length], self.items[self.length]) = (score, item);
+        self.length += usize::from(score < self.limit);
+    }
+
+    /// Replaces each candidate from index `start` with the result of `update`, or drops it.
+    #[inline]
+    pub fn update_from(
+        &mut self,
+        start: usize,
+        mut update: impl FnMut(f32, u32) -> Option<(f32, u32)>,
+    ) {
+        let mut length = start;
+        for index in start..self.length {
+            let result = update(self.scores[index], self.items[index]);
+            (self.scores[length], self.items[length]) = result.unwrap_or_default();
+            length += usize::from(result.is_some_and(|(score, _)| !score.is_nan()));
+        }
+        self.length = length;
+    }
+
+    /// Keeps the best `count` candidates and at most an eighth more, in any order, and lowers the
+    /// limit to reject what was dropped.
+    pub fn keep_best(&mut self, count: usize) {
+        if self.length > count + count / 8 {
+            vectorize!(InstructionSet::get_active(), keep_best(self, count));
+        }
+    }
+
+    /// Sorts the candidates, best first, except within runs of at most 16 with similar scores.
+    pub fn sort_roughly(&mut self) {
+        let is_sorted = crate::run_vectorized(
+            #[inline(always)]
+            || {
+                if self.length <= MAX_RANK_SORT_LENGTH {
+                    self.sort_by_rank();
+                    return true;
+                }
+                self.length <= BUCKET_COUNT * usize::from(MAX_BUCKET_LENGTH) / 8
+                    && self.sort_by_bucket()
+            },
+        );
+        if !is_sorted {
+            self.reorder_pairs(|pairs| pairs.sort_unstable_by(|a, b| a.0.total_cmp(&b.0)));
+        }
+    }
+
+    /// Sorts by counting, unless a bucket is too long. Returns whether it sorted.
+    #[inline(always)]
+    fn sort_by_bucket(&mut self) -> bool {
+        let scores = &self.scores[..self.length];
+        let keys = scores
+            .iter()
+            .map(|&score| get_ordered_bits(score.to_bits() as i32));
+        let (low, high) = keys.fold((i32::MAX, i32::MIN), |(low, high), key| {
+            (low.min(key), high.max(key))
+        });
+        let [low, high] = [low, high].map(|key| f32::from_bits(get_ordered_bits(key) as u32));
+        let scale = (BUCKET_COUNT - 1) as f32 / (high - low);
+        self.buckets.clear();
+        // Scores crowd towards the limit, and squaring spreads them.
+        self.buckets.extend(scores.iter().map(|score| {
+            round_to_integer(((score - low) * scale).powi(2) / (BUCKET_COUNT - 1) as f32)
+                .clamp(0, 255) as u8
+        }));
+        let mut offsets = [0u16; BUCKET_COUNT];
+        self.buckets
+            .iter()
+            .for_each(|&bucket| offsets[usize::from(bucket)] += 1);
+        if !scale.is_finite()
+            || offsets.iter().fold(0, |max, &length| length.max(max)) > MAX_BUCKET_LENGTH
+        {
+            return false;
+        }
+        offsets
+            .iter_mut()
+            .fold(0, |start, offset| start + std::mem::replace(offset, start));
+        self.pairs.resize(self.length, (0.0, 0));
+        for ((&bucket, &score), &item) in self.buckets.iter().zip(scores).zip(&self.items) {
+            let offset = &mut offsets[usize::from(bucket)];
+            self.pairs[usize::from(*offset)] = (score, item);
+            *offset += 1;
+        }
+        self.copy_from_pairs();
+        true
+    }
+
+    /// Runs `append`, which may add up to `max_count` candidates.
+    #[inline(always)]
+    pub(crate) fn append(&mut self, max_count: usize, append: impl FnOnce(&mut Appender)) {
+        self.reserve(max_count);
+        let scores = bytemuck::cast_slice_mut(&mut self.scores);
+        let mut appender = Appender {
+            scores,
+            items: &mut self.items,
+            length: self.length,
+        };
+        append(&mut appender);
+        self.length = appender.length;
+    }
+
+    #[inline(always)]
+    fn reserve(&mut self, count: usize) {
+        let required_length = self.length + count + LANE_COUNT;
+        if self.scores.len() < required_length {
+            self.scores.resize(2 * required_length, 0.0);
+            self.items.resize(2 * required_length, 0);
+        }
+    }
+
+    fn reorder_pairs(&mut self, reorder: impl FnOnce(&mut [(f32, u32)])) {
+        self.pairs.clear();
+        self.pairs.extend(
+            self.scores
+                .iter()
+                .copied()
+                .zip(self.items[..self.length].iter().copied()),
+        );
+        reorder(&mut self.pairs);
+        self.copy_from_pairs();
+    }
+
+    fn copy_from_pairs(&mut self) {
+        for ((score, item), &pair) in self.scores.iter_mut().zip(&mut self.items).zip(&self.pairs) {
+            (*score, *item) = pair;
+        }
+    }
+
+    #[inline(always)]
+    fn sort_by_rank(&mut self) {
+        // A key orders like the score, and its low bits hold the index to make it unique. Scores
+        // within 2^-17 of each other may therefore stay out of order.
+        const INDEX_MASK: i32 = MAX_RANK_SORT_LENGTH.next_power_of_two() as i32 - 1;
+        let mut keys = [i32::MAX; MAX_RANK_SORT_LENGTH];
+        for ((key, score), index) in keys.iter_mut().zip(self.get_scores()).zip(0..) {
+            *key = get_ordered_bits(score.to_bits() as i32) & !INDEX_MASK | index;
+        }
+        self.pairs.resize(self.length, (0.0, 0));
+        let groups = keys.as_chunks::<{ 2 * LANE_COUNT }>().0;
+        for (group, start) in groups.iter().zip((0..self.length).step_by(2 * LANE_COUNT)) {
+            let mut ranks = [0u32; 2 * LANE_COUNT];
+            for &other in &keys[..self.length] {
+                // The barrier keeps LLVM from vectorizing across `other` instead of across the group.
+                let other = std::hint::black_box(other);
+                for (rank, &key) in ranks.iter_mut().zip(group) {
+                    *rank += u32::from(other < key);
+                }
+            }
+            for (index, rank) in (start..self.length).zip(ranks) {
+                self.pairs[rank as usize] = (self.scores[index], self.items[index]);
+            }
+        }
+        self.copy_from_pairs();
+    }
+}
+
+/// Returns a limit below which lie between `count` and `count + count / 8` of the scores.
+///
+/// `vectors` holds the `length` scores and NaN padding.
+#[inline(always)]
+fn find_limit<L: Lanes>(vectors: &[[f32; LANE_COUNT]], length: usize, count: usize) -> Option<f32> {
+    let (mut lows, mut highs) = (L::splat(vectors[0][0]), L::splat(vectors[0][0]));
+    for &vector in vectors {
+        // `min` and `max` return their second operand when the first is NaN.
+        (lows, highs) = (L::load(vector).min(lows), L::load(vector).max(highs));
+    }
+    let (mut low, mut high) = (lows.reduce(L::min), highs.reduce(L::max));
+    let (mut low_count, mut high_count) = (0, length);
+    let target = ((count + count / 16) as f32 + 1.0).sqrt().sqrt();
+    for _ in 0..MAX_BISECTION_STEPS {
+        // Counts grow like a power of the distance, so their fourth roots interpolate well.
+        let [low_root, high_root] =
+            [low_count, high_count].map(|count| (count as f32 + 1.0).sqrt().sqrt());
+        let fraction = ((target - low_root) / (high_root - low_root)).clamp(0.1, 0.9);
+        let limit = low + fraction * (high - low);
+        let mut below_count = 0;
+        for &vector in vectors {
+            below_count += L::load(vector).compare_below(L::splat(limit)).count_ones() as usize;
+        }
+        if below_count < count {
+            (low, low_count) = (limit, below_count);
+        } else if below_count > count + count / 8 {
+            (high, high_count) = (limit, below_count);
+        } else {
+            return Some(limit);
+        }
+    }
+    None
+}
+
+#[inline(always)]
+fn keep_best<L: Lanes>(candidates: &mut Candidates, count: usize) {
+    let length = candidates.length;
+    let padded_length = length.next_multiple_of(LANE_COUNT);
+    candidates.scores[length..][..LANE_COUNT].fill(f32::NAN);
+    let vectors = candidates.scores[..padded_length].as_chunks().0;
+    let Some(limit) = find_limit::<L>(vectors, length, count) else {
+        candidates.reorder_pairs(|pairs| {
+            pairs.select_nth_unstable_by(count, |a, b| a.0.total_cmp(&b.0));
+        });
+        (candidates.length, candidates.limit) =
+            (count, candidates.limit.min(candidates.scores[count]));
+        return;
+    };
+    (candidates.length, candidates.limit) = (0, candidates.limit.min(limit));
+    candidates.append(
+        0,
+        #[inline(always)]
+        |appender| {
+            for start in (0..length).step_by(LANE_COUNT) {
+                let scores = L::load(cast(*get_window(appender.scores, start)));
+                let items = *get_window(appender.items, start);
+                appender.append_below(scores, items, L::splat(limit));
+            }
+        },
+    );
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn selection_and_sorting_match_a_full_sort(
+            values in prop::collection::vec(-2000i32..2000, 0..900),
+            divisor in prop::sample::select(vec![1, 500, 5000]),
+            count in 1usize..500,
+        ) {
+            let scores: Vec<f32> = values.iter().map(|value| (value / divisor) as f32).collect();
+            let mut expected = scores.clone();
+            expected.sort_by(f32::total_cmp);
+            for set in InstructionSet::list_supported() {
+                let mut candidates = Candidates::default();
+                (0..).zip(&scores).for_each(|(item, &score)| candidates.push(score, item));
+                if scores.len() > count + count / 8 {
+                    vectorize!(set, keep_best(&mut candidates, count));
+                }
+                candidates.sort_roughly();
+                let length = candidates.get_scores().len();
+                prop_assert!((count.min(scores.len())..=count + count / 8).contains(&length));
+                let mut kept = candidates.get_scores().to_vec();
+                prop_assert!(kept.iter().enumerate().all(|(index, score)| kept.iter().skip(index + 16).all(|later| later >= score)));
+                prop_assert!(candidates.get_items().iter().zip(&kept).all(|(&item, &score)| scores[item as usize] == score));
+                kept.sort_by(f32::total_cmp);
+                prop_assert_eq!(kept, &expected[..length]);
+                prop_assert!(expected[length..].iter().all(|&score| score >= candidates.get_limit()));
+                let mut items = candidates.get_items().to_vec();
+                items.sort_unstable();
+                prop_assert!(items.windows(2).all(|pair| pair[0] != pair[1]));
+            }
+        }
+    }
+}

@@ -1,0 +1,455 @@
+//! Residual codes of 1, 2 or 4 bits a dimension, scanned in blocks of 16 entries.
+//!
+//! An *entry* encodes the residual `r = vector - centroid` as a word of two bfloat16 factors (the
+//! norm of `r` and a scale) followed by words of codes. The scale makes the estimated dot product
+//! unbiased, as in RaBitQ. A *block* holds word `i` of 16 entries in its line `i`, so that one
+//! multiply-add instruction advances 16 dot products and no horizontal sum is needed.
+//!
+//! Vectors must be rotated and padded by a [`Rotation`](crate::Rotation). Estimates can differ in
+//! their last bits between instruction sets.
+
+use std::array::from_fn;
+
+use tidegate_core::limits::MAX_DIMENSION;
+
+use crate::arch::lanes::{CodeSums, Lanes, vectorize};
+use crate::int8::{find_max_magnitude, round_to_integer};
+use crate::{AtomicLine, Candidates, InstructionSet, LANE_COUNT};
+
+/// The first word of an entry that no scan reports. Its factors are NaN.
+pub const VACANT_ENTRY: u32 = u32::MAX;
+
+/// The 16-bit centroid values in one line.
+const CENTROID_VALUES_PER_LINE: usize = 2 * LANE_COUNT;
+
+/// The number of bits that encode one dimension.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CodeWidth {
+    /// The sign only.
+    One = 1,
+    /// Four levels.
+    Two = 2,
+    /// Sixteen levels.
+    Four = 4,
+}
+
+/// Calls `vectorize!` with the bit count of `$width` as a constant.
+macro_rules! vectorize_for_width {
+    ($set:expr, $width:expr, $function:ident($($argument:expr),*)) => {
+        match $width {
+            CodeWidth::One => vectorize!($set, $function::<1>($($argument),*)),
+            CodeWidth::Two => vectorize!($set, $function::<2>($($argument),*)),
+            CodeWidth::Four => vectorize!($set, $function::<4>($($argument),*)),
+        }
+    };
+}
+
+impl CodeWidth {
+    /// Returns the words in an entry, which is also the number of lines in a block.
+    pub fn get_entry_word_count(self, dimension: usize) -> usize {
+        1 + dimension * self as usize / 32
+    }
+
+    /// Returns the standard error of an estimated dot product between two unit vectors.
+    pub fn get_standard_error(self, dimension: usize) -> f32 {
+        let relative_error = match self {
+            Self::One => 0.756,
+            Self::Two => 0.367,
+            Self::Four => 0.108,
+        };
+        relative_error / (dimension as f32).sqrt()
+    }
+}
+
+/// A centroid stored as 16-bit integers times a scale.
+#[derive(Clone, Copy, Debug)]
+pub struct Centroid<'a> {
+    /// The integers.
+    pub lines: &'a [AtomicLine],
+    /// The value of the integer 1.
+    pub scale: f32,
+}
+
+impl<'a> Centroid<'a> {
+    /// Returns the lines that a centroid of `dimension` values occupies.
+    pub fn get_line_count(dimension: usize) -> usize {
+        dimension / CENTROID_VALUES_PER_LINE
+    }
+
+    /// Rounds `values` into `lines`.
+    pub fn write(values: &[f32], lines: &'a [AtomicLine]) -> Self {
+        assert_eq!(
+            values.len(),
+            lines.len() * CENTROID_VALUES_PER_LINE,
+            "values must fill lines"
+        );
+        let scale = (find_max_magnitude(values) / f32::from(i16::MAX)).max(f32::MIN_POSITIVE);
+        for (line, values) in lines
+            .iter()
+            .zip(values.as_chunks::<CENTROID_VALUES_PER_LINE>().0)
+        {
+            let integers = values.map(|value| round_to_integer(value / scale) as i16);
+            let words: [u32; LANE_COUNT] = bytemuck::cast(integers);
+            words
+                .into_iter()
+                .enumerate()
+                .for_each(|(lane, word)| line.set_word(lane, word));
+        }
+        Self { lines, scale }
+    }
+
+    /// Writes the centroid's values to `values`.
+    pub fn read(self, values: &mut [f32]) {
+        vectorize!(InstructionSet::get_active(), read_centroid(self, values));
+    }
+
+    /// Returns the dot product of the centroid and `vector`.
+    #[inline]
+    pub fn compute_dot(self, vector: &[f32]) -> f32 {
+        vectorize!(
+            InstructionSet::get_active(),
+            compute_centroid_dot(self, vector)
+        )
+    }
+}
+
+#[inline(always)]
+fn compute_centroid_dot<L: Lanes>(centroid: Centroid, vector: &[f32]) -> f32 {
+    let pairs = vector.as_chunks::<LANE_COUNT>().0.as_chunks::<2>().0;
+    let mut sums = L::splat(0.0);
+    for (line, pair) in centroid.lines.iter().zip(pairs) {
+        let [low, high] = load_centroid_line::<L>(line);
+        sums = sums.add(low.mul_add(L::load(pair[0]), high.mul(L::load(pair[1]))));
+    }
+    sums.reduce_sum() * centroid.scale
+}
+
+#[inline(always)]
+fn load_centroid_line<L: Lanes>(line: &AtomicLine) -> [L; 2] {
+    let [low, high]: [[i16; LANE_COUNT]; 2] = line.load_as();
+    [L::convert_i16(low), L::convert_i16(high)]
+}
+
+#[inline(always)]
+fn read_centroid<L: Lanes>(centroid: Centroid, values: &mut [f32]) {
+    let pairs = values
+        .as_chunks_mut::<LANE_COUNT>()
+        .0
+        .as_chunks_mut::<2>()
+        .0;
+    for (line, pair) in centroid.lines.iter().zip(pairs) {
+        for (integers, output) in load_centroid_line::<L>(line).into_iter().zip(pair) {
+            *output = integers.mul(L::splat(centroid.scale)).to_array();
+        }
+    }
+}
+
+/// The coefficients of a scan's score: `constant + norm * (linear + quadratic * norm) +
+/// dot_factor * dot`, where `norm` is an entry's residual norm and `dot` is the estimated dot
+/// product of its residual with the scanning [`Residual`].
+#[derive(Clone, Copy, Debug)]
+pub struct ScoreFormula {
+    /// Added to every score.
+    pub constant: f32,
+    /// Multiplies the norm.
+    pub linear: f32,
+    /// Multiplies the squared norm.
+    pub quadratic: f32,
+    /// Multiplies the dot product.
+    pub dot_factor: f32,
+}
+
+/// A vector minus a centroid, ready to be encoded or to scan blocks. Reuse it to avoid allocation.
+#[derive(Debug, Default)]
+pub struct Residual {
+    values: Vec<[f32; LANE_COUNT]>,
+    squared_norm: f32,
+    /// `values / step`, rounded.
+    integers: Vec<[i8; LANE_COUNT]>,
+    step: f32,
+    sum: f32,
+}
+
+impl Residual {
+    /// Sets the residual to `vector - centroid`.
+    #[inline]
+    pub fn set(&mut self, vector: &[f32], centroid: Centroid) {
+        vectorize!(
+            InstructionSet::get_active(),
+            set_residual(self, vector, centroid)
+        );
+    }
+
+    /// Sets the residual to `vector` itself.
+    pub fn set_uncentered(&mut self, vector: &[f32]) {
+        static ZERO_LINES: [AtomicLine; MAX_DIMENSION / CENTROID_VALUES_PER_LINE] =
+            bytemuck::zeroed();
+        let lines = &ZERO_LINES[..Centroid::get_line_count(vector.len())];
+        self.set(vector, Centroid { lines, scale: 0.0 });
+    }
+
+    /// Returns the squared distance between the vector and the centroid.
+    #[inline]
+    pub fn get_squared_norm(&self) -> f32 {
+        self.squared_norm
+    }
+
+    /// Returns the vector minus the centroid.
+    #[inline]
+    pub fn get_values(&self) -> &[f32] {
+        self.values.as_flattened()
+    }
+
+    /// Appends the words of this residual's entry to `words`.
+    pub fn encode(&self, width: CodeWidth, words: &mut Vec<u32>) {
+        vectorize_for_width!(
+            InstructionSet::get_active(),
+            width,
+            encode_entry(self, words)
+        );
+    }
+
+    /// Scores the entries in `blocks` and adds those below the limit of `candidates`, numbered from
+    /// `first_item`. Meanwhile it prefetches `upcoming`.
+    #[inline]
+    pub fn scan(
+        &self,
+        width: CodeWidth,
+        formula: ScoreFormula,
+        (blocks, upcoming): (&[AtomicLine], &[AtomicLine]),
+        first_item: u32,
+        candidates: &mut Candidates,
+    ) {
+        let set = InstructionSet::get_active();
+        vectorize_for_width!(
+            set,
+            width,
+            scan_blocks(self, formula, blocks, upcoming, first_item, candidates)
+        );
+    }
+}
+
+/// Returns the residual norm in the first word of an entry.
+#[inline]
+pub fn decode_residual_norm(first_word: u32) -> f32 {
+    f32::from_bits(first_word & 0xffff_0000)
+}
+
+fn round_to_bfloat16(value: f32) -> u32 {
+    (value.to_bits() + 0x8000) >> 16
+}
+
+#[inline(always)]
+fn set_residual<L: Lanes>(residual: &mut Residual, vector: &[f32], centroid: Centroid) {
+    assert_eq!(
+        vector.len(),
+        centroid.lines.len() * CENTROID_VALUES_PER_LINE,
+        "dimensions differ"
+    );
+    let inputs = vector.as_chunks::<LANE_COUNT>().0;
+    if residual.values.len() != inputs.len() {
+        residual.values.resize(inputs.len(), [0.0; LANE_COUNT]);
+        residual.integers.resize(inputs.len(), [0; LANE_COUNT]);
+    }
+    let zero = L::splat(0.0);
+    let (mut squares, mut sums, mut magnitudes) = (zero, zero, zero);
+    let pairs = inputs
+        .as_chunks::<2>()
+        .0
+        .iter()
+        .zip(residual.values.as_chunks_mut::<2>().0);
+    for (line, (inputs, outputs)) in centroid.lines.iter().zip(pairs) {
+        let integers = load_centroid_line::<L>(line);
+        let low = integers[0].mul_add(L::splat(-centroid.scale), L::load(inputs[0]));
+        let high = integers[1].mul_add(L::splat(-centroid.scale), L::load(inputs[1]));
+        *outputs = [low.to_array(), high.to_array()];
+        squares = squares.add(low.mul_add(low, high.mul(high)));
+        sums = sums.add(low.add(high));
+        magnitudes = magnitudes.max(low.max(high).max(zero.sub(low.min(high))));
+    }
+    let magnitude = magnitudes.reduce(L::max).max(1e-30);
+    let inverse_step = L::splat(127.0 / magnitude);
+    for (integers, &values) in residual.integers.iter_mut().zip(&residual.values) {
+        *integers = L::load(values).mul(inverse_step).round_to_i8();
+    }
+    residual.step = magnitude * (1.0 / 127.0);
+    residual.squared_norm = squares.reduce_sum();
+    residual.sum = sums.reduce_sum();
+}
+
+/// Returns the code that stands for zero. Codes are unsigned, and levels are symmetric around it.
+const fn get_code_offset(bits: usize) -> f32 {
+    ((1 << bits) - 1) as f32 / 2.0
+}
+
+#[inline(always)]
+fn encode_entry<L: Lanes, const BITS: usize>(residual: &Residual, words: &mut Vec<u32>) {
+    // The uniform steps that minimize the squared error for a standard normal variable.
+    let relative_step = if BITS == 4 { 0.3352 } else { 0.9957 };
+    let norm = residual.squared_norm.sqrt();
+    let dimension = (residual.values.len() * LANE_COUNT) as f32;
+    let inverse_step = L::splat(dimension.sqrt() / (relative_step * norm.max(1e-30)));
+    let offset = L::splat(get_code_offset(BITS));
+    let start = words.len();
+    words.resize(start + 1 + residual.values.len() * BITS / 2, 0);
+    let mut products = L::splat(0.0);
+    let pairs = residual.values.as_chunks::<2>().0;
+    for (pair, code_words) in pairs
+        .iter()
+        .zip(words[start + 1..].as_chunks_mut::<BITS>().0)
+    {
+        let mut codes = [[0; LANE_COUNT]; 2];
+        for (codes, &values) in codes.iter_mut().zip(pair) {
+            let values = L::load(values);
+            let levels = values
+                .mul_add(inverse_step, offset)
+                .max(L::splat(0.0))
+                .min(offset.add(offset));
+            // Adding and subtracting 2^23 rounds to an integer.
+            let levels = levels.add(L::splat(8_388_608.0)).sub(L::splat(8_388_608.0));
+            products = levels.sub(offset).mul_add(values, products);
+            *codes = levels.round_to_i8();
+        }
+        let fields: [u32; 8] = bytemuck::cast(codes);
+        for (word, fields) in code_words.iter_mut().zip(fields.chunks_exact(8 / BITS)) {
+            *word = (0..8 / BITS).fold(0, |word, field| word | fields[field] << (field * BITS));
+        }
+    }
+    let scale = residual.squared_norm / products.reduce_sum().max(f32::MIN_POSITIVE);
+    words[start] = round_to_bfloat16(norm) << 16 | round_to_bfloat16(scale);
+}
+
+#[inline(always)]
+fn scan_blocks<L: Lanes, const BITS: usize>(
+    residual: &Residual,
+    formula: ScoreFormula,
+    blocks: &[AtomicLine],
+    upcoming: &[AtomicLine],
+    first_item: u32,
+    candidates: &mut Candidates,
+) {
+    let query: &[[i8; 4]] = bytemuck::cast_slice(&residual.integers);
+    let block_length = 1 + query.len() * BITS / 8;
+    let limit = L::splat(candidates.get_limit());
+    let dot_scale = L::splat(formula.dot_factor * residual.step);
+    let dot_offset = L::splat(-formula.dot_factor * get_code_offset(BITS) * residual.sum);
+    let mut items: [u32; LANE_COUNT] = from_fn(|lane| first_item + lane as u32);
+    let (mut blocks, mut upcoming) = (blocks, upcoming.iter());
+    candidates.append(
+        blocks.len() * LANE_COUNT / 2,
+        #[inline(always)]
+        |appender| {
+            while let Some((block, remainder)) = blocks.split_at_checked(block_length) {
+                blocks = remainder;
+                let mut sums = L::Sums::create_zero();
+                for (line, query) in block[1..].iter().zip(query.chunks_exact(8 / BITS)) {
+                    upcoming.next().inspect(|line| line.prefetch());
+                    sums.add_line::<BITS>(line, query);
+                }
+                upcoming.next().inspect(|line| line.prefetch());
+                let dots = L::convert_i32(sums.get_totals::<BITS>()).mul_add(dot_scale, dot_offset);
+                let (norms, scales) = L::split_bfloat16_pairs(&block[0]);
+                let slopes = norms.mul_add(L::splat(formula.quadratic), L::splat(formula.linear));
+                let scores =
+                    dots.mul_add(scales, norms.mul_add(slopes, L::splat(formula.constant)));
+                appender.append_below(scores, items, limit);
+                items = from_fn(|lane| items[lane] + LANE_COUNT as u32);
+            }
+        },
+    );
+    upcoming.for_each(AtomicLine::prefetch);
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+    use crate::compute_squared_l2;
+
+    /// Returns the errors of 31 estimated squared distances, in units of the stated standard error.
+    fn measure_errors(set: InstructionSet, width: CodeWidth, dimension: usize) -> Vec<f32> {
+        let mut rng = StdRng::seed_from_u64(dimension as u64);
+        let mut generate_vector = || -> Vec<f32> {
+            (0..dimension)
+                .map(|_| 5.0 + (0..6).map(|_| rng.random_range(-1.0..1.0)).sum::<f32>())
+                .collect()
+        };
+        let create_lines = |count| {
+            (0..count)
+                .map(|_| AtomicLine::default())
+                .collect::<Vec<_>>()
+        };
+        let centroid_lines = create_lines(Centroid::get_line_count(dimension));
+        let centroid = Centroid::write(&vec![5.0; dimension], &centroid_lines);
+        let word_count = width.get_entry_word_count(dimension);
+        let blocks = create_lines(2 * word_count);
+        let mut residual = Residual::default();
+        let rows: Vec<_> = (0..32).map(|_| generate_vector()).collect();
+        let mut norms = Vec::new();
+        for (index, row) in rows.iter().enumerate() {
+            let mut words = Vec::new();
+            vectorize!(set, set_residual(&mut residual, row, centroid));
+            vectorize_for_width!(set, width, encode_entry(&residual, &mut words));
+            norms.push(decode_residual_norm(words[0]));
+            for (line, word) in blocks[index / LANE_COUNT * word_count..].iter().zip(words) {
+                line.set_word(index % LANE_COUNT, word);
+            }
+        }
+        blocks[0].set_word(3, VACANT_ENTRY);
+
+        let query = generate_vector();
+        vectorize!(set, set_residual(&mut residual, &query, centroid));
+        let constant = residual.get_squared_norm();
+        let formula = ScoreFormula {
+            constant,
+            linear: 0.0,
+            quadratic: 1.0,
+            dot_factor: -2.0,
+        };
+        let mut candidates = Candidates::default();
+        vectorize_for_width!(
+            set,
+            width,
+            scan_blocks(&residual, formula, &blocks, &blocks, 100, &mut candidates)
+        );
+        assert!(
+            candidates
+                .get_items()
+                .iter()
+                .copied()
+                .eq((100..132).filter(|&item| item != 103))
+        );
+        let results = candidates.get_items().iter().zip(candidates.get_scores());
+        let errors = results.map(|(&item, score)| {
+            let index = item as usize - 100;
+            let unit = 2.0 * constant.sqrt() * norms[index] * width.get_standard_error(dimension);
+            (score - compute_squared_l2(&query, &rows[index])) / unit
+        });
+        errors.collect()
+    }
+
+    #[test]
+    fn estimates_have_the_stated_error_on_every_instruction_set() {
+        for width in [CodeWidth::One, CodeWidth::Two, CodeWidth::Four] {
+            for dimension in [32, 64, 96, 768] {
+                let sets = InstructionSet::list_supported();
+                let expected = measure_errors(sets[sets.len() - 1], width, dimension);
+                let variance = expected.iter().map(|error| error * error).sum::<f32>() / 31.0;
+                assert!(
+                    (0.3..2.0).contains(&variance),
+                    "{width:?}, {dimension}: {variance}"
+                );
+                for set in sets {
+                    let errors = measure_errors(set, width, dimension);
+                    let is_close = errors
+                        .iter()
+                        .zip(&expected)
+                        .all(|(a, b)| (a - b).abs() < 0.05);
+                    assert!(is_close, "{set:?}, {width:?}, {dimension}");
+                }
+            }
+        }
+    }
+}
