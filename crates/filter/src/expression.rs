@@ -51,6 +51,19 @@ pub enum Comparison {
 }
 
 impl Expression {
+    /// Adds up `get_weight` over the conditions. An empty filter weighs 1.
+    pub(crate) fn sum_over_conditions(&self, get_weight: &impl Fn(&Condition) -> usize) -> usize {
+        match self {
+            Self::And(operands) | Self::Or(operands) => operands
+                .iter()
+                .map(|operand| operand.sum_over_conditions(get_weight))
+                .sum::<usize>()
+                .max(1),
+            Self::Not(operand) => operand.sum_over_conditions(get_weight),
+            Self::Attribute { condition, .. } => get_weight(condition),
+        }
+    }
+
     pub(crate) fn matches(&self, attributes: &str) -> bool {
         match self {
             Self::And(operands) => operands.iter().all(|operand| operand.matches(attributes)),

@@ -53,6 +53,38 @@ impl Filter {
         matches!(&self.expression, Expression::And(operands) if operands.is_empty())
     }
 
+    /// Returns each condition of the form `$eq` or `$in` that every matching row must satisfy, if
+    /// the filter is a conjunction.
+    pub fn iter_required_equalities(&self) -> impl Iterator<Item = Self> + '_ {
+        let operands = match &self.expression {
+            Expression::And(operands) => &operands[..],
+            _ => &[],
+        };
+        operands
+            .iter()
+            .filter(|operand| {
+                matches!(
+                    operand,
+                    Expression::Attribute {
+                        condition: Condition::In(_),
+                        ..
+                    }
+                )
+            })
+            .map(|operand| Self {
+                expression: operand.clone(),
+            })
+    }
+
+    /// Counts the values that the filter compares with, each of which costs one index lookup.
+    pub fn count_operands(&self) -> usize {
+        self.expression
+            .sum_over_conditions(&|condition| match condition {
+                Condition::In(operands) => operands.len().max(1),
+                _ => 1,
+            })
+    }
+
     /// Returns the syntax tree.
     pub fn get_expression(&self) -> &Expression {
         &self.expression

@@ -13,8 +13,9 @@ use crate::scalar::Scalar;
 
 /// Longest filter text, in bytes.
 pub const MAX_FILTER_BYTES: usize = 4 << 20;
-/// Most conditions and nested filters in one filter. An `$in` list counts once.
-pub const MAX_FILTER_CONDITIONS: usize = 20_000;
+/// Most conditions in one filter, which bounds the cost of testing a row. An `$in` list counts once,
+/// and so does an `$or` of equalities on one attribute.
+pub const MAX_FILTER_CONDITIONS: usize = 1_024;
 
 const SCALAR_TYPES: &str = "a string, a finite number, a boolean or null";
 
@@ -27,7 +28,14 @@ pub(crate) fn parse_filter(json: &str) -> Result<Expression> {
             quote(json)
         ))
     })?;
-    Parser::default().parse_object(JsonText::new(json), &Path::Root, 1)
+    let expression = parse_object(JsonText::new(json), &Path::Root, 1)?;
+    validate_range(
+        "filter condition count",
+        expression.sum_over_conditions(&|_| 1),
+        1,
+        MAX_FILTER_CONDITIONS,
+    )?;
+    Ok(expression)
 }
 
 /// The position of a value in the filter, for error messages.
@@ -47,133 +55,97 @@ impl fmt::Display for Path<'_> {
     }
 }
 
-#[derive(Default)]
-struct Parser {
-    condition_count: usize,
+/// Parses `{name: condition, "$and": [...], ...}`, which is nested `depth` filters deep.
+fn parse_object(value: JsonText<'_>, path: &Path<'_>, depth: usize) -> Result<Expression> {
+    validate_depth(depth)?;
+    let members = value
+        .iter_members()
+        .ok_or_else(|| build_type_error(path, "an object", value))?;
+    let mut operands = Vec::new();
+    for (name, value) in members {
+        let path = Path::Member(path, &name);
+        operands.push(match &*name {
+            "$and" => join_all(parse_list(value, &path, depth)?),
+            "$or" => join_any(parse_list(value, &path, depth)?),
+            "$not" => negate(parse_object(value, &path, depth + 1)?),
+            _ if name.starts_with('$') => {
+                return Err(Error::invalid_argument(format!(
+                    "{path} is not an attribute name or one of the operators $and, $or and $not"
+                )));
+            }
+            _ if value.iter_members().is_some() => parse_operators(&name, value, &path, depth)?,
+            _ => build_leaf(&name, parse_equality(value, &path)?),
+        });
+    }
+    Ok(join_all(operands))
 }
 
-impl Parser {
-    fn count_condition(&mut self) -> Result<()> {
-        self.condition_count += 1;
-        validate_range(
-            "filter condition count",
-            self.condition_count,
-            1,
-            MAX_FILTER_CONDITIONS,
-        )
-    }
+fn parse_list(value: JsonText<'_>, path: &Path<'_>, depth: usize) -> Result<Vec<Expression>> {
+    value
+        .iter_elements()
+        .filter(|elements| elements.clone().next().is_some())
+        .ok_or_else(|| build_type_error(path, "a non-empty array of filters", value))?
+        .enumerate()
+        .map(|(index, element)| parse_object(element, &Path::Element(path, index), depth + 1))
+        .collect()
+}
 
-    /// Parses `{name: condition, "$and": [...], ...}`, which is nested `depth` filters deep.
-    fn parse_object(
-        &mut self,
-        value: JsonText<'_>,
-        path: &Path<'_>,
-        depth: usize,
-    ) -> Result<Expression> {
-        validate_depth(depth)?;
-        let members = value
-            .iter_members()
-            .ok_or_else(|| build_type_error(path, "an object", value))?;
-        let mut operands = Vec::new();
-        for (name, value) in members {
-            let path = Path::Member(path, &name);
-            operands.push(match &*name {
-                "$and" => join_all(self.parse_list(value, &path, depth)?),
-                "$or" => join_any(self.parse_list(value, &path, depth)?),
-                "$not" => negate(self.parse_object(value, &path, depth + 1)?),
-                _ if name.starts_with('$') => {
-                    return Err(Error::invalid_argument(format!(
-                        "{path} is not an attribute name or one of the operators $and, $or and $not"
-                    )));
-                }
-                _ if value.iter_members().is_some() => {
-                    self.parse_operators(&name, value, &path, depth)?
-                }
-                _ => {
-                    self.count_condition()?;
-                    build_leaf(&name, parse_equality(value, &path)?)
-                }
-            });
-        }
-        if operands.is_empty() {
-            self.count_condition()?;
-        }
-        Ok(join_all(operands))
-    }
-
-    fn parse_list(
-        &mut self,
-        value: JsonText<'_>,
-        path: &Path<'_>,
-        depth: usize,
-    ) -> Result<Vec<Expression>> {
-        value
-            .iter_elements()
-            .filter(|elements| elements.clone().next().is_some())
-            .ok_or_else(|| build_type_error(path, "a non-empty array of filters", value))?
-            .enumerate()
-            .map(|(index, element)| {
-                self.parse_object(element, &Path::Element(path, index), depth + 1)
-            })
-            .collect()
-    }
-
-    /// Parses `{"$gte": 1, "$lt": 9, ...}`, the conditions on the attribute `name`.
-    fn parse_operators(
-        &mut self,
-        name: &str,
-        value: JsonText<'_>,
-        path: &Path<'_>,
-        depth: usize,
-    ) -> Result<Expression> {
-        validate_depth(depth)?;
-        let mut operands = Vec::new();
-        for (operator, operand) in value.iter_members().into_iter().flatten() {
-            self.count_condition()?;
-            let path = Path::Member(path, &operator);
-            let compare = |comparison| match operand.to_scalar() {
-                None | Some(Scalar::Null) => Err(build_type_error(
-                    &path,
-                    "a string, a finite number or a boolean",
-                    operand,
-                )),
-                Some(scalar) => Ok(build_leaf(
-                    name,
-                    Condition::Compare(comparison, scalar.into_owned()),
-                )),
-            };
-            operands.push(match &*operator {
-                "$eq" => build_leaf(name, parse_equality(operand, &path)?),
-                "$ne" => negate(build_leaf(name, parse_equality(operand, &path)?)),
-                "$in" => build_leaf(name, build_membership(parse_scalars(operand, &path)?)),
-                "$nin" => negate(build_leaf(name, build_membership(parse_scalars(operand, &path)?))),
-                "$gt" => compare(Comparison::Greater)?,
-                "$gte" => compare(Comparison::GreaterOrEqual)?,
-                "$lt" => compare(Comparison::Less)?,
-                "$lte" => compare(Comparison::LessOrEqual)?,
-                "$exists" => match operand.to_scalar() {
-                    Some(Scalar::Boolean(true)) => build_leaf(name, Condition::Exists),
-                    Some(Scalar::Boolean(false)) => negate(build_leaf(name, Condition::Exists)),
-                    _ => return Err(build_type_error(&path, "a boolean", operand)),
-                },
-                "$not" => negate(self.parse_operators(name, operand, &path, depth + 1)?),
-                _ => {
-                    return Err(Error::invalid_argument(format!(
-                        "{path} is not one of the operators $eq, $ne, $in, $nin, $gt, $gte, $lt, $lte, \
+/// Parses `{"$gte": 1, "$lt": 9, ...}`, the conditions on the attribute `name`.
+fn parse_operators(
+    name: &str,
+    value: JsonText<'_>,
+    path: &Path<'_>,
+    depth: usize,
+) -> Result<Expression> {
+    validate_depth(depth)?;
+    let mut operands = Vec::new();
+    for (operator, operand) in value.iter_members().into_iter().flatten() {
+        let path = Path::Member(path, &operator);
+        let compare = |comparison| match operand.to_scalar() {
+            None | Some(Scalar::Null) => Err(build_type_error(
+                &path,
+                "a string, a finite number or a boolean",
+                operand,
+            )),
+            Some(scalar) => Ok(build_leaf(
+                name,
+                Condition::Compare(comparison, scalar.into_owned()),
+            )),
+        };
+        operands.push(match &*operator {
+            "$eq" => build_leaf(name, parse_equality(operand, &path)?),
+            "$ne" => negate(build_leaf(name, parse_equality(operand, &path)?)),
+            "$in" => build_leaf(name, build_membership(parse_scalars(operand, &path)?)),
+            "$nin" => negate(build_leaf(
+                name,
+                build_membership(parse_scalars(operand, &path)?),
+            )),
+            "$gt" => compare(Comparison::Greater)?,
+            "$gte" => compare(Comparison::GreaterOrEqual)?,
+            "$lt" => compare(Comparison::Less)?,
+            "$lte" => compare(Comparison::LessOrEqual)?,
+            "$exists" => match operand.to_scalar() {
+                Some(Scalar::Boolean(true)) => build_leaf(name, Condition::Exists),
+                Some(Scalar::Boolean(false)) => negate(build_leaf(name, Condition::Exists)),
+                _ => return Err(build_type_error(&path, "a boolean", operand)),
+            },
+            "$not" => negate(parse_operators(name, operand, &path, depth + 1)?),
+            _ => {
+                return Err(Error::invalid_argument(format!(
+                    "{path} is not one of the operators $eq, $ne, $in, $nin, $gt, $gte, $lt, $lte, \
                          $exists and $not; filters do not apply to nested objects"
-                    )));
-                }
-            });
-        }
-        if operands.is_empty() {
-            return Err(build_type_error(
-                path,
-                "an object with at least one operator",
-                value,
-            ));
-        }
-        Ok(join_all(operands))
+                )));
+            }
+        });
     }
+    if operands.is_empty() {
+        return Err(build_type_error(
+            path,
+            "an object with at least one operator",
+            value,
+        ));
+    }
+    Ok(join_all(operands))
 }
 
 fn validate_depth(depth: usize) -> Result<()> {

@@ -3,9 +3,12 @@
 use std::cmp::Ordering;
 use std::ops::Range;
 
+use tidegate_kernels::prefetch;
+
 use crate::slot_set::SlotSet;
 
 const KEY_BYTES: usize = size_of::<u128>();
+const FENCE_SPACING: usize = 32;
 
 /// The terms of a batch of rows in ascending order, each with the slots of the rows that have it.
 ///
@@ -16,6 +19,8 @@ pub(super) struct Run {
     /// Where each term starts in `term_bytes` and in `slots`, and where the last one ends.
     offsets: Vec<Offsets>,
     slots: Vec<u32>,
+    /// The key of one term in [`FENCE_SPACING`]. Searching these first saves most cache misses.
+    fence_keys: Vec<u128>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -35,6 +40,7 @@ impl Run {
             term_bytes: Vec::with_capacity(term_byte_count + KEY_BYTES),
             offsets,
             slots: Vec::with_capacity(slot_count),
+            fence_keys: Vec::new(),
         }
     }
 
@@ -60,6 +66,10 @@ impl Run {
 
     fn finish(mut self) -> Self {
         self.term_bytes.extend_from_slice(&[0; KEY_BYTES]);
+        let fences = (0..self.get_term_count()).step_by(FENCE_SPACING);
+        self.fence_keys = fences
+            .filter_map(|index| Some(self.get_sorted_term(index)?.key))
+            .collect();
         self.term_bytes.shrink_to_fit();
         self.offsets.shrink_to_fit();
         self.slots.shrink_to_fit();
@@ -134,16 +144,24 @@ impl Run {
             [self.offsets[indexes.start].slot as usize..self.offsets[indexes.end].slot as usize]
     }
 
-    /// Returns the index of the first term that is not below `bound`, knowing that it is at least
-    /// `start`. The search gallops from `start` if `is_near` is set.
-    pub fn find_term(&self, bound: &[u8], mut start: usize, is_near: bool) -> usize {
+    /// Returns the index of the first term that is not below `bound`.
+    pub fn find_term(&self, bound: &[u8]) -> usize {
+        let mut padded_bound = [0; KEY_BYTES];
+        let length = bound.len().min(KEY_BYTES);
+        padded_bound[..length].copy_from_slice(&bound[..length]);
+        let key = SortedTerm::new(&padded_bound, 0..length as u32).key;
+        let fence_count = self.fence_keys.partition_point(|&fence| fence < key);
+        let mut start = fence_count.saturating_sub(1) * FENCE_SPACING;
         let mut end = self.get_term_count();
-        let mut step = if is_near { 1 } else { usize::MAX };
+        // Long terms can share a key, and then the fences give no upper limit.
+        if self.fence_keys.get(fence_count) != Some(&key) {
+            end = end.min(start + FENCE_SPACING);
+            prefetch(&self.offsets[start..=end]);
+        }
         while start < end {
-            let middle = start + (step - 1).min((end - start) / 2);
+            let middle = start.midpoint(end);
             if self.get_term(middle) < bound {
                 start = middle + 1;
-                step = step.saturating_mul(8);
             } else {
                 end = middle;
             }
@@ -152,7 +170,10 @@ impl Run {
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        self.term_bytes.len() + size_of_val(&self.offsets[..]) + size_of_val(&self.slots[..])
+        self.term_bytes.len()
+            + size_of_val(&self.offsets[..])
+            + size_of_val(&self.slots[..])
+            + size_of_val(&self.fence_keys[..])
     }
 }
 

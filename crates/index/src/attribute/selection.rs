@@ -62,8 +62,8 @@ impl<'a> Selection<'a> {
 
     /// Adds the selected slots to `slots`. The selection must not be `All`.
     pub fn collect_into(&self, slots: &mut SlotSet) {
-        /// Setting a bit is about this much cheaper than evaluating the filter on a row.
-        const MAX_LENGTH_RATIO: usize = 64;
+        /// Setting a bit is about this much cheaper than scoring a row.
+        const MAX_LENGTH_RATIO: usize = 16;
         match self {
             Self::Intersection(operands) => {
                 let mut common = SlotSet::default();
@@ -177,16 +177,14 @@ impl<'a> Selector<'a> {
     fn look_up(&self, query: &FieldQuery) -> Selection<'a> {
         let mut lists = Vec::with_capacity(self.runs.len());
         for run in self.runs {
-            let mut end = 0;
             for range in &query.ranges {
-                let start = run.find_term(&range.start, end, end > 0);
-                end = run.find_term(&range.end, start, true);
+                let (start, end) = (run.find_term(&range.start), run.find_term(&range.end));
                 if start < end {
                     lists.push(run.get_slots(start..end));
                 }
             }
             if query.includes_missing {
-                let shapes = run.find_term(&SHAPE_PREFIX, end, false)..run.get_term_count();
+                let shapes = run.find_term(&SHAPE_PREFIX)..run.get_term_count();
                 lists.extend(
                     shapes
                         .filter(|&index| !term::has_field(run.get_term(index), query.field.id))

@@ -39,7 +39,7 @@ pub(super) fn run_round(
     let managed = &indexes.vectors.structure;
     let (structure, calibration, change_count) = match partial {
         Some(partial) => (
-            Structure::Partial(partial),
+            Structure::Partial(partial, 1.0),
             &partial.calibration,
             partial.get_change_count(),
         ),

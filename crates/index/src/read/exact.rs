@@ -6,7 +6,7 @@ use rayon::prelude::*;
 use tidegate_filter::Filter;
 use tidegate_store::TableView;
 
-use super::top_hits::{TopHits, is_match};
+use super::top_hits::TopHits;
 use crate::vector_index::Reranker;
 
 /// The vector bytes that one task scans, about half a millisecond of work.
@@ -68,16 +68,24 @@ pub(crate) fn scan_exactly(input: ScanInput<'_>, hits: &mut TopHits<'_>) {
 }
 
 /// Counts the visible rows of `input`, which has no duplicates, that pass `filter`.
-pub(crate) fn count_matches(input: ScanInput<'_>, table: TableView<'_>, filter: &Filter) -> usize {
+pub(crate) fn count_matches(
+    input: ScanInput<'_>,
+    table: TableView<'_>,
+    filter: Option<&Filter>,
+) -> usize {
     const TASK_LENGTH: usize = 16_384;
-    let count_range = |range: Range<usize>| match input {
-        ScanInput::AllSlots => range
-            .filter(|&slot| is_match(table, slot as u32, filter))
-            .count(),
-        ScanInput::Slots(slots) => slots[range]
-            .iter()
-            .filter(|&&slot| is_match(table, slot, filter))
-            .count(),
+    let count_range = |range: Range<usize>| {
+        let slots = range.map(|index| match input {
+            ScanInput::AllSlots => index as u32,
+            ScanInput::Slots(slots) => slots[index],
+        });
+        match filter {
+            Some(filter) => table
+                .read_rows(slots)
+                .filter(|(_, row)| filter.matches(row.attributes))
+                .count(),
+            None => slots.filter(|&slot| table.is_visible(slot)).count(),
+        }
     };
     match input.get_length(table) {
         length @ ..=TASK_LENGTH => count_range(0..length),

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | none | search the vector index |
 //! | frequently used | search its partial index |
+//! | requires a frequently used equality | search that partial index, and test the candidates |
 //! | matches few rows | score them all |
 //! | matches a small share | search the vector index, which skips rows outside a bitmap |
 //! | matches a large share | search the vector index, and test the attributes of the candidates |
@@ -24,6 +25,8 @@ const MAX_SCAN_ROWS: usize = 16_000;
 const SCAN_ROWS_PER_HIT: usize = 20;
 /// Above this share of matching rows, testing candidates is cheaper than building a bitmap.
 const MAX_BITMAP_FRACTION: f32 = 0.05;
+/// The partial index of one condition is used if the whole filter keeps this share of its rows.
+const MIN_SUPERSET_FRACTION: f32 = 0.1;
 /// The effort is calibrated without a filter and for one `k`. These margins cover other searches.
 const FILTER_EFFORT_MARGIN: f32 = 2.5;
 /// One filter's queries can change quickly from near its rows to far from them.
@@ -35,7 +38,8 @@ const LARGE_K_EFFORT_MARGIN: f32 = 1.5;
 pub(crate) enum Structure<'a> {
     /// The full index, with the rows that may pass the filter and their share of all rows.
     Full(Option<&'a SlotSet>, f32),
-    Partial(&'a PartialIndex),
+    /// A partial index, and the share of its rows that pass the filter.
+    Partial(&'a PartialIndex, f32),
 }
 
 impl Structure<'_> {
@@ -72,7 +76,13 @@ impl Structure<'_> {
                 };
                 indexes.vectors.structure.get_index().search(&query, hits);
             }
-            Self::Partial(index) => index.search(&query, hits),
+            Self::Partial(index, match_fraction) => index.search(
+                &IndexQuery {
+                    match_fraction,
+                    ..query
+                },
+                hits,
+            ),
         }
     }
 }
@@ -102,11 +112,18 @@ impl Planner<'_> {
             return scan_exactly(ScanInput::AllSlots, hits);
         };
         let reader = AttributeReader::new(&indexes.attributes, watermark);
+        let candidates = reader.select(filter);
+        if !has_searched
+            && self.search_superset_index(filter, &reader, &candidates, &tail, hits)
+            && hits.is_full()
+        {
+            return;
+        }
         let planner = Self {
             vectors: self.vectors.filter(|_| !has_searched),
             ..self
         };
-        planner.search_candidates(filter, &reader.select(filter), tail, hits);
+        planner.search_candidates(filter, &candidates, tail, hits);
     }
 
     /// Searches the index that holds exactly the matching rows, and returns whether there is one.
@@ -122,23 +139,46 @@ impl Planner<'_> {
         let Some(partial) = managed.partial_indexes.find_index(filter) else {
             return false;
         };
-        partial.record_search();
-        partial
-            .calibration
-            .offer_query(hits.criteria.query.get_vector());
-        let effort = partial
-            .calibration
-            .get_effort(partial.get_row_count(), false);
-        effort
-            .inspect(|&effort| {
-                Structure::Partial(&partial).search(
-                    indexes,
-                    tail,
-                    effort * PARTIAL_EFFORT_MARGIN,
-                    hits,
-                )
-            })
-            .is_some()
+        search_partial_index(indexes, &partial, 1.0, tail, hits)
+    }
+
+    /// Searches the partial index of the most selective equality that `filter` requires, and returns
+    /// whether there is one. The other conditions, such as a time bound, may differ in each search.
+    fn search_superset_index(
+        self,
+        filter: &Filter,
+        reader: &AttributeReader,
+        candidates: &Candidates<'_>,
+        tail: &[u32],
+        hits: &mut TopHits<'_>,
+    ) -> bool {
+        let Some((indexes, _)) = self.vectors else {
+            return false;
+        };
+        let supersets = filter
+            .iter_required_equalities()
+            .map(|superset| (reader.select(&superset).estimate_fraction(), superset));
+        let Some((superset_fraction, superset)) =
+            supersets.min_by(|left, right| left.0.total_cmp(&right.0))
+        else {
+            return false;
+        };
+        let match_fraction = candidates.estimate_fraction() / superset_fraction;
+        if superset_fraction == 0.0 || match_fraction < MIN_SUPERSET_FRACTION {
+            return false;
+        }
+        let managed = &indexes.vectors.structure;
+        if let Some(partial) = managed.partial_indexes.find_index(&superset) {
+            return search_partial_index(indexes, &partial, match_fraction.min(1.0), tail, hits);
+        }
+        let row_count = hits.criteria.table.get_row_count();
+        managed.record_filter_use(
+            &superset,
+            (superset_fraction * row_count as f32) as usize,
+            row_count,
+            &indexes.attributes,
+        );
+        false
     }
 
     fn search_candidates(
@@ -193,4 +233,31 @@ impl Planner<'_> {
             None => scan_exactly(ScanInput::AllSlots, hits),
         }
     }
+}
+
+/// Searches `partial` unless only an exact scan reaches the recall, and returns whether it did.
+fn search_partial_index(
+    indexes: &CollectionIndexes,
+    partial: &PartialIndex,
+    match_fraction: f32,
+    tail: &[u32],
+    hits: &mut TopHits<'_>,
+) -> bool {
+    partial.record_search();
+    partial
+        .calibration
+        .offer_query(hits.criteria.query.get_vector());
+    let Some(effort) = partial
+        .calibration
+        .get_effort(partial.get_row_count(), false)
+    else {
+        return false;
+    };
+    let margin = if match_fraction < 1.0 {
+        FILTER_EFFORT_MARGIN
+    } else {
+        PARTIAL_EFFORT_MARGIN
+    };
+    Structure::Partial(partial, match_fraction).search(indexes, tail, effort * margin, hits);
+    true
 }

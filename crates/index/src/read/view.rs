@@ -26,6 +26,7 @@ use crate::pipeline::Pipeline;
 const MAX_CHEAP_READ_BYTES: usize = 3 << 20;
 /// The largest product of `k`, effort and dimension for which an index search is as cheap.
 const MAX_CHEAP_SEARCH_SIZE: f32 = 32_768.0;
+const MAX_CHEAP_FILTER_OPERANDS: usize = 32;
 
 /// What a read needs. Its watermark is the lowest among the indexes that it uses.
 #[derive(Clone, Copy, Debug)]
@@ -184,22 +185,17 @@ impl ReadView {
     /// Counts the rows that pass `filter`.
     pub fn count_rows(&self, filter: Option<&Filter>) -> Result<usize> {
         let table = self.get_table()?;
-        let Some(filter) = filter.filter(|filter| !filter.is_empty()) else {
-            return Ok(table.scan_slots().count());
-        };
-        Ok(
-            match self
-                .read_attributes()
-                .and_then(|reader| reader.select(filter).to_slot_set())
-            {
-                Some(slots) => count_matches(
-                    ScanInput::Slots(&slots.iter().collect::<Vec<_>>()),
-                    table,
-                    filter,
-                ),
-                None => count_matches(ScanInput::AllSlots, table, filter),
-            },
-        )
+        let filter = filter.filter(|filter| !filter.is_empty());
+        let candidates =
+            filter.and_then(|filter| self.read_attributes()?.select(filter).to_slot_set());
+        let slots: Option<Vec<u32>> = candidates.map(|slots| slots.iter().collect());
+        Ok(count_matches(
+            slots
+                .as_deref()
+                .map_or(ScanInput::AllSlots, ScanInput::Slots),
+            table,
+            filter,
+        ))
     }
 
     /// Returns whether `query` would take too long for a thread that also serves other requests.
@@ -207,6 +203,12 @@ impl ReadView {
         let Ok(table) = self.get_table() else {
             return false;
         };
+        if query
+            .filter
+            .is_some_and(|filter| filter.count_operands() > MAX_CHEAP_FILTER_OPERANDS)
+        {
+            return true;
+        }
         let dimension = table.get_collection().settings.dimension;
         let is_long_scan = |row_count: usize| {
             row_count.saturating_mul(dimension.max(64) * size_of::<f32>()) > MAX_CHEAP_READ_BYTES

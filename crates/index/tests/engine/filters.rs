@@ -187,6 +187,19 @@ fn a_frequent_filter_gets_a_partial_index_that_follows_writes(kind: IndexKind) {
     fixture.wait_until_indexed();
 
     fixture.assert_recall(&queries, template);
+    let narrower_filter =
+        Filter::parse(r#"{"group": {"$in": [1, 2, 3]}, "number": {"$gt": 6000}}"#).unwrap();
+    fixture.assert_recall(
+        &queries,
+        SearchQuery {
+            filter: Some(&narrower_filter),
+            ..template
+        },
+    );
+    assert_eq!(
+        fixture.engine.get_status().indexes[0].partial_index_count,
+        1
+    );
     let view = fixture.open_view();
     for row in &rows[..3_000] {
         let numbers = search_numbers(
