@@ -1,0 +1,76 @@
+# Recall calibration
+
+## Problem
+
+Recall@10 must be at least 0.95 on unseen data with nothing to tune, in every sample of 1,000 queries.
+No fixed effort does that: the work for one recall differs several times between data sets. Any margin
+is expensive, though. On 3M × 64 rows, the first partitioned index measured 0.972 at effort 2.0 and
+about 0.955 at effort 1, and search is the largest cost of the main job.
+
+## Design
+
+A background round samples queries, finds their true neighbors in one pass over the rows, and searches
+the index at efforts that are 9% apart. It picks the lowest effort at which
+
+    mean − 3 · sd · sqrt(1 / samples + 1 / 1000) ≥ 0.95
+
+Samples accumulate over rounds, so the margin narrows. The pass is a matrix product over blocks of 256
+rows, followed by exact scoring of the rows that may beat a query's bound. Scoring through the same code
+as a search keeps ties and rounding identical.
+
+Rejected without building:
+
+- **A high-effort search as the truth.** It cannot see rows that the index has lost. We estimated it
+  to be only 2 times cheaper for each sample at 64 dimensions, once an exact sample corrects its bias.
+- **A standing set of queries, updated with every insert.** Its cost follows the write rate, about 1.4%
+  of a core for 1,000 queries by arithmetic, and it would never follow a change in the queries.
+
+## What went wrong
+
+1. **The tail made small collections look easy.** A test on unclustered rows got 0.945 while the engine
+   reported 0.9875. The round had run during the load, when much of the collection was in the exactly
+   scanned tail. Misses are now weighted by the share of rows in the main structure, and the effort
+   grows with the square of the growth since the round.
+2. **Partial indexes were calibrated on the wrong queries.** With samples from their own rows and from
+   real queries near those rows, queries from elsewhere got 0.881 and 0.907. Their stored-row sample now
+   comes from the whole collection, and they get a margin of 1.5.
+3. **The first search over efforts could panic.** When a round detected harder data, it discarded all
+   samples, including the ones that it later read. A simulation of 9,000 rounds found it; the unit
+   test had not.
+4. **The first search over efforts converged slowly.** It measured only the level below the current
+   one, so each lower level began with no samples. A round now measures every level whose mean could
+   pass later.
+
+## Choosing the margin
+
+Simulated: each query has a heavy-tailed difficulty (sd of recall 0.10 at a mean of 0.96), 300 runs of 30
+rounds, 5 checks of 1,000 queries after each round. Effort is relative; 1.25 gives 0.961.
+
+With 128 stored rows and 128 real queries a round, where each sample also counts for the other kind:
+
+| Standard errors | Effort, round 1 | Round 4 | Round 30 | Failed checks |
+|---|---|---|---|---|
+| 2.0 | 1.43 | 1.32 | 1.28 | 1.04% |
+| 3.0 | 1.64 | 1.44 | 1.37 | 0.02% |
+| 3.5 | 1.75 | 1.51 | 1.42 | 0.002% |
+
+Sharing the samples was a wrong guess. It fails when real queries are harder than stored rows by too
+little to detect. With 3 standard errors:
+
+| Samples a round | Effort, round 1 | Round 4 | Round 30 | Failed checks | The same, if real queries need 1.7× the effort |
+|---|---|---|---|---|---|
+| 128 + 128, shared | 1.64 | 1.44 | 1.37 | 0.02% | 2.16% |
+| 128 + 128, each with its own margin | 2.15 | 1.62 | 1.40 | 0% | 0.10% |
+| 48 stored without a margin + 224 real | 1.70 | 1.45 | 1.35 | 0.08% | 0.08% |
+| The same, with a prior on the variance (chosen) | 1.74 | 1.45 | 1.35 | 0.06% | 0.07% |
+
+The first four rounds save 17% of all later search work, so a large collection runs them back to back.
+After that, rounds take 1% of a core.
+
+## Before the first round
+
+A collection of up to 32 MiB of vectors is scanned exactly, and gets no round until it has had 224
+searches. That keeps 1,000 small collections from costing 1,000 rounds. A larger one is calibrated each
+time that it doubles during a load, which adds a constant cost per row, and again when the load pauses.
+It searches at effort 4 without any round, and with a margin of 1.5 until real queries have been sampled.
+The result is saved with the index, so a restart does not begin again.
