@@ -1,8 +1,8 @@
 //! Chooses the thread on which an admitted read runs, and sheds reads under overload.
 //!
 //! Handing a read to another thread costs about as much as a search, so cheap reads run on the I/O
-//! thread that received them. That thread keeps a share of its time for its sockets. Excess load
-//! therefore queues in a pool, where its delay is visible, and not in socket buffers.
+//! thread that received them. Once that thread has a backlog, it hands reads to a pool until it
+//! has drained its sockets. Excess load therefore queues where its delay is visible.
 
 mod codel;
 mod pool;
@@ -11,22 +11,34 @@ use std::cell::Cell;
 use std::io;
 use std::time::{Duration, Instant};
 
+use tokio::runtime::Handle;
+
 use self::codel::Codel;
 use self::pool::Pool;
 pub(crate) use self::pool::Shed;
 
-/// The largest share of an I/O thread's time that inline reads take.
-const INLINE_TIME_SHARE: f64 = 0.75;
-/// How far a burst of inline reads may run ahead of [`INLINE_TIME_SHARE`].
-const INLINE_BURST: Duration = Duration::from_millis(3);
+/// An I/O thread that has not run out of work for this long has a backlog.
+const MAX_BUSY_PERIOD: Duration = Duration::from_millis(3);
 const CHEAP_QUEUE_CAPACITY: usize = 8192;
 const EXPENSIVE_QUEUE_CAPACITY: usize = 1024;
 /// A read may queue for this long even if it has used up its timeout in the gate.
 const MIN_QUEUE_TIMEOUT: Duration = Duration::from_millis(100);
 
 thread_local! {
-    /// The time at which this thread's inline reads will be back within their share.
-    static INLINE_BUDGET_RESTORED_AT: Cell<Instant> = Cell::new(Instant::now());
+    /// The park count of this thread's runtime, and the time of the first read at that count.
+    static BUSY_PERIOD: Cell<Option<(u64, Instant)>> = const { Cell::new(None) };
+}
+
+/// Returns for how long the calling thread's single-threaded runtime has had work without a pause.
+fn measure_busy_period(now: Instant) -> Duration {
+    let park_count = Handle::current().metrics().worker_park_count(0);
+    match BUSY_PERIOD.get() {
+        Some((count, started_at)) if count == park_count => now - started_at,
+        _ => {
+            BUSY_PERIOD.set(Some((park_count, now)));
+            Duration::ZERO
+        }
+    }
 }
 
 /// Runs reads inline or on worker threads.
@@ -63,12 +75,8 @@ impl Executor {
         read: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, Shed> {
         let start = Instant::now();
-        let restored_at = INLINE_BUDGET_RESTORED_AT.get().max(start);
-        if !is_expensive && restored_at <= start + INLINE_BURST {
-            let result = read();
-            let charge = start.elapsed().div_f64(INLINE_TIME_SHARE);
-            INLINE_BUDGET_RESTORED_AT.set(restored_at + charge);
-            return Ok(result);
+        if !is_expensive && measure_busy_period(start) < MAX_BUSY_PERIOD {
+            return Ok(read());
         }
         let pool = if is_expensive {
             &self.expensive_pool
@@ -92,5 +100,25 @@ impl Executor {
     /// Returns whether ordinary reads are being shed.
     pub(crate) fn is_overloaded(&self) -> bool {
         self.cheap_pool.is_shedding(Instant::now())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::thread;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn reads_move_to_the_pool_until_the_runtime_has_parked() {
+        let executor = Executor::start(1).unwrap();
+        let deadline = Instant::now() + Duration::from_secs(600);
+        let run = || executor.run(false, deadline, || thread::current().id());
+        let io_thread = Ok(thread::current().id());
+        assert_eq!(run().await, io_thread);
+        thread::sleep(MAX_BUSY_PERIOD);
+        assert_ne!(run().await, io_thread);
+        tokio::time::sleep(Duration::from_millis(50)).await;
+        assert_eq!(run().await, io_thread);
     }
 }
