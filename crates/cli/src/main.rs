@@ -40,6 +40,14 @@ enum Command {
     Status(status::StatusArgs),
     /// Rebuild a collection's vector index online, or change its kind
     Rebuild(rebuild::RebuildArgs),
+    /// Load rows from JSON Lines, Parquet or .npy files
+    Import(tidegate_transfer::ImportArgs),
+    /// Write a collection to a JSON Lines, Parquet or .npy file
+    Export(tidegate_transfer::ExportArgs),
+    /// Save all collections at one watermark to a file
+    Backup(tidegate_transfer::BackupArgs),
+    /// Load a backup into a cluster
+    Restore(tidegate_transfer::RestoreArgs),
     /// Load rows, run the main job against a cluster and check the answers
     Bench(Box<tidegate_bench::BenchArgs>),
     /// Inject faults into a temporary cluster under load and check every promise
@@ -55,6 +63,10 @@ fn main() -> ExitCode {
         Command::Member(command) => run_async(member::run(command)),
         Command::Status(args) => run_async(status::run(args)),
         Command::Rebuild(args) => run_async(rebuild::run(args)),
+        Command::Import(args) => tidegate_transfer::run_import(args).map(|()| ExitCode::SUCCESS),
+        Command::Export(args) => tidegate_transfer::run_export(args).map(|()| ExitCode::SUCCESS),
+        Command::Backup(args) => tidegate_transfer::run_backup(args).map(|()| ExitCode::SUCCESS),
+        Command::Restore(args) => tidegate_transfer::run_restore(args).map(|()| ExitCode::SUCCESS),
         Command::Bench(args) => tidegate_bench::run(*args),
         Command::Check(args) => tidegate_check::run(*args),
     };

@@ -6,6 +6,7 @@
 
 mod config;
 mod counters;
+mod dump;
 mod executor;
 mod forwarding;
 pub mod gate;
@@ -18,4 +19,5 @@ mod writes;
 
 pub use config::NodeConfig;
 pub use counters::NodeMetrics;
+pub use dump::Dump;
 pub use node::Node;

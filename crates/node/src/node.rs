@@ -8,8 +8,10 @@ use std::time::Duration;
 use tidegate_core::{Error, Result, SessionToken, Timestamp};
 use tidegate_log::{LogFaults, Member, ReplicatedLog, format_node_id};
 use tidegate_proto::{Operation, request, response};
+use tokio::sync::Semaphore;
 
 use crate::counters::{Counter, Limiter};
+use crate::dump::MAX_CONCURRENT_DUMPS;
 use crate::executor::Executor;
 use crate::forwarding::Forwarder;
 use crate::gate::Gate;
@@ -27,6 +29,7 @@ pub struct Node {
     pub(crate) executor: Executor,
     pub(crate) forwarder: Forwarder,
     pub(crate) throttled_writes: Limiter,
+    pub(crate) dump_permits: Arc<Semaphore>,
     pub(crate) shed_reads: Counter,
     pub(crate) reads_per_second: AtomicU32,
 }
@@ -42,6 +45,7 @@ impl Node {
                 executor: Executor::start(config.thread_count)?,
                 forwarder: Forwarder::new(&config, replica.log.clone()),
                 throttled_writes: Limiter::new(MAX_THROTTLED_WRITES),
+                dump_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_DUMPS)),
                 shed_reads: Counter::default(),
                 reads_per_second: AtomicU32::new(0),
                 member: config.member,

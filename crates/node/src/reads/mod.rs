@@ -13,6 +13,7 @@ use tidegate_filter::Filter;
 use tidegate_index::{ReadTarget, ReadView};
 use tidegate_proto::{ReadOperation, ReadReceipt};
 
+pub(crate) use self::rows::copy_row;
 use crate::Node;
 use crate::gate::{Admission, Demand};
 

@@ -21,12 +21,16 @@ fn build_row(
 ) -> Result<Row> {
     let vector = if include_vector { row.vector } else { &[] };
     size.add(row.id.len() + size_of_val(vector) + row.attributes.len())?;
-    Ok(Row {
+    Ok(copy_row(tidegate_store::Row { vector, ..row }))
+}
+
+pub(crate) fn copy_row(row: tidegate_store::Row<'_>) -> Row {
+    Row {
         id: row.id.to_owned(),
-        vector: vector.to_vec(),
+        vector: row.vector.to_vec(),
         attributes: row.attributes.to_owned(),
         commit_timestamp: row.commit_timestamp.0,
-    })
+    }
 }
 
 impl LocalRead for GetRequest {

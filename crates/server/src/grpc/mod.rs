@@ -1,6 +1,7 @@
-//! The gRPC interface: unary calls, the `Multiplex` stream, health and reflection.
+//! The gRPC interface: unary calls, the `Multiplex` and `Dump` streams, health and reflection.
 
 mod decode;
+mod dump;
 mod framing;
 mod health;
 mod multiplex;
@@ -32,7 +33,7 @@ use self::framing::{MessageReader, encode_message};
 use self::health::HealthService;
 use self::multiplex::MultiplexStream;
 use crate::endpoint::{Endpoint, start_unary};
-use crate::payload::{PAYLOAD_TIMEOUT, create_timeout_error};
+use crate::payload::{PAYLOAD_TIMEOUT, Payload, create_timeout_error};
 use crate::security::Role;
 use crate::service::Service;
 
@@ -79,6 +80,9 @@ impl GrpcRouter {
             let stream = MultiplexStream::new(service, role, body);
             return ready(create_response(Body::new(stream))).boxed();
         }
+        if method == "Dump" {
+            return dump::serve_dump(service, role, body).boxed();
+        }
         start_unary(method, service, role, body).unwrap_or_else(|| {
             let status = Status::unimplemented(format!("{SERVICE_NAME} has no method {method:?}"));
             ready(status.into_http()).boxed()
@@ -94,12 +98,7 @@ pub(crate) async fn serve_unary<E: Endpoint>(
 ) -> Response {
     let result = async {
         role.authorize(E::KIND.get_role())?;
-        let mut reader = MessageReader::new(body, service.budget.clone(), MAX_REQUEST_BYTES);
-        let message = poll_fn(|context| reader.poll_message(context));
-        let payload = tokio::time::timeout(PAYLOAD_TIMEOUT, message)
-            .await
-            .map_err(|_| create_timeout_error())??
-            .ok_or_else(|| Error::invalid_argument("request body has no gRPC message"))?;
+        let payload = read_unary_payload(&service, body).await?;
         let decode = |bytes: &[u8]| decode_message::<E>(E::MESSAGE_NAME, bytes);
         let encode = |response| encode_message(&response);
         service.execute_payload(role, payload, decode, encode).await
@@ -115,6 +114,15 @@ pub(crate) async fn serve_unary<E: Endpoint>(
         }
         Err(error) => create_error_response(error),
     }
+}
+
+async fn read_unary_payload(service: &Service, body: Body) -> Result<Payload> {
+    let mut reader = MessageReader::new(body, service.budget.clone(), MAX_REQUEST_BYTES);
+    let message = poll_fn(|context| reader.poll_message(context));
+    tokio::time::timeout(PAYLOAD_TIMEOUT, message)
+        .await
+        .map_err(|_| create_timeout_error())??
+        .ok_or_else(|| Error::invalid_argument("request body has no gRPC message"))
 }
 
 pub(crate) fn create_error_response(error: Error) -> Response {

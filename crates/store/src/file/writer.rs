@@ -39,6 +39,7 @@ pub struct FileWriter {
     synced_bytes: u64,
     stream_buffer: Vec<u8>,
     is_cache_retained: bool,
+    sync_interval_bytes: u64,
 }
 
 impl FileWriter {
@@ -58,6 +59,7 @@ impl FileWriter {
             synced_bytes: 0,
             stream_buffer: Vec::new(),
             is_cache_retained: false,
+            sync_interval_bytes: SYNC_INTERVAL_BYTES,
         };
         writer
             .append(&mut [IoSlice::new(&header)])
@@ -68,6 +70,11 @@ impl FileWriter {
     /// Leaves the written pages in the page cache. By default they are evicted once durable.
     pub fn retain_cache(&mut self) {
         self.is_cache_retained = true;
+    }
+
+    /// Synchronizes only in [`commit`](Self::commit), which is faster on a disk without a log.
+    pub fn defer_sync(&mut self) {
+        self.sync_interval_bytes = u64::MAX;
     }
 
     /// Returns the number of bytes in the file so far.
@@ -121,7 +128,7 @@ impl FileWriter {
                 Err(error) => return Err(error),
             }
         }
-        if self.summary.size_bytes - self.synced_bytes >= SYNC_INTERVAL_BYTES {
+        if self.summary.size_bytes - self.synced_bytes >= self.sync_interval_bytes {
             self.sync()?;
         }
         Ok(())

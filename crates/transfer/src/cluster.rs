@@ -1,0 +1,125 @@
+//! The connection to the cluster, with a blocking interface for the threads that handle files.
+
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use tidegate_client::{Client, ClientOptions, ConnectionOptions, CredentialArgs, Route};
+use tidegate_core::CollectionSettings;
+use tidegate_proto::{
+    Collection, Consistency, ListCollectionsRequest, ReadOptions, WriteOperation, WriteResponse,
+};
+use tokio::runtime::Runtime;
+use uuid::Uuid;
+
+const REQUEST_TIMEOUT_MS: u32 = 20_000;
+/// Retries end before their `request_id` leaves the deduplication window.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(90);
+const RETRY_INTERVAL_MS: u32 = 100;
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct ClusterArgs {
+    /// URLs of one or more nodes, separated by commas
+    #[arg(
+        long,
+        env = "TIDEGATE_URL",
+        value_delimiter = ',',
+        default_value = "http://127.0.0.1:7420"
+    )]
+    url: Vec<String>,
+    #[command(flatten)]
+    credentials: CredentialArgs,
+}
+
+pub(crate) struct Cluster {
+    pub client: Client,
+    pub urls: Vec<String>,
+    pub connection_options: ConnectionOptions,
+    pub runtime: Runtime,
+}
+
+impl Cluster {
+    pub fn connect(args: &ClusterArgs) -> Result<Self> {
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(2)
+            .enable_all()
+            .build()?;
+        let connection_options = args.credentials.load_options()?;
+        let options = ClientOptions {
+            connection: connection_options.clone(),
+            ..ClientOptions::default()
+        };
+        let client = runtime.block_on(Client::connect(&args.url, options))?;
+        Ok(Self {
+            client,
+            urls: args.url.clone(),
+            connection_options,
+            runtime,
+        })
+    }
+
+    /// Returns the collections as of every acknowledged write.
+    pub fn list_collections(&self) -> Result<Vec<Collection>> {
+        let request = ListCollectionsRequest {
+            options: Some(create_strong_read_options()),
+        };
+        let response = self.runtime.block_on(retry_until_timeout(|| {
+            self.client.read(request.clone(), &Route::Any)
+        }))?;
+        Ok(response.collections)
+    }
+
+    pub fn write(&self, request: impl WriteOperation + Clone) -> Result<WriteResponse> {
+        Ok(self
+            .runtime
+            .block_on(write_with_retries(self.client.clone(), request))?)
+    }
+}
+
+pub(crate) fn create_strong_read_options() -> ReadOptions {
+    ReadOptions {
+        consistency: Consistency::Strong.into(),
+        timeout_ms: Some(REQUEST_TIMEOUT_MS),
+        ..ReadOptions::default()
+    }
+}
+
+pub(crate) fn parse_settings(collection: &Collection) -> Result<CollectionSettings> {
+    Ok(CollectionSettings {
+        dimension: collection.dimension as usize,
+        metric: collection.metric.parse()?,
+    })
+}
+
+/// All attempts share one `request_id`, so a late copy cannot overwrite a later batch.
+pub(crate) async fn write_with_retries(
+    client: Client,
+    mut request: impl WriteOperation + Clone,
+) -> tidegate_core::Result<WriteResponse> {
+    let options = request.get_options_mut();
+    options.request_id = Uuid::now_v7().to_string();
+    options.timeout_ms = Some(REQUEST_TIMEOUT_MS);
+    retry_until_timeout(move || {
+        let (client, request) = (client.clone(), request.clone());
+        async move { client.write(request, &Route::Any).await }
+    })
+    .await
+}
+
+/// A bulk job outlasts overload and elections, which the client's retry budget does not.
+async fn retry_until_timeout<T, F: Future<Output = tidegate_core::Result<T>>>(
+    send: impl Fn() -> F,
+) -> tidegate_core::Result<T> {
+    let deadline = Instant::now() + RETRY_TIMEOUT;
+    loop {
+        let delay_ms = match send().await {
+            Err(error) if error.code.is_retryable() && Instant::now() < deadline => {
+                error.retry_after_ms
+            }
+            result => return result,
+        };
+        tokio::time::sleep(Duration::from_millis(
+            delay_ms.unwrap_or(RETRY_INTERVAL_MS).into(),
+        ))
+        .await;
+    }
+}

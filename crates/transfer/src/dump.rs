@@ -1,0 +1,138 @@
+//! Receives collections from one node at one watermark.
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use tidegate_client::open_channel;
+use tidegate_core::limits::MAX_REQUEST_BYTES;
+use tidegate_proto::tidegate_client::TidegateClient;
+use tidegate_proto::{DumpHeader, DumpRequest, DumpResponse, convert_status_to_error};
+use tonic::{Status, Streaming};
+
+use crate::cluster::{Cluster, create_strong_read_options};
+
+/// Checks that the messages of a dump hold exactly the rows that its header announces.
+pub(crate) struct DumpValidator {
+    /// The rows still expected for each collection.
+    remaining_counts: Vec<u64>,
+}
+
+impl DumpValidator {
+    pub fn new(header: &DumpHeader) -> Self {
+        Self {
+            remaining_counts: header
+                .collections
+                .iter()
+                .map(|collection| collection.row_count)
+                .collect(),
+        }
+    }
+
+    pub fn check_message(&mut self, message: &DumpResponse) -> Result<()> {
+        let count = self
+            .remaining_counts
+            .get_mut(message.collection_index as usize);
+        let count = count.context("rows belong to a collection that the header does not list")?;
+        *count = count
+            .checked_sub(message.rows.len() as u64)
+            .context("a collection has more rows than announced")?;
+        Ok(())
+    }
+
+    pub fn check_end(&self) -> Result<()> {
+        let missing_count: u64 = self.remaining_counts.iter().sum();
+        ensure!(
+            missing_count == 0,
+            "the last {missing_count} rows are missing"
+        );
+        Ok(())
+    }
+}
+
+pub(crate) fn count_rows(header: &DumpHeader) -> u64 {
+    header
+        .collections
+        .iter()
+        .map(|collection| collection.row_count)
+        .sum()
+}
+
+fn convert_status(status: Status) -> tidegate_core::Error {
+    convert_status_to_error(&status)
+        .unwrap_or_else(|| tidegate_core::Error::unavailable(status.message()))
+}
+
+pub(crate) struct Dump<'a> {
+    pub header: DumpHeader,
+    cluster: &'a Cluster,
+    stream: Streaming<DumpResponse>,
+    validator: DumpValidator,
+}
+
+impl<'a> Dump<'a> {
+    /// Starts a dump that covers every acknowledged write, from the first node that can serve it.
+    /// An empty `collection` selects all.
+    pub fn open(cluster: &'a Cluster, collection: &str) -> Result<Self> {
+        let mut failures = Vec::new();
+        for url in &cluster.urls {
+            match cluster
+                .runtime
+                .block_on(start_stream(cluster, url, collection))
+            {
+                Ok((header, stream)) => {
+                    return Ok(Self {
+                        validator: DumpValidator::new(&header),
+                        header,
+                        cluster,
+                        stream,
+                    });
+                }
+                Err(error) if error.code.is_retryable() => failures.push(format!("{url}: {error}")),
+                Err(error) => return Err(error.into()),
+            }
+        }
+        bail!("no node can send the rows ({})", failures.join("; "))
+    }
+
+    /// Returns the next rows, or `None` once all have arrived.
+    pub fn receive_message(&mut self) -> Result<Option<DumpResponse>> {
+        let message = self.cluster.runtime.block_on(self.stream.message());
+        let message = message.map_err(|status| {
+            anyhow!("the node stopped sending rows: {}", convert_status(status))
+        })?;
+        match &message {
+            Some(message) => self.validator.check_message(message)?,
+            None => self.validator.check_end()?,
+        }
+        Ok(message)
+    }
+}
+
+async fn start_stream(
+    cluster: &Cluster,
+    url: &str,
+    collection: &str,
+) -> tidegate_core::Result<(DumpHeader, Streaming<DumpResponse>)> {
+    let options = Some(create_strong_read_options());
+    let mut request = tonic::Request::new(DumpRequest {
+        collection: collection.to_owned(),
+        options,
+    });
+    if let Some(value) = cluster.connection_options.get_authorization()? {
+        request.metadata_mut().insert("authorization", value);
+    }
+    let channel = open_channel(url, &cluster.connection_options)?;
+    let mut client = TidegateClient::new(channel).max_decoding_message_size(MAX_REQUEST_BYTES);
+    let mut stream = client
+        .dump(request)
+        .await
+        .map_err(convert_status)?
+        .into_inner();
+    let header = stream
+        .message()
+        .await
+        .map_err(convert_status)?
+        .and_then(|message| message.header);
+    Ok((
+        header.ok_or_else(|| tidegate_core::Error::unavailable("the dump has no header"))?,
+        stream,
+    ))
+}

@@ -1,0 +1,188 @@
+//! JSON Lines: one object for each row.
+
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use encoding_rs_io::DecodeReaderBytesBuilder;
+use rayon::prelude::*;
+use tidegate_core::Error;
+use tidegate_core::limits::MAX_REQUEST_BYTES;
+use tidegate_proto::Row;
+
+use super::fields::Record;
+use super::{
+    CHUNK_BYTES, InputArgs, InputRow, Output, Position, RowSink, RowSource, STANDARD_STREAM,
+};
+
+const MAX_LINE_BYTES: usize = MAX_REQUEST_BYTES;
+
+/// Rows that one task formats.
+const ROWS_PER_TASK: usize = 64;
+
+/// A line that is not blank.
+pub(super) struct Line {
+    pub number: u64,
+    /// `None` if the line exceeds the limit.
+    bytes: Option<Vec<u8>>,
+}
+
+impl Line {
+    pub fn parse(&self, args: &InputArgs) -> tidegate_core::Result<Record<'_>> {
+        let bytes = self.bytes.as_deref().ok_or_else(|| {
+            Error::invalid_argument(format!(
+                "the line exceeds the limit of {MAX_LINE_BYTES} bytes; each line must be one JSON object"
+            ))
+        })?;
+        Record::parse(bytes, args)
+    }
+}
+
+/// Reads UTF-8, or UTF-16 with a byte-order mark.
+pub(super) struct LineReader {
+    reader: Box<dyn BufRead>,
+    file_bytes: Option<u64>,
+    read_bytes: u64,
+    line_count: u64,
+}
+
+impl LineReader {
+    pub fn open(path: &Path) -> Result<Self> {
+        let (input, file_bytes): (Box<dyn Read>, _) = if path == Path::new(STANDARD_STREAM) {
+            (Box::new(io::stdin()), None)
+        } else {
+            let file = File::open(path)?;
+            let metadata = file.metadata()?;
+            ensure!(!metadata.is_dir(), "it is a directory");
+            (Box::new(file), metadata.is_file().then_some(metadata.len()))
+        };
+        let decoder = DecodeReaderBytesBuilder::new()
+            .utf8_passthru(true)
+            .strip_bom(true)
+            .build(input);
+        let reader = Box::new(BufReader::with_capacity(256 << 10, decoder));
+        Ok(Self {
+            reader,
+            file_bytes,
+            read_bytes: 0,
+            line_count: 0,
+        })
+    }
+
+    pub fn read_line(&mut self) -> io::Result<Option<Line>> {
+        loop {
+            let mut bytes = Vec::new();
+            let length = self
+                .reader
+                .by_ref()
+                .take(MAX_LINE_BYTES as u64 + 1)
+                .read_until(b'\n', &mut bytes)?;
+            if length == 0 {
+                return Ok(None);
+            }
+            self.read_bytes += length as u64;
+            self.line_count += 1;
+            if length > MAX_LINE_BYTES && !bytes.ends_with(b"\n") {
+                self.read_bytes += self.reader.skip_until(b'\n')? as u64;
+                return Ok(Some(Line {
+                    number: self.line_count,
+                    bytes: None,
+                }));
+            }
+            bytes.truncate(bytes.trim_ascii_end().len());
+            if !bytes.is_empty() {
+                return Ok(Some(Line {
+                    number: self.line_count,
+                    bytes: Some(bytes),
+                }));
+            }
+        }
+    }
+}
+
+pub(super) struct JsonLinesSource {
+    lines: LineReader,
+    args: InputArgs,
+}
+
+impl JsonLinesSource {
+    pub fn open(path: &Path, args: &InputArgs) -> Result<Self> {
+        Ok(Self {
+            lines: LineReader::open(path)?,
+            args: args.clone(),
+        })
+    }
+}
+
+impl RowSource for JsonLinesSource {
+    fn read_rows(&mut self) -> Result<Option<Vec<InputRow>>> {
+        let (mut lines, end) = (Vec::new(), self.lines.read_bytes + CHUNK_BYTES as u64);
+        while self.lines.read_bytes < end
+            && let Some(line) = self.lines.read_line()?
+        {
+            lines.push(line);
+        }
+        let args = &self.args;
+        let parse = |line: &Line| {
+            (
+                Position::Line(line.number),
+                line.parse(args).and_then(|record| record.into_row(args)),
+            )
+        };
+        Ok((!lines.is_empty()).then(|| lines.par_iter().map(parse).collect()))
+    }
+
+    fn get_length(&self) -> Option<u64> {
+        self.lines.file_bytes
+    }
+
+    fn get_position(&self) -> u64 {
+        self.lines.read_bytes
+    }
+}
+
+pub(super) struct JsonLinesSink {
+    output: Output,
+    has_vectors: bool,
+}
+
+impl JsonLinesSink {
+    pub fn new(output: Output, has_vectors: bool) -> Self {
+        Self {
+            output,
+            has_vectors,
+        }
+    }
+}
+
+fn format_rows(rows: &[Row], has_vectors: bool) -> io::Result<Vec<u8>> {
+    let mut text = Vec::new();
+    for row in rows {
+        text.extend(br#"{"id":"#);
+        serde_json::to_writer(&mut text, &row.id)?;
+        if has_vectors {
+            text.extend(br#","vector":"#);
+            serde_json::to_writer(&mut text, &row.vector)?;
+        }
+        writeln!(text, r#","attributes":{}}}"#, row.attributes)?;
+    }
+    Ok(text)
+}
+
+impl RowSink for JsonLinesSink {
+    fn write_rows(&mut self, rows: &[Row]) -> Result<()> {
+        let has_vectors = self.has_vectors;
+        let texts: io::Result<Vec<_>> = rows
+            .par_chunks(ROWS_PER_TASK)
+            .map(|rows| format_rows(rows, has_vectors))
+            .collect();
+        let mut writer = self.output.create_writer()?;
+        texts?.iter().try_for_each(|text| writer.write_all(text))?;
+        Ok(writer.flush()?)
+    }
+
+    fn finish(self: Box<Self>) -> Result<Vec<PathBuf>> {
+        Ok(vec![self.output.commit()?])
+    }
+}

@@ -1,0 +1,229 @@
+//! Apache Parquet. Every column but the vector is encoded as JSON, so that the same rules apply as
+//! to JSON Lines.
+
+use std::fs::File;
+use std::io::{BufWriter, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail};
+use arrow_array::cast::AsArray;
+use arrow_array::types::Float32Type;
+use arrow_array::{Array, FixedSizeListArray, Float32Array, RecordBatch, StringArray};
+use arrow_json::LineDelimitedWriter;
+use arrow_schema::{DataType, Field, FieldRef, Schema, SchemaRef};
+use parquet::arrow::ArrowWriter;
+use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder};
+use parquet::basic::Compression;
+use parquet::file::properties::{EnabledStatistics, WriterProperties};
+use rayon::prelude::*;
+use tidegate_core::Error;
+use tidegate_core::validation::quote;
+use tidegate_proto::Row;
+
+use super::fields::Record;
+use super::{InputArgs, InputRow, Output, Position, RowSink, RowSource};
+
+const BATCH_ROWS: usize = 2048;
+const ROW_GROUP_BYTES: usize = 64 << 20;
+
+/// pandas stores an unnamed index in columns with this prefix.
+const PANDAS_INDEX_PREFIX: &str = "__index_level_";
+
+fn create_component_field(is_nullable: bool) -> FieldRef {
+    Arc::new(Field::new_list_field(DataType::Float32, is_nullable))
+}
+
+pub(super) struct ParquetSource {
+    reader: ParquetRecordBatchReader,
+    vector_column: usize,
+    other_columns: Vec<usize>,
+    row_count: u64,
+    next_index: u64,
+    args: InputArgs,
+}
+
+fn find_column(schema: &Schema, name: &str, flag: &str) -> Result<usize> {
+    schema.index_of(name).ok().with_context(|| {
+        let names: Vec<_> = schema
+            .fields()
+            .iter()
+            .take(20)
+            .map(|field| quote(field.name()))
+            .collect();
+        format!(
+            "it has no column {}; name one of {} with {flag}",
+            quote(name),
+            names.join(", ")
+        )
+    })
+}
+
+impl ParquetSource {
+    pub fn open(path: &Path, args: &InputArgs) -> Result<Self> {
+        let builder = ParquetRecordBatchReaderBuilder::try_new(File::open(path)?)?;
+        let schema = builder.schema();
+        let id_column = find_column(schema, &args.id_field, "--id-field")?;
+        let vector_column = find_column(schema, &args.vector_field, "--vector-field")?;
+        match schema.field(vector_column).data_type() {
+            DataType::List(item) | DataType::LargeList(item) | DataType::FixedSizeList(item, _)
+                if item.data_type().is_numeric() => {}
+            other => bail!(
+                "column {} must be a list of numbers, got {other}",
+                quote(&args.vector_field)
+            ),
+        }
+        let is_kept = |&index: &usize| {
+            index == id_column
+                || (index != vector_column
+                    && !schema.field(index).name().starts_with(PANDAS_INDEX_PREFIX))
+        };
+        Ok(Self {
+            vector_column,
+            other_columns: (0..schema.fields().len()).filter(is_kept).collect(),
+            row_count: builder.metadata().file_metadata().num_rows().max(0) as u64,
+            next_index: 0,
+            args: args.clone(),
+            reader: builder.with_batch_size(BATCH_ROWS).build()?,
+        })
+    }
+}
+
+impl RowSource for ParquetSource {
+    fn read_rows(&mut self) -> Result<Option<Vec<InputRow>>> {
+        let first_index = self.next_index;
+        let describe_position = || format!("after row index {first_index}");
+        let Some(batch) = self
+            .reader
+            .next()
+            .transpose()
+            .with_context(describe_position)?
+        else {
+            return Ok(None);
+        };
+        self.next_index += batch.num_rows() as u64;
+        let vector_type = DataType::LargeList(create_component_field(true));
+        let vectors = arrow_cast::cast(batch.column(self.vector_column), &vector_type)?;
+        let vectors = vectors.as_list::<i64>();
+        let components = vectors.values().as_primitive::<Float32Type>();
+        let mut writer = LineDelimitedWriter::new(Vec::new());
+        writer
+            .write(&batch.project(&self.other_columns)?)
+            .with_context(describe_position)?;
+        writer.finish()?;
+        let text = writer.into_inner();
+        let lines: Vec<_> = text
+            .split(|&byte| byte == b'\n')
+            .take(batch.num_rows())
+            .collect();
+        let args = &self.args;
+        let create_row = |index: usize, line: &[u8]| {
+            let mut record = Record::parse(line, args)?;
+            if vectors.is_valid(index) {
+                let range =
+                    vectors.offsets()[index] as usize..vectors.offsets()[index + 1] as usize;
+                if components.null_count() > 0
+                    && let Some(offset) = range.clone().position(|index| components.is_null(index))
+                {
+                    return Err(Error::invalid_argument(format!(
+                        "{}[{offset}] is null",
+                        args.vector_field
+                    )));
+                }
+                record.vector = Some(components.values()[range].to_vec());
+            }
+            record.into_row(args)
+        };
+        let rows = lines.into_par_iter().enumerate();
+        Ok(Some(
+            rows.map(|(index, line)| {
+                (
+                    Position::RowIndex(first_index + index as u64),
+                    create_row(index, line),
+                )
+            })
+            .collect(),
+        ))
+    }
+
+    fn get_length(&self) -> Option<u64> {
+        Some(self.row_count)
+    }
+
+    fn get_position(&self) -> u64 {
+        self.next_index
+    }
+}
+
+pub(super) struct ParquetSink {
+    output: Output,
+    writer: ArrowWriter<BufWriter<Box<dyn Write + Send>>>,
+    schema: SchemaRef,
+    dimension: i32,
+}
+
+impl ParquetSink {
+    pub fn new(output: Output, dimension: i32) -> Result<Self> {
+        let schema = Arc::new(Schema::new(vec![
+            Field::new("id", DataType::Utf8, false),
+            Field::new(
+                "vector",
+                DataType::FixedSizeList(create_component_field(false), dimension),
+                false,
+            ),
+            Field::new("attributes", DataType::Utf8, false),
+        ]));
+        // Ids and vector components rarely repeat, and no query prunes by them.
+        let properties = WriterProperties::builder()
+            .set_compression(Compression::SNAPPY)
+            .set_dictionary_enabled(false)
+            .set_statistics_enabled(EnabledStatistics::None)
+            .set_max_row_group_bytes(Some(ROW_GROUP_BYTES))
+            .build();
+        let writer = ArrowWriter::try_new(
+            output.create_writer()?,
+            Arc::clone(&schema),
+            Some(properties),
+        )?;
+        Ok(Self {
+            output,
+            writer,
+            schema,
+            dimension,
+        })
+    }
+}
+
+impl RowSink for ParquetSink {
+    fn write_rows(&mut self, rows: &[Row]) -> Result<()> {
+        let components = rows
+            .iter()
+            .map(|row| &row.vector[..])
+            .collect::<Vec<_>>()
+            .concat();
+        let components = Arc::new(Float32Array::from(components));
+        let batch = RecordBatch::try_new(
+            Arc::clone(&self.schema),
+            vec![
+                Arc::new(StringArray::from_iter_values(
+                    rows.iter().map(|row| &row.id),
+                )),
+                Arc::new(FixedSizeListArray::try_new(
+                    create_component_field(false),
+                    self.dimension,
+                    components,
+                    None,
+                )?),
+                Arc::new(StringArray::from_iter_values(
+                    rows.iter().map(|row| &row.attributes),
+                )),
+            ],
+        )?;
+        Ok(self.writer.write(&batch)?)
+    }
+
+    fn finish(self: Box<Self>) -> Result<Vec<PathBuf>> {
+        self.writer.into_inner()?.flush()?;
+        Ok(vec![self.output.commit()?])
+    }
+}

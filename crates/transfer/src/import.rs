@@ -1,0 +1,225 @@
+//! `tidegate import`.
+
+use std::path::PathBuf;
+use std::time::Instant;
+
+use anyhow::{Context, Result, bail, ensure};
+use tidegate_core::validation::{quote, validate_collection_name, validate_vector_for_collection};
+use tidegate_core::{CollectionSettings, Metric};
+use tidegate_proto::{CreateCollectionRequest, Upsert};
+
+use crate::cluster::{Cluster, ClusterArgs, parse_settings};
+use crate::formats::{Format, InputArgs, RowSource, open_source};
+use crate::progress::{create_progress_bar, report_progress};
+use crate::upload::Uploader;
+
+/// The arguments of `tidegate import`.
+#[derive(Debug, clap::Args)]
+pub struct ImportArgs {
+    /// The files to read in order, or - for JSON Lines on standard input
+    #[arg(required = true)]
+    files: Vec<PathBuf>,
+    /// The collection. If it does not exist, it is created with the dimension of the first row
+    #[arg(long, value_name = "NAME", required_unless_present = "dry_run")]
+    collection: Option<String>,
+    /// The metric of a new collection: cosine, dot or l2 [default: cosine]
+    #[arg(long)]
+    metric: Option<Metric>,
+    /// Report each invalid row and continue, instead of stopping at the first
+    #[arg(long)]
+    skip_invalid: bool,
+    /// Only check the rows, without contacting a cluster
+    #[arg(long)]
+    dry_run: bool,
+    /// The file format [default: by the file's extension]
+    #[arg(long)]
+    format: Option<Format>,
+    #[command(flatten)]
+    input: InputArgs,
+    #[command(flatten)]
+    cluster: ClusterArgs,
+}
+
+/// The state of an import across its files.
+struct Importer<'a> {
+    args: &'a ImportArgs,
+    /// Absent in a dry run.
+    cluster: Option<(&'a Cluster, Uploader<'a>)>,
+    /// Absent until the first valid row, if the collection is new.
+    settings: Option<CollectionSettings>,
+    row_count: u64,
+    skipped_count: u64,
+}
+
+impl Importer<'_> {
+    fn get_settings_for(&self, row: &Upsert) -> CollectionSettings {
+        let metric = self.args.metric.unwrap_or(Metric::Cosine);
+        self.settings.unwrap_or(CollectionSettings {
+            dimension: row.vector.len(),
+            metric,
+        })
+    }
+
+    /// Returns the description of the invalid row that stopped the import, if any.
+    fn import_file(
+        &mut self,
+        path: &std::path::Path,
+        mut source: Box<dyn RowSource>,
+    ) -> Result<Option<String>> {
+        let progress = create_progress_bar(source.get_length());
+        while let Some(rows) = source
+            .read_rows()
+            .with_context(|| format!("cannot read {}", path.display()))?
+        {
+            for (position, row) in rows {
+                let row = row.and_then(|row| {
+                    validate_vector_for_collection(
+                        "vector",
+                        row.vector.iter().copied(),
+                        self.get_settings_for(&row),
+                    )?;
+                    Ok(row)
+                });
+                match row {
+                    Ok(row) => self.import_row(row)?,
+                    Err(error) => {
+                        let description =
+                            format!("{}, {position}: {}", path.display(), error.message);
+                        if !self.args.skip_invalid {
+                            return Ok(Some(description));
+                        }
+                        self.skipped_count += 1;
+                        progress.suspend(|| eprintln!("skipped {description}"));
+                    }
+                }
+            }
+            report_progress(&progress, source.get_position(), self.row_count);
+        }
+        Ok(None)
+    }
+
+    fn import_row(&mut self, row: Upsert) -> Result<()> {
+        let settings = self.get_settings_for(&row);
+        let is_first_row = self.settings.replace(settings).is_none();
+        self.row_count += 1;
+        let Some((cluster, uploader)) = &mut self.cluster else {
+            return Ok(());
+        };
+        if is_first_row {
+            cluster.write(CreateCollectionRequest {
+                collection: self.args.collection.clone().unwrap_or_default(),
+                dimension: settings.dimension as u32,
+                metric: settings.metric.to_string(),
+                ..CreateCollectionRequest::default()
+            })?;
+        }
+        uploader.push(row)
+    }
+}
+
+/// Returns the settings of the collection `name` if it exists.
+fn find_settings(
+    cluster: &Cluster,
+    name: &str,
+    metric: Option<Metric>,
+) -> Result<Option<CollectionSettings>> {
+    validate_collection_name(name)?;
+    let Some(collection) = cluster
+        .list_collections()?
+        .into_iter()
+        .find(|collection| collection.name == name)
+    else {
+        return Ok(None);
+    };
+    let settings = parse_settings(&collection)?;
+    if let Some(metric) = metric.filter(|&metric| metric != settings.metric) {
+        bail!(
+            "--metric is {metric}, but collection {} exists with metric {}",
+            quote(name),
+            settings.metric
+        );
+    }
+    Ok(Some(settings))
+}
+
+/// Upserts the rows of the files into one collection. Of rows with the same id, the last one wins.
+pub fn run_import(args: ImportArgs) -> Result<()> {
+    let start = Instant::now();
+    ensure!(
+        args.files.len() == 1 || args.input.metadata.is_none(),
+        "--metadata applies to one file, got {}",
+        args.files.len()
+    );
+    let open_file = |path: &PathBuf, first_row_number: u64| {
+        let format = Format::resolve(args.format, path)?;
+        open_source(format, path, &args.input, first_row_number)
+            .with_context(|| format!("cannot read {}", path.display()))
+    };
+    // A missing file or column is found before any row is written. A pipe can be read only once.
+    for path in args
+        .files
+        .iter()
+        .filter(|path| path.metadata().map_or(true, |metadata| metadata.is_file()))
+    {
+        open_file(path, 0)?;
+    }
+
+    let name = args.collection.as_deref().unwrap_or_default();
+    let cluster = (!args.dry_run)
+        .then(|| Cluster::connect(&args.cluster))
+        .transpose()?;
+    let mut importer = Importer {
+        args: &args,
+        settings: cluster.as_ref().map_or(Ok(None), |cluster| {
+            find_settings(cluster, name, args.metric)
+        })?,
+        cluster: cluster
+            .as_ref()
+            .map(|cluster| (cluster, Uploader::new(cluster, name))),
+        row_count: 0,
+        skipped_count: 0,
+    };
+    let mut result = Ok(None);
+    for path in &args.files {
+        let source = open_file(path, importer.row_count + importer.skipped_count);
+        result = source.and_then(|source| importer.import_file(path, source));
+        if !matches!(result, Ok(None)) {
+            break;
+        }
+    }
+    let Importer {
+        cluster,
+        row_count,
+        skipped_count,
+        ..
+    } = importer;
+    let verb = if args.dry_run { "checked" } else { "imported" };
+    let invalid_row = result
+        .and_then(|invalid_row| {
+            cluster
+                .map_or(Ok(()), |(_, uploader)| uploader.finish())
+                .map(|()| invalid_row)
+        })
+        .with_context(|| {
+            format!("stopped after reading {row_count} rows; repeating the import is safe")
+        })?;
+    if let Some(description) = invalid_row {
+        bail!(
+            "{description}\n{verb} the {row_count} rows before it; correct the row and repeat the command, or pass --skip-invalid"
+        );
+    }
+    ensure!(
+        row_count > 0 || skipped_count == 0,
+        "all {skipped_count} rows are invalid"
+    );
+    let skipped = if args.skip_invalid {
+        format!(", skipped {skipped_count}")
+    } else {
+        String::new()
+    };
+    eprintln!(
+        "{verb} {row_count} rows{skipped} in {:.1?}",
+        start.elapsed()
+    );
+    Ok(())
+}

@@ -1,0 +1,18 @@
+//! Moves rows between files and a running cluster: `import`, `export`, `backup` and `restore`.
+//!
+//! All four commands stream, so their memory does not grow with the input. They use only the public
+//! API: rows leave through the `Dump` call, at one watermark, and arrive through ordinary writes.
+//! An output file appears only once it is complete.
+
+mod backup;
+mod cluster;
+mod dump;
+mod export;
+mod formats;
+mod import;
+mod progress;
+mod upload;
+
+pub use backup::{BackupArgs, RestoreArgs, run_backup, run_restore};
+pub use export::{ExportArgs, run_export};
+pub use import::{ImportArgs, run_import};
