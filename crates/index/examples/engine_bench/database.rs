@@ -90,8 +90,6 @@ impl Database {
         }
         database.wait_until_searchable();
         let rate = arguments.rows as f64 / start_time.elapsed().as_secs_f64();
-        // Lets the calibration and the checkpoint of the load finish.
-        std::thread::sleep(Duration::from_secs(5));
         let status = database.engine.get_status();
         let get_row_bytes = |kind: usize| {
             status
@@ -104,10 +102,9 @@ impl Database {
                 / arguments.rows
         };
         println!(
-            "Loaded {rate:.0} searchable rows/s. Bytes a row: {} vector index, {} attribute index. Effort {:?}.\n",
+            "Loaded {rate:.0} searchable rows/s. Bytes a row: {} vector index, {} attribute index.\n",
             get_row_bytes(0),
-            get_row_bytes(1),
-            status.indexes[0].search_effort
+            get_row_bytes(1)
         );
         database
     }

@@ -56,6 +56,7 @@ struct Arguments {
 fn main() {
     let arguments = Arguments::parse();
     let mut database = Database::load(&arguments);
+    reads::warm_up(&database);
     for workload in &arguments.workloads {
         match workload {
             Workload::Filters => reads::measure_filters(&database),

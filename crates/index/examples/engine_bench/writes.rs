@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use rand::prelude::*;
 use tidegate_core::RowKey;
-use tidegate_index::SearchQuery;
+use tidegate_index::{IndexStatus, SearchQuery};
 
 use crate::database::Database;
 
@@ -50,7 +50,7 @@ fn read_thread_seconds() -> BTreeMap<String, f64> {
 
 /// Applies 22 overwrites and runs 12 searches each millisecond, about one replica's share.
 pub fn measure_churn(database: &mut Database) {
-    const MILLISECONDS: u64 = 60_000;
+    const MILLISECONDS: u64 = 20_000;
     let commands = generate_overwrites(database, 100, 22 * MILLISECONDS);
     let queries = database.generate_queries(101, 12 * MILLISECONDS);
     let mut queries = queries.values.chunks_exact(queries.dimension).zip(0..);
@@ -98,10 +98,13 @@ pub fn measure_churn(database: &mut Database) {
             (total - start_seconds[name]) / seconds
         );
     }
-    let status = database.engine.get_status();
+    let IndexStatus {
+        search_effort,
+        sampled_recall,
+        ..
+    } = database.engine.get_status().indexes[0];
     println!(
-        "\n{seconds:.1} s. {:?}\n{:?}\n",
-        status.indexes[0], status.indexes[1]
+        "\n{seconds:.1} s at effort {search_effort:.2?} and sampled recall {sampled_recall:.3?}.\n"
     );
 }
 

@@ -20,15 +20,16 @@ use crate::partial::PartialIndex;
 use crate::slot_set::SlotSet;
 use crate::vector_index::{IndexQuery, Reranker};
 
-/// Up to this many matching rows, plus [`SCAN_ROWS_PER_HIT`] times `k`, are scored exactly.
-const MAX_SCAN_ROWS: usize = 16_000;
+/// Up to this many matching rows for each square root of the row count, plus [`SCAN_ROWS_PER_HIT`]
+/// times `k`, are scored exactly. The index needs more work the smaller their share is.
+const SCAN_ROWS_FACTOR: usize = 24;
 const SCAN_ROWS_PER_HIT: usize = 20;
 /// Above this share of matching rows, testing candidates is cheaper than building a bitmap.
 const MAX_BITMAP_FRACTION: f32 = 0.05;
 /// The partial index of one condition is used if the whole filter keeps this share of its rows.
 const MIN_SUPERSET_FRACTION: f32 = 0.1;
 /// The effort is calibrated without a filter and for one `k`. These margins cover other searches.
-const FILTER_EFFORT_MARGIN: f32 = 2.5;
+const FILTER_EFFORT_MARGIN: f32 = 1.75;
 /// One filter's queries can change quickly from near its rows to far from them.
 const PARTIAL_EFFORT_MARGIN: f32 = 1.5;
 const LARGE_K_EFFORT_MARGIN: f32 = 1.5;
@@ -189,7 +190,8 @@ impl Planner<'_> {
         hits: &mut TopHits<'_>,
     ) {
         let row_count = hits.criteria.table.get_row_count().max(1);
-        let max_scan_rows = MAX_SCAN_ROWS + SCAN_ROWS_PER_HIT * hits.criteria.k;
+        let max_scan_rows =
+            SCAN_ROWS_FACTOR * row_count.isqrt() + SCAN_ROWS_PER_HIT * hits.criteria.k;
         let is_list_short = candidates.get_max_count() <= max_scan_rows;
         let estimated_fraction = candidates.estimate_fraction();
         let allowed_slots = (!is_list_short && estimated_fraction <= MAX_BITMAP_FRACTION)

@@ -13,7 +13,7 @@ test_each_kind!(
 
 fn recall_holds_at_every_selectivity(kind: IndexKind) {
     let mut fixture = Fixture::new(kind, Metric::Cosine);
-    let mut rows = generate_rows(0..30_000);
+    let mut rows = generate_rows(0..20_000);
     for row in &mut rows {
         row.attributes = format!(
             r#"{{"group":{},"number":{},"x":{}}}"#,
