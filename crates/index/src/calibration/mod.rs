@@ -268,11 +268,13 @@ fn list_due_indexes(engine: &EngineState) -> Vec<(Urgency, Arc<str>, Option<Arc<
             continue;
         };
         let managed = &indexes.vectors.structure;
-        let urgency = managed.calibration.find_urgency(
-            table.get_row_count(),
-            managed.get_change_count(),
-            size,
-        );
+        let indexed_row_count = table
+            .get_row_count()
+            .saturating_sub(indexes.vectors.get_backlog_row_count());
+        let urgency =
+            managed
+                .calibration
+                .find_urgency(indexed_row_count, managed.get_change_count(), size);
         due_indexes.extend(urgency.map(|urgency| (urgency, Arc::clone(&indexes.name), None)));
         managed
             .partial_indexes

@@ -64,7 +64,7 @@ impl Backlog {
     pub fn get_watermark(&self, available: Timestamp) -> Timestamp {
         let floor = self.get_floor();
         let watermark = self.get_timestamp_before(self.tail_limit).min(available);
-        if watermark >= floor {
+        if floor != Timestamp::MAX && watermark >= floor {
             watermark
         } else {
             Timestamp::ZERO
@@ -136,6 +136,8 @@ mod tests {
         assert_eq!(backlog.get_watermark(Timestamp(40)), Timestamp(40));
         assert_eq!(backlog.copy_tail(Timestamp(40)), [2, 3, 5]);
 
+        backlog.set_floor(Timestamp::MAX);
+        assert_eq!(backlog.get_watermark(Timestamp::MAX), Timestamp::ZERO);
         backlog.set_floor(Timestamp(41));
         assert_eq!(backlog.get_watermark(Timestamp(40)), Timestamp::ZERO);
     }

@@ -21,7 +21,10 @@ fn create_loaded_fixture(kind: IndexKind, rows: &[TestRow]) -> Fixture {
 /// Searches for a deleted row from the start on, then checks that exactly `rows` are served.
 fn assert_recovery(fixture: &Fixture, rows: &[TestRow], deleted_row: &TestRow) {
     wait_until("the engine is ready", || {
-        let view = fixture.engine.open_view(SEARCH, Timestamp::ZERO).ok()?;
+        let is_ready = fixture.engine.is_ready();
+        let view = fixture.engine.open_view(SEARCH, Timestamp::ZERO);
+        assert!(view.is_ok() || !is_ready, "a ready engine refused a search");
+        let view = view.ok()?;
         assert!(
             !search_numbers(&view, &build_query(&deleted_row.vector, 10))
                 .contains(&deleted_row.number)
@@ -30,7 +33,7 @@ fn assert_recovery(fixture: &Fixture, rows: &[TestRow], deleted_row: &TestRow) {
             search_numbers(&view, &build_query(&rows[0].vector, 1)),
             [rows[0].number]
         );
-        fixture.engine.is_ready().then_some(())
+        is_ready.then_some(())
     });
     fixture.wait_until_indexed();
     fixture.assert_rows_are_found(rows);
