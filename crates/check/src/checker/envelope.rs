@@ -18,6 +18,13 @@ pub(super) fn check_envelopes(
     report: &mut Report,
 ) {
     for operation in &history.operations {
+        if !operation.unnamed_own_keys.is_empty() {
+            report.reject(
+                Promise::OwnWrite,
+                operation,
+                "the returned token omits own rows".into(),
+            );
+        }
         match &operation.exchange {
             Exchange::Write {
                 mutation, result, ..

@@ -70,6 +70,8 @@ pub struct Operation {
     pub sent_token: Option<Timestamp>,
     /// The timestamp in the token that was returned.
     pub returned_token: Option<Timestamp>,
+    /// The rows that P8 requires the returned token to name, and that it does not name.
+    pub unnamed_own_keys: Vec<Key>,
     /// The request and the response.
     pub exchange: Exchange,
 }

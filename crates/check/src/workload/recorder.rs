@@ -168,7 +168,7 @@ impl Recorder {
         if let (Ok(commit), Some(state), Mutation::Rows(changes)) =
             (&result, &mut attempt.returned, mutation)
         {
-            let keys = changes.upserts.iter().map(|&(key, _)| key).collect();
+            let keys = changes.iterate_versions().map(|(key, _)| key).collect();
             state.record_upsert(*commit, caller.collection, keys);
         }
         let operation =
@@ -266,6 +266,7 @@ impl Recorder {
             collection: caller.collection,
             sent_token: None,
             returned_token: None,
+            unnamed_own_keys: Vec::new(),
             exchange,
         }
     }
@@ -290,6 +291,9 @@ impl Recorder {
             start_us: attempt.start_us,
             sent_token: get_timestamp(&attempt.sent),
             returned_token: returned.and_then(get_timestamp),
+            unnamed_own_keys: returned
+                .map(SessionState::list_unnamed_keys)
+                .unwrap_or_default(),
             ..self.create_operation(caller, route, exchange)
         }
     }

@@ -3,10 +3,10 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use tidegate_core::SessionToken;
+use tidegate_core::{RowKey, SessionToken};
 
 use crate::history::Timestamp;
-use crate::rows::Key;
+use crate::rows::{Key, format_id};
 
 const MAX_OWN_ROWS: usize = 16;
 /// Just inside the promised 2 s, so that rounding at the boundary is not judged.
@@ -36,7 +36,7 @@ impl SessionState {
         }
     }
 
-    /// Notes an acknowledged write that upserted `keys`.
+    /// Notes an acknowledged write that upserted or updated `keys`.
     pub(super) fn record_upsert(&mut self, commit: Timestamp, collection: u8, keys: Vec<Key>) {
         if !keys.is_empty() {
             self.upserts.push(OwnUpsert {
@@ -78,19 +78,35 @@ impl SessionState {
         });
     }
 
-    /// Returns the keys in `collection` that the token must name.
+    /// Returns the writes whose rows the token must name.
     ///
     /// P8 does not say which rows of a write are named if only some fit, so none of them is required.
-    pub(super) fn list_own_keys(&self, collection: u8) -> Vec<Key> {
+    fn iterate_named_upserts(&self) -> impl Iterator<Item = &OwnUpsert> {
         let mut row_count = 0;
-        self.upserts
-            .iter()
-            .take_while(|upsert| {
-                row_count += upsert.keys.len();
-                row_count <= MAX_OWN_ROWS
-            })
-            .filter(|upsert| upsert.collection == collection)
+        self.upserts.iter().take_while(move |upsert| {
+            row_count += upsert.keys.len();
+            row_count <= MAX_OWN_ROWS
+        })
+    }
+
+    /// Returns the keys in `collection` that the token must name.
+    pub(super) fn list_own_keys(&self, collection: u8) -> Vec<Key> {
+        let upserts = self
+            .iterate_named_upserts()
+            .filter(|upsert| upsert.collection == collection);
+        upserts
             .flat_map(|upsert| upsert.keys.iter().copied())
+            .collect()
+    }
+
+    /// Returns the keys that the token must name and does not.
+    pub(super) fn list_unnamed_keys(&self) -> Vec<Key> {
+        let named = Vec::from_iter(self.token.iter().flat_map(SessionToken::iter_own_rows));
+        let required = self
+            .iterate_named_upserts()
+            .flat_map(|upsert| upsert.keys.iter().copied());
+        required
+            .filter(|&key| !named.contains(&RowKey::from_id(&format_id(key))))
             .collect()
     }
 }

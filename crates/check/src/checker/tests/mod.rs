@@ -50,6 +50,7 @@ impl Scenario {
             collection: 0,
             sent_token: None,
             returned_token,
+            unnamed_own_keys: Vec::new(),
             exchange,
         });
         self.0.operations.last_mut().unwrap()

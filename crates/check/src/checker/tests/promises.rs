@@ -204,6 +204,9 @@ fn rejects_p7_partly_applied_write_of_unknown_outcome() {
 #[test]
 fn rejects_p8_missed_own_row() {
     assert_rejected(Promise::OwnWrite, |scenario| {
+        scenario.add_get(1, DELETED, None).unnamed_own_keys = vec![0];
+    });
+    assert_rejected(Promise::OwnWrite, |scenario| {
         let search = Search {
             own_keys: vec![0],
             ..build_search(100, 3)
