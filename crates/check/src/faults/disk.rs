@@ -1,5 +1,6 @@
-//! Damage to a node's data directory. Nothing here depends on the layout of the directory.
+//! Damage to a node's data directory.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::os::unix::fs::FileExt;
@@ -7,7 +8,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use rand::Rng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
+
+/// The prefix of directories that a node has set aside and never reads again.
+const QUARANTINE_PREFIX: &str = "corrupt-";
 
 /// Returns the regular files below `directory`, sorted.
 pub fn list_files(directory: &Path) -> Result<Vec<PathBuf>> {
@@ -57,13 +61,26 @@ pub enum FileDamage {
 
 /// Damages a random file below `directory` and describes what it did.
 pub fn damage_file(directory: &Path, damage: FileDamage, rng: &mut impl Rng) -> Result<String> {
-    let mut candidates = Vec::new();
+    // The kind of file is drawn first, so that a numerous kind does not take all the damage.
+    let mut by_extension = BTreeMap::<_, Vec<_>>::new();
     for path in list_files(directory)? {
+        if path
+            .strip_prefix(directory)?
+            .to_string_lossy()
+            .starts_with(QUARANTINE_PREFIX)
+        {
+            continue;
+        }
         // Trailing zeros are usually preallocated space, where damage would test nothing.
         if let Some(last_offset) = fs::read(&path)?.iter().rposition(|&byte| byte != 0) {
-            candidates.push((path, last_offset as u64));
+            let extension = path.extension().map(ToOwned::to_owned);
+            by_extension
+                .entry(extension)
+                .or_default()
+                .push((path, last_offset as u64));
         }
     }
+    let candidates = by_extension.into_values().choose(rng).unwrap_or_default();
     let Some((path, last_offset)) = candidates.choose(rng) else {
         return Ok("no file".into());
     };
