@@ -15,7 +15,7 @@ use crate::catalog::{Catalog, CatalogEntry};
 use crate::checkpoint::VectorMoves;
 use crate::deduplication::{DeduplicationWindow, Outcome, RequestId};
 use crate::pins::PinRegistry;
-use crate::table::{PREFETCH_GROUP_SIZE, TableWriter, prefetch_rows};
+use crate::table::{PREFETCH_GROUP_SIZE, TableWriter, has_external_vectors, prefetch_rows};
 use crate::write::{WritePlan, iterate_ids};
 use crate::{ChangeBatch, Collection};
 
@@ -66,6 +66,8 @@ pub(crate) struct BatchEffects {
     pub catalogs: Vec<(Timestamp, Arc<Catalog>)>,
     /// The work beyond that which the commands' size suggests, as a number of bytes.
     pub derived_bytes: usize,
+    /// The size of the new vectors that stay on the heap until a checkpoint has written them.
+    pub external_vector_bytes: usize,
 }
 
 #[derive(Default)]
@@ -295,10 +297,16 @@ impl State {
         let mut effects = std::mem::take(&mut self.effects);
         effects.changes.timestamp = self.timestamp;
         self.changed_tables.retain(|key| {
-            effects
-                .changes
-                .tables
-                .extend(self.tables.get_mut(key).and_then(TableWriter::take_changes));
+            if let Some(table) = self.tables.get_mut(key)
+                && let Some(changes) = table.take_changes()
+            {
+                let dimension = table.collection.settings.dimension;
+                if has_external_vectors(dimension) {
+                    effects.external_vector_bytes +=
+                        changes.inserted.len() * dimension * size_of::<f32>();
+                }
+                effects.changes.tables.push(changes);
+            }
             self.tables_with_garbage.insert(key);
             false
         });

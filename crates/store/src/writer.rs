@@ -45,6 +45,9 @@ impl StoreWriter {
     /// Each command, refused or not, takes the timestamp max(previous + 1, `proposed`). A repeated
     /// `request_id` returns the result of its first copy. An empty batch is a tick, which raises the
     /// applied timestamp to `proposed`. Snapshots see the batch only when all of it is applied.
+    ///
+    /// The call never waits for the disk, except that it sleeps for up to 100 ms when long vectors
+    /// arrive much faster than a checkpoint can write them.
     pub fn apply_batch(
         &mut self,
         proposed: Timestamp,
@@ -71,6 +74,7 @@ impl StoreWriter {
             let command_bytes: usize = commands.iter().map(|command| command.as_ref().len()).sum();
             checkpointer.record_write(
                 (BATCH_OVERHEAD_BYTES + command_bytes + effects.derived_bytes) as u64,
+                effects.external_vector_bytes as u64,
             );
         }
         results

@@ -20,7 +20,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak, mpsc};
 use std::thread::{self, JoinHandle};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwapOption;
 use directory::{CheckpointDirectory, find_manifest};
@@ -41,6 +41,12 @@ const MIN_INTERVAL_BYTES_PER_SLOT: u64 = 32;
 
 /// A background checkpoint writes this many times faster than the log grew before it.
 const PACING_FACTOR: f64 = 5.0;
+
+/// Beyond this many bytes of vectors that wait for the next checkpoint, the writer is slowed.
+const MAX_UNSAVED_VECTOR_BYTES: u64 = 128 << 20;
+/// The rate at twice that size.
+const THROTTLED_BYTES_PER_SECOND: f64 = (32 << 20) as f64;
+const MAX_THROTTLE_DELAY: Duration = Duration::from_millis(100);
 
 /// The durable state at one timestamp.
 #[derive(Debug)]
@@ -121,6 +127,8 @@ pub(crate) struct Checkpointer {
     interval_start: Instant,
     interval_bytes: u64,
     written_bytes: u64,
+    /// The part of `written_bytes` that occupies the heap until the next checkpoint.
+    external_vector_bytes: u64,
 }
 
 impl Checkpointer {
@@ -157,6 +165,7 @@ impl Checkpointer {
             interval_start: Instant::now(),
             interval_bytes: 0,
             written_bytes: 0,
+            external_vector_bytes: 0,
         };
         checkpointer.start_interval(state.count_slots());
         Ok((checkpointer, state))
@@ -171,6 +180,7 @@ impl Checkpointer {
         self.interval_bytes = (mean_bytes as f64 * rand::random_range(0.75..1.25)) as u64;
         self.interval_start = Instant::now();
         self.written_bytes = 0;
+        self.external_vector_bytes = 0;
     }
 
     fn iter_running_jobs(&self) -> impl Iterator<Item = Arc<JobControl>> {
@@ -187,10 +197,24 @@ impl Checkpointer {
             .for_each(|job| job.is_cancelled.store(true, Ordering::Relaxed));
     }
 
-    pub fn record_write(&mut self, size_bytes: u64) {
+    pub fn record_write(&mut self, size_bytes: u64, external_vector_bytes: u64) {
         self.written_bytes += size_bytes;
-        if self.written_bytes >= self.interval_bytes {
-            self.expedite_jobs();
+        self.external_vector_bytes += external_vector_bytes;
+        if self.written_bytes < self.interval_bytes {
+            return;
+        }
+        self.expedite_jobs();
+        let excess_bytes = self
+            .external_vector_bytes
+            .saturating_sub(self.interval_bytes.max(MAX_UNSAVED_VECTOR_BYTES));
+        if excess_bytes > 0 && self.iter_running_jobs().next().is_some() {
+            // The rate falls as the excess grows, until it matches that of the disk.
+            let bytes_per_second = THROTTLED_BYTES_PER_SECOND
+                * (MAX_UNSAVED_VECTOR_BYTES as f64 / excess_bytes as f64).powi(2);
+            thread::sleep(
+                Duration::from_secs_f64(external_vector_bytes as f64 / bytes_per_second)
+                    .min(MAX_THROTTLE_DELAY),
+            );
         }
     }
 

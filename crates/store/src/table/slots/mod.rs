@@ -17,6 +17,7 @@
 
 mod allocation;
 mod external;
+mod read_ahead;
 mod text;
 
 use std::ptr::{self, NonNull};
@@ -32,7 +33,7 @@ use parking_lot::Mutex;
 use text::{TextPool, read_text, take_text};
 use tidegate_core::Timestamp;
 use tidegate_core::command::Upsert;
-use tidegate_kernels::{CACHE_LINE_BYTES, SegmentedArray, prefetch};
+use tidegate_kernels::{SegmentedArray, prefetch, prefetch_address};
 
 use super::{Lifetime, Row};
 use crate::pins::{Holder, Pin, PinRegistry, Protection};
@@ -93,15 +94,6 @@ impl Version {
             commit_timestamp,
             expiry_timestamp,
         }
-    }
-}
-
-#[inline]
-fn prefetch_address(address: *const u8, size_bytes: usize) {
-    let end = address.addr() + size_bytes;
-    for line in (address.addr() & !(CACHE_LINE_BYTES - 1)..end).step_by(CACHE_LINE_BYTES) {
-        // SAFETY: an empty slice of bytes is valid at any address except null.
-        prefetch(unsafe { slice::from_raw_parts(address.with_addr(line + 1), 0) });
     }
 }
 
@@ -192,7 +184,7 @@ impl SlotMemory {
     #[inline]
     fn get_vector_address(&self, slot: u32) -> *const f32 {
         match &self.vectors {
-            Vectors::Inline(vectors) => vectors.get_row(slot as usize).as_ptr().cast(),
+            Vectors::Inline(vectors) => vectors.get_row_pointer(slot as usize).cast(),
             Vectors::External(vectors) => vectors.get_row(slot as usize)[0]
                 .load(Ordering::Acquire)
                 .map_addr(|address| address & !MAPPED_FLAG),
@@ -323,10 +315,22 @@ impl Slots {
 
     #[inline]
     pub fn prefetch_vector(&self, slot: u32) {
-        if slot < self.get_slot_count() {
-            // The hardware prefetcher follows the rest of a long vector.
-            let size_bytes = self.memory.dimension.min(MAX_INLINE_DIMENSION) * size_of::<f32>();
-            prefetch_address(self.memory.get_vector_address(slot).cast(), size_bytes);
+        if slot >= self.get_slot_count() {
+            return;
+        }
+        let size_bytes = self.memory.dimension * size_of::<f32>();
+        match &self.memory.vectors {
+            Vectors::Inline(vectors) => {
+                prefetch_address(vectors.get_row_pointer(slot as usize), size_bytes)
+            }
+            Vectors::External(vectors) => {
+                let address = vectors.get_row(slot as usize)[0].load(Ordering::Relaxed);
+                if address.addr() & MAPPED_FLAG != 0 {
+                    read_ahead::request_pages(address.cast(), size_bytes);
+                }
+                // The hardware prefetcher follows the rest of the vector.
+                prefetch_address(address.cast(), MAX_INLINE_DIMENSION * size_of::<f32>());
+            }
         }
     }
 
