@@ -156,7 +156,7 @@ pub struct BenchArgs {
     /// Minimum microseconds between frames on a busy connection.
     #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(..=20_000))]
     pub linger_us: u32,
-    /// Threads that send and check requests [default: by rate].
+    /// Threads that send and check requests, each with its own connections [default: by rate].
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     pub threads: Option<u16>,
     /// cluster.json of a cluster on this machine. Adds its CPU and memory use to the report.

@@ -4,13 +4,13 @@
 //! |---|---|
 //! | Derive the data | `rows`, `vectors`, `neighborhoods` |
 //! | Load it or read it back | `collection` |
-//! | Send the timed requests | `schedule`, `driver`, `transport`, `http` |
+//! | Send the timed requests | `schedule`, `dispatcher`, `worker`, `transport`, `http` |
 //! | Check promises and recall | `verify` |
 //! | Collect and merge figures | `statistics`, `resources`, `record`, `report` |
 
 mod args;
 mod collection;
-mod driver;
+mod dispatcher;
 mod http;
 mod neighborhoods;
 mod record;
@@ -23,6 +23,7 @@ mod statistics;
 mod transport;
 mod vectors;
 mod verify;
+mod worker;
 
 pub use args::{BenchArgs, Burst, Part, Protocol};
 pub use run::run;

@@ -27,6 +27,24 @@ struct Attributes<'a> {
     team: &'a str,
 }
 
+impl<'a> Attributes<'a> {
+    /// Parses the text of [`Version::format_attributes`], which is faster than general JSON.
+    fn parse_as_written(text: &'a str) -> Option<Self> {
+        let split_number = |text: &'a str| {
+            let (digits, rest) = text.split_at(text.bytes().position(|byte| byte == b',')?);
+            Some((digits.parse().ok()?, rest))
+        };
+        let (priority, rest) = split_number(text.strip_prefix(r#"{"priority":"#)?)?;
+        let (revision, rest) = split_number(rest.strip_prefix(r#","revision":"#)?)?;
+        let team = rest.strip_prefix(r#","team":""#)?.strip_suffix(r#""}"#)?;
+        Some(Self {
+            priority,
+            revision,
+            team,
+        })
+    }
+}
+
 impl Version {
     fn get_attributes(self) -> Attributes<'static> {
         let mixed = self.row.wrapping_add(self.revision);
@@ -48,7 +66,8 @@ impl Version {
 
     /// Returns `None` unless the benchmark could have written this id with these attributes.
     pub fn parse(id: &str, attributes: &str) -> Option<Self> {
-        let attributes: Attributes<'_> = serde_json::from_str(attributes).ok()?;
+        let attributes = Attributes::parse_as_written(attributes)
+            .or_else(|| serde_json::from_str(attributes).ok())?;
         let version = Self {
             row: id.strip_prefix(ID_PREFIX)?.parse().ok()?,
             revision: attributes.revision,
@@ -73,6 +92,8 @@ mod tests {
         };
         let attributes = version.format_attributes();
         assert_eq!(Version::parse(&format_id(17), &attributes), Some(version));
+        let spaced = attributes.replace(':', ": ");
+        assert_eq!(Version::parse(&format_id(17), &spaced), Some(version));
         assert_eq!(Version::parse(&format_id(18), &attributes), None);
         assert_eq!(Version::parse(&format_id(17), "{}"), None);
     }

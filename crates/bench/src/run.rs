@@ -1,5 +1,6 @@
 //! The phases of a run, from the flags to the report.
 
+use std::panic::resume_unwind;
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::thread;
@@ -9,23 +10,25 @@ use anyhow::{Context, Result, ensure};
 use tidegate_client::{Client, ClientOptions, ConnectionOptions};
 use tidegate_core::SessionToken;
 use tokio::runtime::Runtime;
+use tokio::sync::mpsc;
 
 use crate::args::{BenchArgs, Part, Protocol};
 use crate::collection::Collection;
-use crate::driver::Driver;
-use crate::http::HttpBalancer;
+use crate::dispatcher::dispatch_events;
 use crate::record::{Record, RunSettings};
 use crate::report::{LoadFigures, Report};
 use crate::resources::ResourceMeter;
 use crate::schedule::Schedule;
+use crate::statistics::Interval;
 use crate::transport::Transport;
 use crate::vectors::Vectors;
 use crate::verify::{Monitor, WriteRecord};
+use crate::worker::{Run, execute_jobs};
 
 const WHOLE_RUN: Part = Part { index: 0, count: 1 };
 /// Requests per second for which one thread is started.
-const GRPC_RATE_PER_THREAD: f64 = 40_000.0;
-const HTTP_RATE_PER_THREAD: f64 = 10_000.0;
+const GRPC_RATE_PER_THREAD: f64 = 30_000.0;
+const HTTP_RATE_PER_THREAD: f64 = 8_000.0;
 
 /// The collection before the timed part.
 struct InitialState {
@@ -76,20 +79,16 @@ fn merge_records(args: &BenchArgs) -> Result<Report> {
     Ok(Report::new(&records, &vectors))
 }
 
-fn create_runtime(args: &BenchArgs, part: Part) -> Result<Runtime> {
+fn select_worker_count(args: &BenchArgs, part: Part) -> Result<usize> {
     let rate_per_thread = match args.protocol {
         Protocol::Grpc => GRPC_RATE_PER_THREAD,
         Protocol::Http => HTTP_RATE_PER_THREAD,
     };
     let factor = args.burst.map_or(1.0, |burst| burst.factor.max(1.0));
     let rate = factor * (args.search_rate + args.write_rate) / f64::from(part.count);
-    let default_count = ((rate / rate_per_thread).ceil() as usize)
-        .max(2)
-        .min(thread::available_parallelism()?.get());
-    Ok(tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(args.threads.map_or(default_count, usize::from))
-        .enable_all()
-        .build()?)
+    let default_count =
+        ((rate / rate_per_thread).ceil() as usize).clamp(1, thread::available_parallelism()?.get());
+    Ok(args.threads.map_or(default_count, usize::from))
 }
 
 /// Returns `None` with `--load-only`.
@@ -101,13 +100,13 @@ fn run_against_cluster(args: &BenchArgs) -> Result<Option<Report>> {
         ..args.credentials.load_options()?
     };
     let options = ClientOptions {
-        connection: connection.clone(),
+        connection,
         zone: args.zone.clone(),
         discover_members: !args.no_discovery,
     };
-    let runtime = create_runtime(args, part)?;
+    let runtime = Runtime::new()?;
     let collection = Collection {
-        client: runtime.block_on(Client::connect(&args.url, options))?,
+        client: runtime.block_on(Client::connect(&args.url, options.clone()))?,
         name: args.collection.clone(),
         vectors: Arc::new(create_vectors(args, args.rows, args.dimension, args.seed)?),
     };
@@ -125,16 +124,8 @@ fn run_against_cluster(args: &BenchArgs) -> Result<Option<Report>> {
         return Ok(None);
     }
 
-    let transport = match args.protocol {
-        Protocol::Grpc => Transport::Grpc(collection.client.clone()),
-        Protocol::Http => {
-            let members = collection.client.list_members();
-            let urls: Vec<_> = members.iter().map(|(_, node)| node.get_url()).collect();
-            Transport::Http(HttpBalancer::new(&urls, &collection.name, &connection)?)
-        }
-    };
     let load = state.load;
-    let record = run_workload(args, &runtime, &collection, transport, state, meter)?;
+    let record = run_workload(args, &runtime, &collection, &options, state, meter)?;
     if let Some(path) = &args.record {
         record.save(path)?;
     }
@@ -198,7 +189,7 @@ fn run_workload(
     args: &BenchArgs,
     runtime: &Runtime,
     collection: &Collection,
-    transport: Transport,
+    options: &ClientOptions,
     state: InitialState,
     mut meter: ResourceMeter,
 ) -> Result<Record> {
@@ -218,42 +209,64 @@ fn run_workload(
     // Every run has new traffic, also on a reused collection.
     let schedule = Schedule::new(&settings, part, live_versions, rand::random());
     let monitor = Monitor::new(part, settings.data.get_row_limit(), state.rows);
-    let started_at = convert_start_time(args.start_at)?;
-    let driver = Driver::new(
-        collection.clone(),
-        transport,
+    let (mut connections, mut clients) = (Vec::new(), Vec::new());
+    for _ in 0..select_worker_count(args, part)? {
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()?;
+        let (transport, client) = runtime.block_on(Transport::connect(args, options))?;
+        connections.push((runtime, transport));
+        clients.push(client);
+    }
+    let run = Arc::new(Run {
+        settings,
+        collection: collection.clone(),
         monitor,
-        (&settings, part),
-        &state.token,
-        started_at,
-    );
-
-    let (start, end) = driver.get_measurement_times();
-    let (resources, before, after) = thread::scope(|scope| {
-        scope.spawn(|| driver.run_schedule(schedule, runtime.handle()));
-        sleep_until(start);
-        meter.start();
-        let before = collection.client.get_statistics();
-        eprintln!("measurement started");
-        sleep_until(end);
-        eprintln!("measurement finished");
-        (
-            meter.measure_use(),
-            before,
-            collection.client.get_statistics(),
-        )
+        initial_token: state.token,
+        worker_count: connections.len(),
+        session_count: settings.get_session_count(part),
+        started_at: convert_start_time(args.start_at)?,
     });
+    let (queues, workers): (Vec<_>, Vec<_>) = (connections.into_iter())
+        .map(|connection| {
+            let ((queue, jobs), run) = (mpsc::unbounded_channel(), Arc::clone(&run));
+            (queue, thread::spawn(|| execute_jobs(run, connection, jobs)))
+        })
+        .unzip();
+    let (started_at, warmup) = (run.started_at, Duration::from_secs(args.warmup.into()));
+    let end = warmup + Duration::from_secs(args.duration.into());
+    thread::spawn(move || dispatch_events(schedule, (started_at, end), queues));
+
+    let count_extra_attempts = || {
+        let statistics = clients.iter().map(Client::get_statistics);
+        statistics.fold((0, 0), |sum, next| {
+            (sum.0 + next.retries, sum.1 + next.hedges)
+        })
+    };
+    sleep_until(started_at + warmup);
+    meter.start();
+    let before = count_extra_attempts();
+    eprintln!("measurement started");
+    sleep_until(started_at + end);
+    eprintln!("measurement finished");
+    let (resources, after) = (meter.measure_use(), count_extra_attempts());
+    let outcomes: Vec<_> = (workers.into_iter())
+        .map(|worker| worker.join().unwrap_or_else(|panic| resume_unwind(panic)))
+        .collect();
+    let merge_second =
+        |second| Interval::merge_all(outcomes.iter().map(|seconds| &seconds[second]));
+
     // The figures of a run that stopped the cluster are still worth reporting.
-    if let Err(error) = runtime.block_on(collection.audit_written_rows(&driver.monitor)) {
+    if let Err(error) = runtime.block_on(collection.audit_written_rows(&run.monitor)) {
         eprintln!("the check for lost writes is incomplete: {error:#}");
     }
     Ok(Record {
         settings,
         part,
-        seconds: driver.take_seconds(),
-        observations: driver.monitor.take_observations(),
+        seconds: (0..args.duration as usize).map(merge_second).collect(),
+        observations: run.monitor.take_observations(),
         resources,
-        retry_count: after.retries - before.retries,
-        hedge_count: after.hedges - before.hedges,
+        retry_count: after.0 - before.0,
+        hedge_count: after.1 - before.1,
     })
 }

@@ -101,6 +101,11 @@ impl Schedule {
         }
     }
 
+    /// Returns the events per second outside a burst.
+    pub fn get_event_rate(&self) -> f64 {
+        self.event_rate
+    }
+
     fn draw_write(&mut self) -> Write {
         let live_count = self.live_rows.len();
         let choice = self.rng.random_range(0..4);

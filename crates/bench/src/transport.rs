@@ -1,9 +1,10 @@
 //! Sends the timed requests through the Rust client or as plain HTTP.
 
-use tidegate_client::{Client, Route};
+use tidegate_client::{Client, ClientOptions, Route};
 use tidegate_core::Result;
 use tidegate_proto::{SearchRequest, SearchResponse, WriteRequest, WriteResponse};
 
+use crate::args::{BenchArgs, Protocol};
 use crate::http::HttpBalancer;
 
 /// The node that received a write, which the follow-up search avoids.
@@ -19,6 +20,27 @@ pub(crate) enum Transport {
 }
 
 impl Transport {
+    /// Connects on the current runtime. Returns the client too, whose statistics are reported.
+    pub async fn connect(
+        args: &BenchArgs,
+        options: &ClientOptions,
+    ) -> anyhow::Result<(Self, Client)> {
+        let client = Client::connect(&args.url, options.clone()).await?;
+        let transport = match args.protocol {
+            Protocol::Grpc => Self::Grpc(client.clone()),
+            Protocol::Http => {
+                let members = client.list_members();
+                let urls: Vec<_> = members.iter().map(|(_, node)| node.get_url()).collect();
+                Self::Http(HttpBalancer::new(
+                    &urls,
+                    &args.collection,
+                    &options.connection,
+                )?)
+            }
+        };
+        Ok((transport, client))
+    }
+
     pub async fn write(&self, request: WriteRequest) -> Result<(WriteResponse, WriteTarget)> {
         match self {
             Self::Grpc(client) => {
