@@ -122,7 +122,7 @@ impl FaultInjector {
     /// Occasionally asks for the addition of a removable replica that does not vote.
     pub fn restore_members(&self, nodes: &Nodes) {
         if let Some(member) =
-            (0..self.removable_count).find(|&replica| !nodes.is_voting_member(replica))
+            nodes.choose_replica().checked_rem(self.removable_count) && !nodes.is_voting_member(member)
             && rand::random_bool(0.1)
         {
             change_membership(nodes, member, true);
