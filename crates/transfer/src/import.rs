@@ -208,10 +208,7 @@ pub fn run_import(args: ImportArgs) -> Result<()> {
             "{description}\n{verb} the {row_count} rows before it; correct the row and repeat the command, or pass --skip-invalid"
         );
     }
-    ensure!(
-        row_count > 0 || skipped_count == 0,
-        "all {skipped_count} rows are invalid"
-    );
+    ensure!(row_count > 0, "the input has no valid row");
     let skipped = if args.skip_invalid {
         format!(", skipped {skipped_count}")
     } else {

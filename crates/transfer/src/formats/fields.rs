@@ -93,7 +93,9 @@ impl<'a> Record<'a> {
         result.map_err(|error| {
             let cause =
                 format!("{:.300}", error.to_string()).replace(" at line 1 column ", " at column ");
-            let hint = if error.is_data() {
+            let hint = if text.trim_start().starts_with('[') {
+                "; convert a JSON array to JSON Lines with `jq -c '.[]'`"
+            } else if error.is_data() {
                 ""
             } else {
                 "; each line must be one complete JSON object"

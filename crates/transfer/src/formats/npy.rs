@@ -78,7 +78,8 @@ impl NpySource {
         let mut file = File::open(path)?;
         check_header(&mut file)?;
         let file_bytes = file.metadata()?.len();
-        let array = NpyFile::new(BufReader::with_capacity(64 << 10, file))?;
+        let array = NpyFile::new(BufReader::with_capacity(64 << 10, file))
+            .context("its header does not describe an array of floats")?;
         let &[row_count, dimension] = array.shape() else {
             bail!(
                 "its shape must be (rows, dimension), got {:?}",

@@ -9,7 +9,8 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail};
 use arrow_array::cast::AsArray;
 use arrow_array::types::Float32Type;
-use arrow_array::{Array, FixedSizeListArray, Float32Array, RecordBatch, StringArray};
+use arrow_array::{Array, ArrayRef, FixedSizeListArray, Float32Array, RecordBatch, StringArray};
+use arrow_cast::CastOptions;
 use arrow_json::LineDelimitedWriter;
 use arrow_schema::{DataType, Field, FieldRef, Schema, SchemaRef};
 use parquet::arrow::ArrowWriter;
@@ -20,6 +21,7 @@ use rayon::prelude::*;
 use tidegate_core::Error;
 use tidegate_core::validation::quote;
 use tidegate_proto::Row;
+use uuid::Uuid;
 
 use super::fields::Record;
 use super::{InputArgs, InputRow, Output, Position, RowSink, RowSource};
@@ -89,6 +91,40 @@ impl ParquetSource {
     }
 }
 
+/// Returns the columns at `indexes`. A binary id column becomes text, since JSON would make it
+/// hexadecimal.
+fn select_fields(batch: &RecordBatch, indexes: &[usize], id_field: &str) -> Result<RecordBatch> {
+    let select_field = |&index: &usize| {
+        let (name, column) = (batch.schema_ref().field(index).name(), batch.column(index));
+        let column: ArrayRef = match column.data_type() {
+            DataType::FixedSizeBinary(16) if name == id_field => {
+                let format_uuid =
+                    |bytes: Option<&[u8]>| Some(Uuid::from_slice(bytes?).ok()?.to_string());
+                Arc::new(StringArray::from_iter(
+                    column.as_fixed_size_binary().iter().map(format_uuid),
+                ))
+            }
+            data_type if name == id_field && data_type.is_binary() => {
+                let options = CastOptions {
+                    safe: false,
+                    ..CastOptions::default()
+                };
+                arrow_cast::cast_with_options(column, &DataType::Utf8, &options).with_context(
+                    || format!("column {} must hold text, integers or UUIDs", quote(name)),
+                )?
+            }
+            _ => Arc::clone(column),
+        };
+        Ok((name, column))
+    };
+    Ok(RecordBatch::try_from_iter(
+        indexes
+            .iter()
+            .map(select_field)
+            .collect::<Result<Vec<_>>>()?,
+    )?)
+}
+
 impl RowSource for ParquetSource {
     fn read_rows(&mut self) -> Result<Option<Vec<InputRow>>> {
         let first_index = self.next_index;
@@ -107,8 +143,9 @@ impl RowSource for ParquetSource {
         let vectors = vectors.as_list::<i64>();
         let components = vectors.values().as_primitive::<Float32Type>();
         let mut writer = LineDelimitedWriter::new(Vec::new());
+        let fields = select_fields(&batch, &self.other_columns, &self.args.id_field);
         writer
-            .write(&batch.project(&self.other_columns)?)
+            .write(&fields.with_context(describe_position)?)
             .with_context(describe_position)?;
         writer.finish()?;
         let text = writer.into_inner();

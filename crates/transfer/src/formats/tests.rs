@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use arrow_array::types::Float64Type;
 use arrow_array::{
-    ArrayRef, BooleanArray, Int64Array, ListArray, RecordBatch, StringArray, StructArray,
+    ArrayRef, BinaryArray, BooleanArray, FixedSizeBinaryArray, Int64Array, ListArray, RecordBatch,
+    StringArray, StructArray,
 };
 use clap::Parser;
 use npyz::{Order, WriteOptions, WriterBuilder};
@@ -291,6 +292,33 @@ fn invalid_npy_is_named_by_cause() {
     assert!(error.to_string().ends_with("describes 1"), "{error}");
 }
 
+fn encode_parquet<const N: usize>(columns: [(&str, ArrayRef); N]) -> Vec<u8> {
+    let batch = RecordBatch::try_from_iter(columns).unwrap();
+    let mut writer =
+        ::parquet::arrow::ArrowWriter::try_new(Vec::new(), batch.schema(), None).unwrap();
+    writer.write(&batch).unwrap();
+    writer.into_inner().unwrap()
+}
+
+#[test]
+fn binary_parquet_ids_are_text_or_uuids() {
+    let read_id = |ids: ArrayRef| {
+        let vectors = ListArray::from_iter_primitive::<Float64Type, _, _>([Some([Some(1.0)])]);
+        let bytes = encode_parquet([("id", ids), ("vector", Arc::new(vectors))]);
+        read_bytes("rows.parquet", bytes, &[]).map(|mut rows| rows.remove(0).unwrap().id)
+    };
+    assert_eq!(
+        read_id(Arc::new(BinaryArray::from_vec(vec![b"a"]))).unwrap(),
+        "a"
+    );
+    assert!(read_id(Arc::new(BinaryArray::from_vec(vec![b"\xff"]))).is_err());
+    let uuids = FixedSizeBinaryArray::try_from_iter([[0xab; 16]].into_iter()).unwrap();
+    assert_eq!(
+        read_id(Arc::new(uuids)).unwrap(),
+        "abababab-abab-abab-abab-abababababab"
+    );
+}
+
 #[test]
 fn parquet_columns_become_ids_vectors_and_attributes() {
     let vectors = [
@@ -319,11 +347,7 @@ fn parquet_columns_become_ids_vectors_and_attributes() {
             Arc::new(Int64Array::from(vec![9, 8, 7, 6])),
         ),
     ];
-    let batch = RecordBatch::try_from_iter(columns).unwrap();
-    let mut writer =
-        ::parquet::arrow::ArrowWriter::try_new(Vec::new(), batch.schema(), None).unwrap();
-    writer.write(&batch).unwrap();
-    let bytes = writer.into_inner().unwrap();
+    let bytes = encode_parquet(columns);
     let rows = read_bytes("rows.parquet", &bytes, &[]).unwrap();
     assert_eq!(rows[..2], read_clean_rows());
     assert!(
