@@ -151,7 +151,7 @@ async fn elects_no_leader_from_a_stale_quorum() -> Result<()> {
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn loses_no_acknowledged_write_in_power_loss() -> Result<()> {
-    check_faults(3, 8, &[Fault::PowerLoss; 4]).await
+    check_faults(3, 8, &[Fault::PowerLoss; 6]).await
 }
 
 #[tokio::test]

@@ -245,10 +245,13 @@ impl Runner {
             .power_loss
             .as_ref()
             .context("the power-loss library is not loaded")?;
+        // One node that keeps a write saves it for all, so most power losses keep nothing anywhere.
+        let is_partial = self.rng.random_bool(0.25);
         let mut undone_count = 0;
         for &index in victims {
             let directory = self.get_data_directory(index);
-            undone_count += simulator.drop_unsynced_writes(&directory, &mut self.rng)?;
+            undone_count +=
+                simulator.drop_unsynced_writes(&directory, is_partial, &mut self.rng)?;
         }
         self.note_event(format!(
             "nodes {victims:?} lost {undone_count} unsynced writes"

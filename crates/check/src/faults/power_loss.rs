@@ -65,19 +65,24 @@ impl PowerLossSimulator {
             .join(fs::metadata(file)?.ino().to_string()))
     }
 
-    /// Undoes all unsynced writes to each file of a stopped node, or a random suffix of them.
+    /// Undoes all unsynced writes to each file of a stopped node, or a random suffix if `is_partial`.
     /// Returns the number of writes undone.
-    pub fn drop_unsynced_writes(&self, data_directory: &Path, rng: &mut impl Rng) -> Result<usize> {
+    pub fn drop_unsynced_writes(
+        &self,
+        data_directory: &Path,
+        is_partial: bool,
+        rng: &mut impl Rng,
+    ) -> Result<usize> {
         let mut undone_count = 0;
         for path in list_files(data_directory)? {
             let Ok(bytes) = fs::read(self.get_undo_path(&path)?) else {
                 continue;
             };
             let records = parse_unsynced_records(&bytes);
-            let kept_count = if rng.random_bool(0.7) {
-                0
-            } else {
+            let kept_count = if is_partial {
                 rng.random_range(0..=records.len())
+            } else {
+                0
             };
             let file = File::options().write(true).open(&path)?;
             for record in records[kept_count..].iter().rev() {
@@ -165,7 +170,7 @@ mod tests {
         let mut rng = StdRng::seed_from_u64(2);
         assert_eq!(
             simulator
-                .drop_unsynced_writes(&data_directory, &mut rng)
+                .drop_unsynced_writes(&data_directory, false, &mut rng)
                 .unwrap(),
             2
         );
