@@ -79,23 +79,33 @@ fn get_ordered_bits(bits: i32) -> i32 {
 
 impl Candidates {
     /// Removes all candidates and sets the limit.
+    #[inline]
     pub fn reset(&mut self, limit: f32) {
         (self.length, self.limit) = (0, limit);
     }
 
     /// Returns the score below which no candidate has been rejected or dropped.
+    #[inline]
     pub fn get_limit(&self) -> f32 {
         self.limit
     }
 
     /// Returns the scores.
+    #[inline]
     pub fn get_scores(&self) -> &[f32] {
         &self.scores[..self.length]
     }
 
     /// Returns the items, in the order of the scores.
+    #[inline]
     pub fn get_items(&self) -> &[u32] {
         &self.items[..self.length]
+    }
+
+    /// Returns the items, to replace them.
+    #[inline]
+    pub fn get_items_mut(&mut self) -> &mut [u32] {
+        &mut self.items[..self.length]
     }
 
     /// Adds one candidate if `score` is below the limit.
@@ -105,26 +115,26 @@ impl Candidates {
         self.length += usize::from(score < self.limit);
     }
 
-    /// Replaces each candidate from index `start` with the result of `update`, or drops it.
+    /// Drops the candidates from index `start` on whose item fails `is_kept`.
     #[inline]
-    pub fn update_from(
-        &mut self,
-        start: usize,
-        mut update: impl FnMut(f32, u32) -> Option<(f32, u32)>,
-    ) {
+    pub fn retain_from(&mut self, start: usize, mut is_kept: impl FnMut(u32) -> bool) {
+        let (scores, items) = (
+            &mut self.scores[..self.length],
+            &mut self.items[..self.length],
+        );
         let mut length = start;
-        for index in start..self.length {
-            let result = update(self.scores[index], self.items[index]);
-            (self.scores[length], self.items[length]) = result.unwrap_or_default();
-            length += usize::from(result.is_some_and(|(score, _)| !score.is_nan()));
+        for index in start..items.len() {
+            (scores[length], items[length]) = (scores[index], items[index]);
+            length += usize::from(is_kept(items[index]));
         }
         self.length = length;
     }
 
-    /// Keeps the best `count` candidates and at most an eighth more, in any order, and lowers the
+    /// Keeps the best `count` candidates and at most a quarter more, in any order, and lowers the
     /// limit to reject what was dropped.
+    #[inline]
     pub fn keep_best(&mut self, count: usize) {
-        if self.length > count + count / 8 {
+        if self.length > count + count / 4 {
             vectorize!(InstructionSet::get_active(), keep_best(self, count));
         }
     }
@@ -256,7 +266,7 @@ impl Candidates {
     }
 }
 
-/// Returns a limit below which lie between `count` and `count + count / 8` of the scores.
+/// Returns a limit below which lie between `count` and `count + count / 4` of the scores.
 ///
 /// `vectors` holds the `length` scores and NaN padding.
 #[inline(always)]
@@ -268,7 +278,7 @@ fn find_limit<L: Lanes>(vectors: &[[f32; LANE_COUNT]], length: usize, count: usi
     }
     let (mut low, mut high) = (lows.reduce(L::min), highs.reduce(L::max));
     let (mut low_count, mut high_count) = (0, length);
-    let target = ((count + count / 16) as f32 + 1.0).sqrt().sqrt();
+    let target = ((count + count / 8) as f32 + 1.0).sqrt().sqrt();
     for _ in 0..MAX_BISECTION_STEPS {
         // Counts grow like a power of the distance, so their fourth roots interpolate well.
         let [low_root, high_root] =
@@ -281,7 +291,7 @@ fn find_limit<L: Lanes>(vectors: &[[f32; LANE_COUNT]], length: usize, count: usi
         }
         if below_count < count {
             (low, low_count) = (limit, below_count);
-        } else if below_count > count + count / 8 {
+        } else if below_count > count + count / 4 {
             (high, high_count) = (limit, below_count);
         } else {
             return Some(limit);
@@ -337,12 +347,12 @@ mod tests {
             for set in InstructionSet::list_supported() {
                 let mut candidates = Candidates::default();
                 (0..).zip(&scores).for_each(|(item, &score)| candidates.push(score, item));
-                if scores.len() > count + count / 8 {
+                if scores.len() > count + count / 4 {
                     vectorize!(set, keep_best(&mut candidates, count));
                 }
                 candidates.sort_roughly();
                 let length = candidates.get_scores().len();
-                prop_assert!((count.min(scores.len())..=count + count / 8).contains(&length));
+                prop_assert!((count.min(scores.len())..=count + count / 4).contains(&length));
                 let mut kept = candidates.get_scores().to_vec();
                 prop_assert!(kept.iter().enumerate().all(|(index, score)| kept.iter().skip(index + 16).all(|later| later >= score)));
                 prop_assert!(candidates.get_items().iter().zip(&kept).all(|(&item, &score)| scores[item as usize] == score));

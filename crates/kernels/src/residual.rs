@@ -12,7 +12,7 @@ use std::array::from_fn;
 
 use tidegate_core::limits::MAX_DIMENSION;
 
-use crate::arch::lanes::{CodeSums, Lanes, vectorize};
+use crate::arch::lanes::{CodeSums, Lanes, QueryGroup, vectorize};
 use crate::int8::{find_max_magnitude, round_to_integer};
 use crate::{AtomicLine, Candidates, InstructionSet, LANE_COUNT};
 
@@ -319,6 +319,15 @@ fn encode_entry<L: Lanes, const BITS: usize>(residual: &Residual, words: &mut Ve
     words[start] = round_to_bfloat16(norm) << 16 | round_to_bfloat16(scale);
 }
 
+/// Prefetches the first `COUNT` of `lines` and drops them, if there are that many.
+#[inline(always)]
+fn prefetch_next<const COUNT: usize>(lines: &mut &[AtomicLine]) {
+    if let Some((first_lines, remainder)) = lines.split_first_chunk::<COUNT>() {
+        first_lines.iter().for_each(AtomicLine::prefetch);
+        *lines = remainder;
+    }
+}
+
 #[inline(always)]
 fn scan_blocks<L: Lanes, const BITS: usize>(
     residual: &Residual,
@@ -328,13 +337,13 @@ fn scan_blocks<L: Lanes, const BITS: usize>(
     first_item: u32,
     candidates: &mut Candidates,
 ) {
-    let query: &[[i8; 4]] = bytemuck::cast_slice(&residual.integers);
-    let block_length = 1 + query.len() * BITS / 8;
+    let query: &[QueryGroup] = bytemuck::cast_slice(&residual.integers);
+    let block_length = 1 + query.len() * BITS;
     let limit = L::splat(candidates.get_limit());
     let dot_scale = L::splat(formula.dot_factor * residual.step);
     let dot_offset = L::splat(-formula.dot_factor * get_code_offset(BITS) * residual.sum);
     let mut items: [u32; LANE_COUNT] = from_fn(|lane| first_item + lane as u32);
-    let (mut blocks, mut upcoming) = (blocks, upcoming.iter());
+    let (mut blocks, mut upcoming) = (blocks, upcoming);
     candidates.append(
         blocks.len() * LANE_COUNT / 2,
         #[inline(always)]
@@ -342,11 +351,11 @@ fn scan_blocks<L: Lanes, const BITS: usize>(
             while let Some((block, remainder)) = blocks.split_at_checked(block_length) {
                 blocks = remainder;
                 let mut sums = L::Sums::create_zero();
-                for (line, query) in block[1..].iter().zip(query.chunks_exact(8 / BITS)) {
-                    upcoming.next().inspect(|line| line.prefetch());
-                    sums.add_line::<BITS>(line, query);
+                for (lines, query) in block[1..].as_chunks::<BITS>().0.iter().zip(query) {
+                    prefetch_next::<BITS>(&mut upcoming);
+                    sums.add_lines(lines, query);
                 }
-                upcoming.next().inspect(|line| line.prefetch());
+                prefetch_next::<1>(&mut upcoming);
                 let dots = L::convert_i32(sums.get_totals::<BITS>()).mul_add(dot_scale, dot_offset);
                 let (norms, scales) = L::split_bfloat16_pairs(&block[0]);
                 let slopes = norms.mul_add(L::splat(formula.quadratic), L::splat(formula.linear));
@@ -357,7 +366,7 @@ fn scan_blocks<L: Lanes, const BITS: usize>(
             }
         },
     );
-    upcoming.for_each(AtomicLine::prefetch);
+    upcoming.iter().for_each(AtomicLine::prefetch);
 }
 
 #[cfg(test)]

@@ -1,8 +1,9 @@
-//! Choosing the two lists of an item, and moving its entries there.
+//! Choosing the lists of an item, and moving its entries there.
 //!
 //! The *primary* list has the nearest centroid. A search misses that list when the item's residual
 //! points towards the query, so the *secondary* list is one whose residual is both short and nearly
 //! orthogonal to the first (the SOAR loss). The two then rarely fail together.
+//! Only rows have a secondary list: for centroids it made inserts dearer and searches no cheaper.
 
 use tidegate_kernels::{Candidates, Residual, compute_dot, prefetch};
 
@@ -13,11 +14,11 @@ use super::tree::{Beam, Descent, LEVEL_COUNT};
 use super::writer::{PREFETCH_DISTANCE, Writer};
 
 /// The entries from which an item chooses its lists.
-const LIST_BEAM: usize = 16;
+const LIST_BEAM: usize = 8;
 
 /// The groups that a row typically scans for its lists, and the lists of the layers above.
-const ROW_GROUP_COUNT: f32 = 10.0;
-const ROW_UPPER_COUNT: f32 = 6.0;
+const ROW_GROUP_COUNT: f32 = 6.0;
+const ROW_UPPER_COUNT: f32 = 12.0;
 
 /// Centroids are placed rarely and guide every search, so they look wider in every layer.
 const CENTROID_GROUP_COUNT: f32 = 32.0;
@@ -26,7 +27,7 @@ const CENTROID_GROUP_COUNT: f32 = 32.0;
 const NEIGHBOR_BEAM: usize = 32;
 
 /// The penalty on the squared component that the two residuals of an item share.
-const ORTHOGONALITY_WEIGHT: f32 = 0.8;
+const ORTHOGONALITY_WEIGHT: f32 = 0.6;
 
 /// An entry to add.
 #[derive(Clone, Copy)]
@@ -73,6 +74,8 @@ impl Writer<'_> {
     /// Plans giving each of `items` its entries in the best lists of the whole layer.
     pub fn plan_best_lists(&self, level: usize, items: &[u32]) -> Plan {
         let (mut plan, mut descent) = (Plan::default(), Descent::default());
+        // An item is planned after the next one's descent, by when its centroids are in the cache.
+        let (mut previous_item, mut previous_descent) = (None, Descent::default());
         self.visit_vectors(level, items, |item, vector| {
             if level == 0 && self.state.layers[0].get_locations(item) == [Location::NONE; 2] {
                 plan.hashes.push((item, VectorHash::new(vector)));
@@ -86,8 +89,14 @@ impl Writer<'_> {
                 plan.unplaced_items.push((Destination::NewList(band), item));
                 return;
             }
-            self.plan_entries(level, item, vector, &mut descent, &mut plan);
+            if let Some(item) = previous_item.replace(item) {
+                self.plan_entries(level, item, &mut previous_descent, &mut plan);
+            }
+            std::mem::swap(&mut descent, &mut previous_descent);
         });
+        if let Some(item) = previous_item {
+            self.plan_entries(level, item, &mut previous_descent, &mut plan);
+        }
         plan
     }
 
@@ -105,10 +114,10 @@ impl Writer<'_> {
                 &create_beams(level, LIST_BEAM, scale),
                 descent,
             );
-            descent.lists.update_from(0, |score, list| {
+            descent.lists.retain_from(0, |list| {
                 layer.prefetch_summary(list);
                 prefetch(layer.get_centroid_lines(list));
-                state.live_lists.contains(list).then_some((score, list))
+                state.live_lists.contains(list)
             });
             if !descent.lists.get_items().is_empty() || scale > state.lists.len() {
                 return;
@@ -119,16 +128,11 @@ impl Writer<'_> {
     }
 
     /// Plans the entries that `item` lacks in the best two of `descent.lists` and its current lists.
-    fn plan_entries(
-        &self,
-        level: usize,
-        item: u32,
-        vector: &[f32],
-        descent: &mut Descent,
-        plan: &mut Plan,
-    ) {
+    /// The scanner's query is the item's vector.
+    fn plan_entries(&self, level: usize, item: u32, descent: &mut Descent, plan: &mut Plan) {
         let layer = &self.tree.layers[level];
-        let (residual, lists) = (&mut descent.scanner.residual, &mut descent.lists);
+        let Descent { scanner, lists, .. } = descent;
+        let (vector, residual) = (&scanner.query, &mut scanner.residual);
         let mut sources = self.state.layers[level].get_locations(item);
         for source in sources
             .into_iter()
@@ -175,6 +179,9 @@ impl Writer<'_> {
             primary = list;
             residual.set(vector, layer.get_list(primary).centroid);
         }
+        if level > 0 {
+            return [Some(primary), None];
+        }
         let vector_dot = compute_dot(vector, residual.get_values());
         let inverse_norm = residual
             .get_squared_norm()
@@ -214,9 +221,7 @@ impl Writer<'_> {
                 &create_beams(level, NEIGHBOR_BEAM, 1),
                 &mut descent,
             );
-            descent.lists.update_from(0, |score, neighbor| {
-                (neighbor != list).then_some((score, neighbor))
-            });
+            descent.lists.retain_from(0, |neighbor| neighbor != list);
             descent
                 .scanner
                 .set_query(&centroid, 1.0, Scoring::DistanceChange);
@@ -249,13 +254,13 @@ impl Writer<'_> {
             self.visit_vectors(level, &items, |item, vector| {
                 descent
                     .scanner
-                    .residual
-                    .set(vector, layer.get_list(list).centroid);
+                    .set_query(vector, 1.0, Scoring::SquaredDistance);
+                let squared_distance = descent
+                    .scanner
+                    .score_centroid(layer.get_list(list).centroid);
                 descent.lists.reset(f32::INFINITY);
-                descent
-                    .lists
-                    .push(descent.scanner.residual.get_squared_norm(), list);
-                self.plan_entries(level, item, vector, &mut descent, &mut plan);
+                descent.lists.push(squared_distance, list);
+                self.plan_entries(level, item, &mut descent, &mut plan);
             });
         }
         plan

@@ -13,7 +13,7 @@ use super::tree::LEVEL_COUNT;
 use super::writer::{DeferredStep, ListState, PREFETCH_DISTANCE, Writer};
 
 /// An item looks for better lists when a rebuild multiplies its squared residual by more than this.
-const ROW_DISPLACEMENT_RATIO: f32 = 1.01;
+const ROW_DISPLACEMENT_RATIO: f32 = 1.06;
 const CENTROID_DISPLACEMENT_RATIO: f32 = 0.9;
 
 /// A list to replace, if any, and items to add to its replacements.

@@ -70,7 +70,7 @@ impl Scan<'_> {
 pub(super) struct Scanner {
     /// The query minus the last centroid; under [`Scoring::NegatedDot`] the query itself.
     pub residual: Residual,
-    query: Vec<f32>,
+    pub query: Vec<f32>,
     scoring: Scoring,
 }
 
@@ -157,10 +157,8 @@ impl Scanner {
                 lists
                     .get(rank + 1)
                     .inspect(|&&list| layer.prefetch_items(list));
-                candidates.update_from(start, |score, candidate| {
-                    allowed_items
-                        .contains(layer.get_item(scan.locate(candidate)))
-                        .then_some((score, candidate))
+                candidates.retain_from(start, |item| {
+                    allowed_items.contains(layer.get_item(scan.locate(item)))
                 });
             }
             rank += 1;

@@ -21,7 +21,7 @@ const RANK_EXPONENT: f32 = 0.35;
 const MIN_LIST_COUNT: f32 = 8.0;
 
 /// The groups typically scanned for each list.
-const GROUPS_PER_LIST: f32 = 0.3;
+const GROUPS_PER_LIST: f32 = 0.45;
 const MIN_GROUP_COUNT: f32 = 8.0;
 
 /// Under `cosine`, lists are ranked for a query that is longer by this factor. That favors compact
@@ -32,7 +32,7 @@ const COSINE_ROUTING_SCALE: f32 = 1.4;
 const ERROR_MARGIN: f32 = 1.6;
 
 /// The candidates kept for exact scoring, besides those for each hit.
-const BASE_CANDIDATE_COUNT: f32 = 80.0;
+const BASE_CANDIDATE_COUNT: f32 = 60.0;
 const CANDIDATES_PER_HIT: f32 = 8.0;
 
 /// Candidates in one call to the reranker. Their cache misses overlap.
@@ -148,11 +148,11 @@ impl Search<'_> {
         };
         descent.scanner.set_query(vector, 1.0, scoring);
         let last_yield = descent.scanner.run(self.tree, &scan, rows);
-        let has_unchosen_lists = (beams[0].entry_count as f32) < 2.0 * total_list_count;
+        let has_unchosen_lists = (beams[0].entry_count as f32) < total_list_count;
         rows.sort_roughly();
-        rows.update_from(0, |score, candidate| {
-            Some((score, scan.locate(candidate).0))
-        });
+        rows.get_items_mut()
+            .iter_mut()
+            .for_each(|item| *item = scan.locate(*item).0);
         self.rerank_rows();
 
         let bound = self.get_score_bound();

@@ -18,7 +18,7 @@ pub(super) const LEVEL_COUNT: usize = 4;
 const ROW_LIST_CAPACITY: usize = 256;
 const CENTROID_LIST_CAPACITY: usize = 128;
 
-const ENTRIES_PER_TYPICAL_LIST: f32 = 5.0;
+const ENTRIES_PER_TYPICAL_LIST: f32 = 3.0;
 
 /// The part of the index that searches share with the writer.
 pub(super) struct Tree {
@@ -33,7 +33,7 @@ pub(super) struct Tree {
 /// How widely a descent looks at one layer.
 #[derive(Clone, Copy)]
 pub(super) struct Beam {
-    /// The entries to keep that point to lists of this layer. Each list has two.
+    /// The lists of this layer to choose.
     pub entry_count: usize,
     /// The lists of this layer to scan at the typical yield.
     pub typical_list_count: f32,
@@ -151,15 +151,11 @@ impl Tree {
                 allowed_items: None,
             };
             scanner.run(self, &scan, children);
-            children
-                .get_items()
-                .iter()
-                .for_each(|&child| layer.prefetch_item(scan.locate(child)));
+            for item in children.get_items_mut() {
+                *item = layer.get_item(scan.locate(*item));
+            }
             children.sort_roughly();
-            children.update_from(0, |score, child| {
-                let list = layer.get_item(scan.locate(child));
-                seen_lists.insert(list).then_some((score, list))
-            });
+            children.retain_from(0, |list| seen_lists.insert(list));
             for &list in children.get_items() {
                 seen_lists.remove(list);
             }

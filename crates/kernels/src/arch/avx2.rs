@@ -4,7 +4,7 @@ use std::arch::x86_64::*;
 
 use bytemuck::cast;
 
-use super::lanes::{CodeSums, LANE_COUNT, Lanes, intrinsic_methods};
+use super::lanes::{CodeSums, LANE_COUNT, Lanes, QueryGroup, intrinsic_methods};
 use crate::AtomicLine;
 use crate::int8::CodeLine;
 
@@ -151,20 +151,21 @@ impl CodeSums for Sums {
     intrinsic_methods! {
         fn create_zero() -> Self { Self([_mm256_setzero_si256(); 2]) }
 
-        fn add_line<const BITS: usize>(&mut self, line: &AtomicLine, query: &[[i8; 4]]) {
-            let words: [__m256i; 2] = line.load_as();
+        fn add_lines<const BITS: usize>(&mut self, lines: &[AtomicLine; BITS], query: &QueryGroup) {
             let mask = _mm256_set1_epi8((1 << BITS) - 1);
-            self.0 = map_halves!(|half| {
-                // The products of one line sum to at most 4 * 15 * 127, which fits in 16 bits.
-                let mut pairs = _mm256_setzero_si256();
-                for (field, &values) in query[..8 / BITS].iter().enumerate() {
-                    let shift = _mm_cvtsi32_si128((field * BITS) as i32);
+            // The products of 32 dimensions sum to at most 16 * 15 * 127, which fits in 16 bits.
+            let mut pairs = [_mm256_setzero_si256(); 2];
+            for (index, &values) in query.iter().enumerate() {
+                let words: [__m256i; 2] = lines[index * BITS / 8].load_as();
+                let shift = _mm_cvtsi32_si128((index * BITS % 8) as i32);
+                let values = _mm256_set1_epi32(cast(values));
+                pairs = map_halves!(|half| {
                     let codes = _mm256_and_si256(_mm256_srl_epi16(words[half], shift), mask);
-                    let products = _mm256_maddubs_epi16(codes, _mm256_set1_epi32(cast(values)));
-                    pairs = _mm256_add_epi16(pairs, products);
-                }
-                _mm256_add_epi32(self.0[half], _mm256_madd_epi16(pairs, _mm256_set1_epi16(1)))
-            });
+                    _mm256_add_epi16(pairs[half], _mm256_maddubs_epi16(codes, values))
+                });
+            }
+            let ones = _mm256_set1_epi16(1);
+            self.0 = map_halves!(|half| _mm256_add_epi32(self.0[half], _mm256_madd_epi16(pairs[half], ones)));
         }
 
         fn get_totals<const BITS: usize>(self) -> [i32; LANE_COUNT] { cast(self.0) }

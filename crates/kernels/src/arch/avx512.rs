@@ -4,7 +4,7 @@ use std::arch::x86_64::*;
 
 use bytemuck::cast;
 
-use super::lanes::{CodeSums, LANE_COUNT, Lanes, intrinsic_methods};
+use super::lanes::{CodeSums, LANE_COUNT, Lanes, QueryGroup, intrinsic_methods};
 use crate::AtomicLine;
 use crate::int8::CodeLine;
 
@@ -100,7 +100,7 @@ impl Lanes for Vector {
     }
 }
 
-/// One accumulator for each field. Fields are masked but not shifted until the end.
+/// One accumulator for each field of each line. Fields are masked but not shifted until the end.
 #[derive(Clone, Copy)]
 pub(crate) struct Sums([__m512i; 8]);
 
@@ -108,21 +108,25 @@ impl CodeSums for Sums {
     intrinsic_methods! {
         fn create_zero() -> Self { Self([_mm512_setzero_si512(); 8]) }
 
-        fn add_line<const BITS: usize>(&mut self, line: &AtomicLine, query: &[[i8; 4]]) {
-            let words = line.load_as();
-            for (field, &values) in query[..8 / BITS].iter().enumerate() {
+        fn add_lines<const BITS: usize>(&mut self, lines: &[AtomicLine; BITS], query: &QueryGroup) {
+            for (index, &values) in query.iter().enumerate() {
+                let (line, field) = (&lines[index * BITS / 8], index % (8 / BITS));
                 let mask = _mm512_set1_epi8((((1 << BITS) - 1) << (field * BITS)) as i8);
-                let codes = _mm512_and_si512(words, mask);
-                self.0[field] =
-                    _mm512_dpbusd_epi32(self.0[field], codes, _mm512_set1_epi32(cast(values)));
+                let codes = _mm512_and_si512(line.load_as(), mask);
+                self.0[index] =
+                    _mm512_dpbusd_epi32(self.0[index], codes, _mm512_set1_epi32(cast(values)));
             }
         }
 
         fn get_totals<const BITS: usize>(self) -> [i32; LANE_COUNT] {
-            let mut totals = self.0[0];
-            for field in 1..8 / BITS {
+            let mut totals = _mm512_setzero_si512();
+            for field in 0..8 / BITS {
+                let mut sums = self.0[field];
+                for line in 1..BITS {
+                    sums = _mm512_add_epi32(sums, self.0[line * 8 / BITS + field]);
+                }
                 let shift = _mm512_set1_epi32((field * BITS) as i32);
-                totals = _mm512_add_epi32(totals, _mm512_srav_epi32(self.0[field], shift));
+                totals = _mm512_add_epi32(totals, _mm512_srav_epi32(sums, shift));
             }
             cast(totals)
         }

@@ -50,13 +50,16 @@ pub(crate) trait Lanes: Copy {
     }
 }
 
+/// Thirty-two values of a query.
+pub(crate) type QueryGroup = [[i8; 4]; 8];
+
 /// The running dot products of a query with the codes of 16 rows.
 pub(crate) trait CodeSums: Copy {
     fn create_zero() -> Self;
 
-    /// Adds one line, which holds a word for each row. Bits `field * BITS..` of byte `j` of a word
-    /// are an unsigned code, which is multiplied by `query[field][j]`.
-    fn add_line<const BITS: usize>(&mut self, line: &AtomicLine, query: &[[i8; 4]]);
+    /// Adds 32 dimensions. Each line holds a word for each row, and bits `field * BITS..` of byte `j`
+    /// of a word are an unsigned code, which is multiplied by `query[line * 8 / BITS + field][j]`.
+    fn add_lines<const BITS: usize>(&mut self, lines: &[AtomicLine; BITS], query: &QueryGroup);
 
     fn get_totals<const BITS: usize>(self) -> [i32; LANE_COUNT];
 }

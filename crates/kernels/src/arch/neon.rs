@@ -4,7 +4,7 @@ use std::arch::aarch64::*;
 
 use bytemuck::cast;
 
-use super::lanes::{CodeSums, LANE_COUNT, intrinsic_methods};
+use super::lanes::{CodeSums, LANE_COUNT, QueryGroup, intrinsic_methods};
 use crate::AtomicLine;
 use crate::int8::CodeLine;
 
@@ -41,14 +41,14 @@ impl CodeSums for Sums {
     intrinsic_methods! {
         fn create_zero() -> Self { Self([vdupq_n_s32(0); 4]) }
 
-        fn add_line<const BITS: usize>(&mut self, line: &AtomicLine, query: &[[i8; 4]]) {
-            let words: [uint8x16_t; 4] = line.load_as();
+        fn add_lines<const BITS: usize>(&mut self, lines: &[AtomicLine; BITS], query: &QueryGroup) {
             let mask = vdupq_n_u8((1 << BITS) - 1);
-            for (sums, words) in self.0.iter_mut().zip(words) {
-                // The products of one line sum to at most 4 * 15 * 127, which fits in 16 bits.
+            for (quarter, sums) in self.0.iter_mut().enumerate() {
+                // The products of 32 dimensions sum to at most 16 * 15 * 127, which fits in 16 bits.
                 let (mut low, mut high) = (vdupq_n_s16(0), vdupq_n_s16(0));
-                for (field, &values) in query[..8 / BITS].iter().enumerate() {
-                    let shifted = vshlq_u8(words, vdupq_n_s8(-((field * BITS) as i8)));
+                for (index, &values) in query.iter().enumerate() {
+                    let words: [uint8x16_t; 4] = lines[index * BITS / 8].load_as();
+                    let shifted = vshlq_u8(words[quarter], vdupq_n_s8(-((index * BITS % 8) as i8)));
                     let codes = vreinterpretq_s8_u8(vandq_u8(shifted, mask));
                     let values = vreinterpretq_s8_s32(vdupq_n_s32(cast(values)));
                     low = vmlal_s8(low, vget_low_s8(codes), vget_low_s8(values));

@@ -3,7 +3,7 @@
 use std::array::from_fn;
 use std::marker::PhantomData;
 
-use super::lanes::{CodeSums, LANE_COUNT, Lanes};
+use super::lanes::{CodeSums, LANE_COUNT, Lanes, QueryGroup};
 use crate::AtomicLine;
 use crate::int8::{CodeLine, round_to_integer};
 
@@ -130,12 +130,12 @@ impl CodeSums for Sums {
     }
 
     #[inline]
-    fn add_line<const BITS: usize>(&mut self, line: &AtomicLine, query: &[[i8; 4]]) {
-        let words: [u32; LANE_COUNT] = line.load_as();
-        for (field, values) in query[..8 / BITS].iter().enumerate() {
+    fn add_lines<const BITS: usize>(&mut self, lines: &[AtomicLine; BITS], query: &QueryGroup) {
+        for (index, values) in query.iter().enumerate() {
+            let words: [u32; LANE_COUNT] = lines[index * BITS / 8].load_as();
             for (byte, &value) in values.iter().enumerate() {
                 for (sum, word) in self.0.iter_mut().zip(words) {
-                    let code = word >> (byte * 8 + field * BITS) & ((1 << BITS) - 1);
+                    let code = word >> (byte * 8 + index * BITS % 8) & ((1 << BITS) - 1);
                     *sum += code as i32 * i32::from(value);
                 }
             }
