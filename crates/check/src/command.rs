@@ -38,12 +38,12 @@ enum Mode {
 #[derive(Args)]
 struct FaultsArgs {
     /// Number of replicas
-    #[arg(long, default_value_t = 5, value_parser = value_parser!(u8).range(3..=24))]
+    #[arg(long, default_value_t = 5, value_parser = value_parser!(u8).range(1..=24))]
     replicas: u8,
     /// Minimum seconds of faults; every selected fault is injected at least once
     #[arg(long, default_value_t = 60)]
     duration: u64,
-    /// Faults to inject, separated by commas [default: all]
+    /// Faults to inject, separated by commas [default: all that the cluster must survive]
     #[arg(long, value_delimiter = ',')]
     faults: Vec<Fault>,
     /// Keep the default log retention, so that nodes catch up by replay, not by state transfer
@@ -124,6 +124,8 @@ async fn run_local_faults(mut args: FaultsArgs) -> Result<Outcome> {
         args.faults = Fault::value_variants().to_vec();
         args.faults
             .retain(|&fault| fault != Fault::PowerLoss || cfg!(target_os = "linux"));
+        args.faults
+            .retain(|fault| args.replicas >= 3 || !fault.loses_data());
     }
     let mut cluster = ClusterOptions::new(std::env::current_exe()?, args.replicas.into());
     if !args.default_log_retention {

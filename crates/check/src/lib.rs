@@ -2,8 +2,8 @@
 //!
 //! The [`workload`] sends requests through the [`transport`] and records a [`history`]. The
 //! [`checker`] compares that history with the promises. The [`faults`] runner does both while it
-//! crashes, partitions and corrupts a [`cluster`] of real processes. The only code shared with the
-//! server is the wire messages and the token format.
+//! crashes, partitions and corrupts a [`cluster`] of real processes. The checker shares no code with
+//! the server, and the workload only the wire messages and the token format.
 
 pub mod checker;
 pub mod cluster;

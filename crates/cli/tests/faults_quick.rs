@@ -16,8 +16,9 @@ fn create_workload_options(seed: u64) -> WorkloadOptions {
         seed,
         rate: 300,
         sessions: 30,
-        rows: 3000,
-        dimension: 16,
+        // More than 1 MiB of vectors, below which a collection is always scanned exactly.
+        rows: 5000,
+        dimension: 64,
         collection_prefix: "check".into(),
         recorder: 0,
     }
@@ -151,6 +152,7 @@ async fn elects_no_leader_from_a_stale_quorum() -> Result<()> {
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn loses_no_acknowledged_write_in_power_loss() -> Result<()> {
+    check_faults(1, 10, &[Fault::PowerLoss; 3]).await?;
     check_faults(3, 8, &[Fault::PowerLoss; 6]).await
 }
 

@@ -5,8 +5,7 @@ use std::collections::HashMap;
 use super::real_time::RevealedTimestamps;
 use super::report::{Promise, Report};
 use crate::history::{
-    Answer, AnswerBody, Exchange, Failure, History, Mutation, OnLag, Operation, ReadOptions,
-    Timestamp,
+    Answer, Exchange, Failure, History, Mutation, OnLag, Operation, ReadOptions, Timestamp,
 };
 
 const DEFAULT_MAX_STALENESS_MS: u32 = 5000;
@@ -117,9 +116,7 @@ fn check_answer(
         let reason = format!("watermark {watermark} is below token {token}");
         report.reject(Promise::Watermark, operation, reason);
     }
-    if answer.body != AnswerBody::NotFound || operation.returned_token.is_some() {
-        check_returned_token(operation, watermark, report);
-    }
+    check_returned_token(operation, watermark, report);
 
     let mut check_freshness = |promise: Promise, age_ms: u32| {
         let required = acknowledged.get_maximum_before(operation, u64::from(age_ms) * 1000);
@@ -157,9 +154,7 @@ fn check_answer(
 fn check_session_order(history: &History, report: &mut Report) {
     let mut sessions = HashMap::<_, Vec<(&Operation, Timestamp)>>::new();
     for operation in &history.operations {
-        // A NOT_FOUND answer need not return a token, and then it does not advance the session.
         if operation.sent_token.is_some()
-            && operation.returned_token.is_some()
             && let Some(watermark) = super::get_watermark(operation)
         {
             let session = (operation.recorder, operation.session);

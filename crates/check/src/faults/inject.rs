@@ -62,7 +62,7 @@ pub enum Fault {
 impl Fault {
     /// Returns whether the fault takes synced data out of the cluster, which is allowed only on a
     /// minority.
-    pub(super) fn loses_data(self) -> bool {
+    pub(crate) fn loses_data(self) -> bool {
         use Fault::*;
         matches!(
             self,

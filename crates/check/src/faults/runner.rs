@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
@@ -54,6 +54,12 @@ pub async fn run_faults(
     schedule: Schedule,
     directory: &Path,
 ) -> Result<Outcome> {
+    let loses_data = schedule.faults.iter().any(|fault| fault.loses_data());
+    ensure!(
+        !loses_data || cluster_options.replica_count >= 3,
+        "faults that lose a node's data need at least 3 replicas, got {}",
+        cluster_options.replica_count
+    );
     let needs_library = schedule.faults.contains(&Fault::PowerLoss);
     let power_loss = needs_library
         .then(|| PowerLossSimulator::build(directory))
@@ -181,7 +187,7 @@ impl Runner {
         if self.rng.random() {
             victims.sort_by_key(|&index| Some(index) != leader);
         }
-        victims.truncate(self.rng.random_range(1..=maximum));
+        victims.truncate(self.rng.random_range(1..=maximum.max(1)));
         self.note_event(format!("{fault:?} on {victims:?}, leader {leader:?}"));
         *self.fault_counts.entry(fault).or_default() += 1;
         self.inject_fault(fault, &victims).await?;

@@ -1,8 +1,9 @@
-//! Sends single requests to one node, over HTTP or a multiplexed gRPC stream.
+//! Sends requests over HTTP, over a multiplexed gRPC stream, or through the Rust client.
 //!
-//! Nothing here retries, routes or follows a token, so every request on the wire is one operation
-//! in the history, and a fault in the client library cannot hide a fault in the server.
+//! The first two neither retry nor route, so a defect in the client library cannot hide one in the
+//! server. The third subjects the library's retries and hedges to the same checks.
 
+mod client;
 mod grpc;
 mod grpc_codec;
 mod http;
@@ -34,12 +35,14 @@ pub struct Credentials {
 }
 
 /// The protocol of one request.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Protocol {
     /// HTTP/1.1 with JSON.
     Http,
     /// The `Multiplex` gRPC stream.
     Grpc,
+    /// The Rust client, which starts from this node and may use any member.
+    Client,
 }
 
 /// One request of the workload.
@@ -93,6 +96,7 @@ pub struct Endpoint {
     url: String,
     http: http::HttpTransport,
     grpc: grpc::GrpcTransport,
+    client: client::ClientTransport,
 }
 
 impl Endpoint {
@@ -109,6 +113,7 @@ impl Endpoint {
         Ok(Self {
             http: http::HttpTransport::new(&url, api_key, authority.as_deref())?,
             grpc: grpc::GrpcTransport::new(&url, api_key, authority.as_deref())?,
+            client: client::ClientTransport::new(&url, api_key, authority.as_deref())?,
             url,
         })
     }
@@ -129,6 +134,14 @@ impl Endpoint {
             Protocol::Http => {
                 let (method, path, body) = http::encode_request(request);
                 self.send_json(method, &path, body, timeout).await
+            }
+            Protocol::Client => {
+                let reply = self
+                    .client
+                    .send_message(grpc_codec::encode_request(request));
+                tokio::time::timeout(timeout, reply)
+                    .await
+                    .unwrap_or(Err(Failure::NoResponse))
             }
             Protocol::Grpc => {
                 self.send_message(grpc_codec::encode_request(request), timeout)

@@ -26,6 +26,7 @@ const VERSION_BITS: u32 = 40;
 
 pub(super) struct Generator {
     rows_per_collection: u64,
+    dimension: usize,
     next_version: AtomicU64,
     /// The version last sent for each key of each stable collection.
     latest_versions: Vec<Vec<AtomicU64>>,
@@ -42,6 +43,7 @@ impl Generator {
         let create_row = |_| (0..options.rows).map(|_| AtomicU64::new(0)).collect();
         Self {
             rows_per_collection: options.rows,
+            dimension: options.dimension,
             next_version: AtomicU64::new((u64::from(options.recorder) + 1) << VERSION_BITS),
             latest_versions: collections.clone().map(create_row).collect(),
             receipt_keys: collections.map(|_| Mutex::default()).collect(),
@@ -195,11 +197,14 @@ impl Generator {
             search.target = SearchTarget::Row(key);
         }
         if rng.random_bool(0.1) {
-            // Ranges in which a threshold cuts the top 10 of a stable collection at dimension 16.
-            let range = [0.8..1.0, 5.0..10.0, 0.5..2.0]
-                [usize::from(collection % STABLE_COLLECTION_COUNT)]
-            .clone();
-            search.score_threshold = Some(rng.random_range(range));
+            // Each range holds the score at which a threshold cuts the top 10 under one metric.
+            let dimension = self.dimension as f32;
+            let threshold = match Metric::ALL[usize::from(collection % STABLE_COLLECTION_COUNT)] {
+                Metric::Cosine => rng.random_range(0.75..1.0),
+                Metric::Dot => rng.random_range(0.3..0.6) * dimension,
+                Metric::L2 => rng.random_range(0.15..0.55) * dimension.sqrt(),
+            };
+            search.score_threshold = Some(threshold);
         }
         search
     }

@@ -54,7 +54,7 @@ pub struct WorkloadOptions {
     #[arg(long, default_value_t = 20_000, value_parser = value_parser!(u64).range(1..))]
     pub rows: u64,
     /// Dimension of the vectors
-    #[arg(long, default_value_t = 16)]
+    #[arg(long, default_value_t = 32)]
     pub dimension: usize,
     /// Prefix of the collection names; the collections must not hold rows from another run
     #[arg(long, default_value = "check")]

@@ -117,10 +117,10 @@ impl Recorder {
         let target = targets
             .choose_weighted(rng, get_weight)
             .expect("weights are positive");
-        let protocol = if rng.random() {
-            Protocol::Http
-        } else {
-            Protocol::Grpc
+        let protocol = match rng.random_range(0..5) {
+            0 | 1 => Protocol::Http,
+            2 | 3 => Protocol::Grpc,
+            _ => Protocol::Client,
         };
         Route {
             target: target.clone(),
@@ -260,7 +260,11 @@ impl Recorder {
         Operation {
             recorder: self.options.recorder,
             session: caller.session,
-            node_id: route.target.node_id.clone(),
+            node_id: route
+                .target
+                .node_id
+                .clone()
+                .filter(|_| route.protocol != Protocol::Client),
             start_us: now_us,
             end_us: now_us,
             collection: caller.collection,

@@ -9,7 +9,7 @@ use tidegate_check::transport::{Method, Reply};
 use crate::fixture::*;
 
 /// Overwriting this many rows writes several times the log that the fixture retains.
-const CHURN_ROW_COUNT: u64 = 12_000;
+const CHURN_ROW_COUNT: u64 = 5000;
 
 async fn churn_rows(client: &Client) -> Result<Commit> {
     client.load_rows(100_000..100_000 + CHURN_ROW_COUNT).await?;
@@ -19,14 +19,19 @@ async fn churn_rows(client: &Client) -> Result<Commit> {
 
 #[tokio::test]
 async fn delete_survives_checkpoints_compaction_and_restarts() -> Result<()> {
+    for kind in INDEX_KINDS {
+        check_delete_survives_maintenance(kind).await?;
+    }
+    Ok(())
+}
+
+async fn check_delete_survives_maintenance(kind: &str) -> Result<()> {
     let mut fixture = Fixture::start(1).await?;
     let client = fixture.clients[0].clone();
     // Row 0 has 10,000 rows after it, so it has left the tail. Row 1 is deleted as soon as written.
     client.load_rows(0..1).await?;
-    let loaded = client.load_rows(2..10_002).await?;
-    client
-        .read_locally("/search", build_search(0, 1), &loaded.token)
-        .await?;
+    client.load_rows(2..10_002).await?;
+    client.switch_index(kind).await?;
     client.load_rows(1..2).await?;
     let deleted = client.delete_rows(0..2).await?;
     client.assert_absent(0..2, &deleted.token).await?;

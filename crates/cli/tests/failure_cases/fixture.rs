@@ -19,9 +19,10 @@ use tidegate_check::wait::wait_until;
 use uuid::Uuid;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_tidegate");
-pub const DIMENSION: usize = 16;
+pub const DIMENSION: usize = 64;
 pub const COLLECTION_PATH: &str = "/v1/collections/notes";
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+pub const INDEX_KINDS: [&str; 2] = ["partitioned", "graph"];
 const ROWS_PER_REQUEST: usize = 1000;
 
 pub struct Fixture {
@@ -177,6 +178,24 @@ impl Client {
             ));
         }
         Ok(rows)
+    }
+
+    /// Rebuilds the index as `kind`, and waits until searches use it instead of an exact scan.
+    pub async fn switch_index(&self, kind: &str) -> Result<()> {
+        self.call_until_success(Method::POST, "/rebuild", json!({"index": kind}))
+            .await?;
+        wait_until(&format!("a calibrated {kind} index"), async || {
+            self.call(Method::POST, "/search", build_search(0, 10))
+                .await?;
+            let status = self.0.get_status().await?;
+            let mut indexes = get_array(&status, "indexes").iter();
+            ensure!(
+                indexes.any(|index| index["name"] == kind && index["sampled_recall"].is_number()),
+                "{status}"
+            );
+            Ok(())
+        })
+        .await
     }
 
     /// Asserts that neither a get nor a search by its own vector shows any row of `keys`.

@@ -151,7 +151,7 @@ async fn retry_of_a_timed_out_write_does_not_undo_a_later_delete() -> Result<()>
     client.delete_rows([0]).await?;
 
     // The record of the request must survive checkpoints, truncation of the log and restarts.
-    client.load_rows(100..20_000).await?;
+    client.load_rows(100..8000).await?;
     fixture.restart_cluster().await?;
     for client in &fixture.clients {
         assert_eq!(

@@ -11,6 +11,13 @@ use crate::fixture::*;
 
 #[tokio::test]
 async fn identical_vectors_do_not_trap_searches() -> Result<()> {
+    for kind in INDEX_KINDS {
+        check_identical_vectors(kind).await?;
+    }
+    Ok(())
+}
+
+async fn check_identical_vectors(kind: &str) -> Result<()> {
     let fixture = Fixture::start(1).await?;
     let client = &fixture.clients[0];
     let mut copies = build_upserts((0..1000).map(|key| (key, key)));
@@ -19,6 +26,8 @@ async fn identical_vectors_do_not_trap_searches() -> Result<()> {
     }
     client.write(copies).await?;
     let loaded = client.load_rows(1000..6000).await?;
+
+    client.switch_index(kind).await?;
 
     let mut found_count = 0;
     for version in (1000..6000).step_by(25) {
@@ -38,7 +47,7 @@ async fn identical_vectors_do_not_trap_searches() -> Result<()> {
     }
     assert!(
         found_count >= 1900,
-        "{found_count} of 2000 true neighbors were found"
+        "{kind}: {found_count} of 2000 true neighbors were found"
     );
 
     let deleted = client.delete_rows([0]).await?;
