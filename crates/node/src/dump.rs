@@ -117,7 +117,8 @@ impl Iterator for Dump {
                 .get_table(*self.collections.get(self.collection_index)?)?;
             message.collection_index = self.collection_index as u32;
             let mut size_bytes = 0;
-            for (slot, row) in table.read_rows(self.next_slot..table.get_slot_count()) {
+            for (slot, row) in table.read_rows_with_vectors(self.next_slot..table.get_slot_count())
+            {
                 size_bytes += ROW_OVERHEAD_BYTES
                     + row.id.len()
                     + size_of_val(row.vector)

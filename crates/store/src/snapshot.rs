@@ -158,7 +158,15 @@ impl<'a> TableView<'a> {
         std::iter::from_fn(list_next_range).flatten()
     }
 
-    /// Returns each readable slot of `slots` with its row, prefetching ahead.
+    /// Like [`read_rows`](Self::read_rows), for a caller that reads the vectors too.
+    pub fn read_rows_with_vectors(
+        self,
+        slots: impl Iterator<Item = u32> + 'a,
+    ) -> impl Iterator<Item = (u32, Row<'a>)> + 'a {
+        self.read_rows(slots.inspect(move |&slot| self.prefetch_vector(slot)))
+    }
+
+    /// Returns each readable slot of `slots` with its row, prefetching ids and attributes.
     pub fn read_rows(
         self,
         mut slots: impl Iterator<Item = u32> + 'a,
@@ -219,7 +227,7 @@ impl<'a> TableView<'a> {
                 xxh3_128_with_seed(field, hash as u64)
             })
         };
-        self.read_rows(self.scan_slots())
+        self.read_rows_with_vectors(self.scan_slots())
             .map(hash_row)
             .fold(definition_hash, u128::wrapping_add)
     }

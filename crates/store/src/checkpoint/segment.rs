@@ -174,11 +174,7 @@ impl<'a> SegmentWriter<'a> {
     }
 
     pub fn write_rows(&mut self, table: TableView<'_>, slots: &[u32]) -> Result<(), StoreError> {
-        let slots = slots
-            .iter()
-            .copied()
-            .inspect(|&slot| table.prefetch_vector(slot));
-        for (slot, row) in table.read_rows(slots) {
+        for (slot, row) in table.read_rows_with_vectors(slots.iter().copied()) {
             self.slots.push(slot);
             self.vectors
                 .extend_from_slice(bytemuck::cast_slice(row.vector));
