@@ -15,6 +15,10 @@ const BUILD_WIDTH: usize = 80;
 /// The most edges that a new node starts with. Later nodes fill the rest of its list.
 const MAX_SELECTED: usize = 24;
 
+/// The factor by which an earlier choice must be nearer to a candidate to make it unnecessary.
+/// At 1.0, graphs of real embeddings grow sparse under churn; see `journal/graph.md`.
+const OCCLUSION_FACTOR: f32 = 1.1;
+
 /// How many selected neighbors a candidate is compared with at once. The first few usually decide.
 const OCCLUSION_BATCH_LENGTH: usize = 8;
 
@@ -144,7 +148,7 @@ impl Linker<'_> {
                 let distances = node.compute_distances(slots);
                 distances[..slots.len()]
                     .iter()
-                    .any(|&distance| distance < candidate.get_distance())
+                    .any(|&distance| OCCLUSION_FACTOR * distance < candidate.get_distance())
             });
             if is_occluded {
                 skipped.push(candidate);
