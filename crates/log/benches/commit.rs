@@ -11,29 +11,32 @@ use std::fs;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use clap::{Parser, Subcommand};
+use clap::{Args, Parser, Subcommand};
 use futures::future::join_all;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use tidegate_core::Command;
 use tidegate_core::command::{Operation, Upsert, Write};
+use tidegate_core::{CollectionSettings, Command, Metric};
 use tidegate_log::{ClusterSecret, LogConfig, ReplicatedLog};
 
-use harness::{COLLECTION, Cluster, Node, TIMEOUT, wait_until};
+use harness::{Cluster, Node, TIMEOUT, wait_until};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// Writes in flight for each node when the rate is unlimited.
-const WINDOW: usize = 16_384;
+const COLLECTION: &str = "bench";
+/// Vector components in flight in the cluster when the rate is unlimited.
+const WINDOW_COMPONENTS: usize = 4 << 20;
 
 #[derive(Parser)]
 struct Arguments {
     #[arg(long, default_value_t = 3)]
     replicas: u32,
-    /// Distinct row ids.
-    #[arg(long, default_value_t = 1_000_000)]
-    rows: u64,
+    #[command(flatten)]
+    table: Table,
+    /// Send every entry from the leader to every follower.
+    #[arg(long)]
+    no_relay: bool,
     #[arg(long, default_value_t = LogConfig::DEFAULT_RETENTION_BYTES)]
     retention_bytes: u64,
     /// Encrypt peer traffic.
@@ -44,6 +47,15 @@ struct Arguments {
     bench: bool,
     #[command(subcommand)]
     scenario: Option<Scenario>,
+}
+
+#[derive(Args, Clone, Copy)]
+struct Table {
+    /// Distinct row ids.
+    #[arg(long, default_value_t = 1_000_000)]
+    rows: u64,
+    #[arg(long, default_value_t = 64)]
+    dimension: usize,
 }
 
 #[derive(Subcommand)]
@@ -77,30 +89,42 @@ enum Scenario {
 async fn main() {
     let arguments = Arguments::parse();
     let cluster = Cluster::start(arguments.replicas, |config| {
+        config.is_zone_relay_enabled = !arguments.no_relay;
         config.retention_bytes = arguments.retention_bytes;
         config.cluster_secret =
             (arguments.tls).then(|| ClusterSecret::new("s".repeat(32)).unwrap());
     })
     .await;
-    let rows = arguments.rows;
+    let table = arguments.table;
+    let settings = CollectionSettings {
+        dimension: table.dimension,
+        metric: Metric::L2,
+    };
+    cluster.nodes[0]
+        .commit(encode_command(Operation::CreateCollection(settings)))
+        .await;
     match arguments
         .scenario
         .unwrap_or(Scenario::Sequential { clients: 1 })
     {
-        Scenario::Load { rate, writes } => measure_load(&cluster, rows, rate, writes).await,
-        Scenario::Sequential { clients } => measure_sequential(&cluster, rows, clients).await,
+        Scenario::Load { rate, writes } => measure_load(&cluster, table, rate, writes).await,
+        Scenario::Sequential { clients } => measure_sequential(&cluster, table, clients).await,
         Scenario::Failover { rounds } => measure_failover(&cluster, rounds).await,
-        Scenario::Backlog { writes } => measure_backlog(&cluster, rows, writes).await,
+        Scenario::Backlog { writes } => measure_backlog(&cluster, table, writes).await,
     }
 }
 
-async fn measure_load(cluster: &Cluster, rows: u64, rate: Option<f64>, writes: u64) {
+async fn measure_load(cluster: &Cluster, table: Table, rate: Option<f64>, writes: u64) {
     // Fills the table and the retained log, as in a cluster that has run for a while.
-    send_writes(cluster, rows, None, 2 * rows).await;
+    send_writes(cluster, table, None, 2 * table.rows).await;
     cluster.wait_until_converged().await;
+    let leader = cluster.nodes[cluster.order_by_leadership().await[0]].get_log();
+    let sent_bytes_before = leader.get_status().sent_bytes;
     let (cpu_before, started_at) = (read_thread_cpu(), Instant::now());
-    let latencies = send_writes(cluster, rows, rate, writes).await;
+    let latencies = send_writes(cluster, table, rate, writes).await;
     print_latencies(latencies, started_at.elapsed());
+    let sent_bytes = leader.get_status().sent_bytes - sent_bytes_before;
+    println!("the leader sent {} bytes a write", sent_bytes / writes);
     let mut cpu_by_name = BTreeMap::<String, Vec<f64>>::new();
     for (thread, nanoseconds) in read_thread_cpu() {
         let used = nanoseconds - cpu_before.get(&thread).unwrap_or(&0);
@@ -121,7 +145,7 @@ async fn measure_load(cluster: &Cluster, rows: u64, rate: Option<f64>, writes: u
     cluster.wait_until_converged().await;
 }
 
-async fn measure_sequential(cluster: &Cluster, rows: u64, clients: usize) {
+async fn measure_sequential(cluster: &Cluster, table: Table, clients: usize) {
     let started_at = Instant::now();
     let run_client = async |client: usize| {
         let mut random = SmallRng::seed_from_u64(client as u64);
@@ -129,7 +153,7 @@ async fn measure_sequential(cluster: &Cluster, rows: u64, clients: usize) {
         while started_at.elapsed() < Duration::from_secs(5) {
             let node = &cluster.nodes[random.random_range(0..cluster.nodes.len())];
             let sent_at = Instant::now();
-            node.commit(generate_write(&mut random, rows)).await;
+            node.commit(generate_write(&mut random, table)).await;
             latencies.push(sent_at.elapsed());
         }
         latencies
@@ -157,12 +181,12 @@ async fn measure_failover(cluster: &Cluster, rounds: usize) {
     println!("outages in ms: {outages:?}");
 }
 
-async fn measure_backlog(cluster: &Cluster, rows: u64, writes: u64) {
+async fn measure_backlog(cluster: &Cluster, table: Table, writes: u64) {
     let laggard = &cluster.nodes[cluster.order_by_leadership().await[1]];
-    send_writes(cluster, rows, None, rows).await;
+    send_writes(cluster, table, None, table.rows).await;
     cluster.wait_until_converged().await;
     laggard.stop();
-    send_writes(cluster, rows, None, writes).await;
+    send_writes(cluster, table, None, writes).await;
     let running = cluster.nodes.iter().filter_map(Node::get_running);
     let timestamp = running.map(|node| node.store.get_applied_timestamp()).max();
     let started_at = Instant::now();
@@ -179,7 +203,7 @@ async fn measure_backlog(cluster: &Cluster, rows: u64, writes: u64) {
 /// Sends the writes from one thread for each running node, and returns their latencies.
 async fn send_writes(
     cluster: &Cluster,
-    rows: u64,
+    table: Table,
     rate: Option<f64>,
     writes: u64,
 ) -> Vec<Duration> {
@@ -188,7 +212,7 @@ async fn send_writes(
     let threads = nodes.into_iter().map(|node| {
         let rate = rate.map(|rate| rate / node_count as f64);
         tokio::task::spawn_blocking(move || {
-            send_to_node(&node.log, rows, rate, writes / node_count)
+            send_to_node(&node.log, table, rate, writes / node_count)
         })
     });
     join_all(threads)
@@ -198,20 +222,26 @@ async fn send_writes(
         .collect()
 }
 
-fn send_to_node(log: &ReplicatedLog, rows: u64, rate: Option<f64>, writes: u64) -> Vec<Duration> {
+fn send_to_node(
+    log: &ReplicatedLog,
+    table: Table,
+    rate: Option<f64>,
+    writes: u64,
+) -> Vec<Duration> {
     let mut random = SmallRng::from_os_rng();
     let mut latencies = Vec::with_capacity(writes as usize);
     let mut pending = VecDeque::new();
+    let window = WINDOW_COMPONENTS / table.dimension / log.get_status().members.len();
     let started_at = Instant::now();
     let mut sent_count = 0;
     while (latencies.len() as u64) < writes {
         let now = Instant::now();
         let due_count = match rate {
             Some(rate) => ((now - started_at).as_secs_f64() * rate) as u64,
-            None => (latencies.len() + WINDOW) as u64,
+            None => (latencies.len() + window) as u64,
         };
         while sent_count < due_count.min(writes) {
-            let result = log.propose(generate_write(&mut random, rows), now + TIMEOUT);
+            let result = log.propose(generate_write(&mut random, table), now + TIMEOUT);
             pending.push_back((now, Box::pin(result)));
             sent_count += 1;
         }
@@ -219,25 +249,33 @@ fn send_to_node(log: &ReplicatedLog, rows: u64, rate: Option<f64>, writes: u64) 
         while let Some((sent_at, result)) = pending.front_mut()
             && let Some(result) = futures::FutureExt::now_or_never(result)
         {
-            result.unwrap();
-            latencies.push(sent_at.elapsed());
+            match result {
+                Ok(_) => latencies.push(sent_at.elapsed()),
+                // The loop sends a replacement.
+                Err(error) if error.code.is_retryable() => sent_count -= 1,
+                Err(error) => panic!("{error}"),
+            }
             pending.pop_front();
         }
     }
     latencies
 }
 
-fn generate_write(random: &mut SmallRng, rows: u64) -> Bytes {
-    let id = format!("note-{}", random.random_range(0..rows));
-    let vector: [f32; 64] = random.random();
+fn generate_write(random: &mut SmallRng, table: Table) -> Bytes {
+    let id = format!("note-{}", random.random_range(0..table.rows));
+    let vector: Vec<f32> = (0..table.dimension).map(|_| random.random()).collect();
     let attributes = r#"{"team":"billing","priority":3,"created":1700000000}"#;
+    encode_command(Operation::Write(Write {
+        upserts: [Upsert::new(&id, &vector, attributes)].into(),
+        deletes: Default::default(),
+    }))
+}
+
+fn encode_command(operation: Operation<'_>) -> Bytes {
     let command = Command {
         request_id: Some(uuid::Uuid::now_v7().into_bytes()),
         collection: COLLECTION,
-        operation: Operation::Write(Write {
-            upserts: [Upsert::new(&id, &vector, attributes)].into(),
-            deletes: Default::default(),
-        }),
+        operation,
     };
     command.encode().into()
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use openraft::LogIdOptionExt;
 
-use crate::config::{Member, format_node_id};
+use crate::config::{Member, ReplicaId, format_node_id};
 use crate::consensus::{Consensus, make_heartbeat};
 use crate::context::Context;
 use crate::raft_types::{AppendRequest, LogId, Vote};
@@ -81,7 +81,10 @@ pub(crate) async fn run_catch_up(context: &Arc<Context>, consensus: &Consensus) 
     let mut targets = consensus.catch_up_target.subscribe();
     // The leader repeats its request until this node has caught up.
     while targets.changed().await.is_ok() {
-        let Some(source) = choose_source(context) else {
+        let leader = targets
+            .borrow()
+            .map(|target| target.vote.leader_id.voted_for);
+        let Some(source) = choose_source(context, leader) else {
             continue;
         };
         // Counted in advance, because a damaged checkpoint restarts Raft, and this task with it.
@@ -101,7 +104,7 @@ pub(crate) async fn run_catch_up(context: &Arc<Context>, consensus: &Consensus) 
 
 /// Returns the best member to fetch from. The choice is stable until a source fails, so that a
 /// download resumes after a restart, and differs between nodes, which spreads the load.
-fn choose_source(context: &Context) -> Option<Member> {
+fn choose_source(context: &Context, leader: Option<ReplicaId>) -> Option<Member> {
     let own = &context.config.member;
     let live_voters = context.gossip.list_live_voters();
     let view = context.view.borrow();
@@ -111,11 +114,11 @@ fn choose_source(context: &Context) -> Option<Member> {
         .into_iter()
         .filter(|member| member.replica != own.replica);
     others.min_by_key(|member| {
-        let is_live = live_voters.contains(&member.replica) || view.leader == Some(member.replica);
+        let is_live = live_voters.contains(&member.replica) || leader == Some(member.replica);
         (
             !is_live,
             attempts.get(&member.replica).copied(),
-            view.leader == Some(member.replica),
+            leader == Some(member.replica),
             member.zone != own.zone,
             member.replica.wrapping_sub(own.replica),
         )

@@ -88,6 +88,8 @@ pub struct LogConfig {
     pub retention_bytes: u64,
     /// The highest rate at which this node downloads a peer's checkpoint.
     pub transfer_bytes_per_second: u64,
+    /// Makes the leader send large entries into each zone once, instead of to every follower.
+    pub is_zone_relay_enabled: bool,
 }
 
 impl LogConfig {
@@ -105,6 +107,7 @@ impl LogConfig {
             cluster_secret: None,
             retention_bytes: Self::DEFAULT_RETENTION_BYTES,
             transfer_bytes_per_second: Self::DEFAULT_TRANSFER_BYTES_PER_SECOND,
+            is_zone_relay_enabled: true,
         }
     }
 

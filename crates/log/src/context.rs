@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
@@ -46,6 +47,7 @@ pub(crate) struct Context {
     /// One permit for each batch that may be in flight.
     pub(crate) batch_permits: Arc<Semaphore>,
     pub(crate) peers: PeerPool,
+    pub(crate) sent_bytes: AtomicU64,
     /// `None` while the log files are being opened.
     pub(crate) consensus: ArcSwapOption<Consensus>,
     /// Makes a recovering node ask its peers now.
@@ -76,6 +78,7 @@ impl Context {
             queue: CommandQueue::default(),
             batch_permits: Arc::new(Semaphore::new(MAX_BATCHES_IN_FLIGHT)),
             peers: PeerPool::default(),
+            sent_bytes: AtomicU64::new(0),
             consensus: ArcSwapOption::empty(),
             admission_wakeup: Notify::new(),
             pacer: Pacer::default(),
@@ -193,6 +196,7 @@ impl Context {
             transfer: self.transfer_progress.lock().clone(),
             unapplied_entry_count: 0,
             log_bytes: 0,
+            sent_bytes: self.sent_bytes.load(Ordering::Relaxed),
             pending_write_bytes: self.queue.get_size() as u64,
         };
         if let Some(consensus) = self.consensus.load_full() {

@@ -38,6 +38,7 @@ mod queue;
 mod raft_network;
 mod raft_types;
 pub mod rejoin;
+mod relay;
 mod retention;
 mod runtime;
 mod service;

@@ -24,8 +24,11 @@ use crate::raft_types::{
     AppendRequest, Types, Vote, VoteRequest, VoteResponse, estimate_entry_size,
 };
 use crate::rejoin::Rejoin;
+use crate::relay::RelayRouter;
 use crate::state_machine::{Snapshot, SnapshotData};
-use crate::transport::{CONTROL_TIMEOUT, Connection, Lane, Peer, PeerError, Request, Response};
+use crate::transport::{
+    CONTROL_TIMEOUT, Connection, Lane, Peer, PeerError, Request, RequestError, Response,
+};
 
 /// Long, because a failed heartbeat closes the connections of an unreachable peer much earlier.
 const REPLICATION_TIMEOUT: Duration = Duration::from_secs(60);
@@ -38,11 +41,16 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 pub(crate) struct NetworkFactory {
     context: Arc<Context>,
     rejoin: Arc<Mutex<Rejoin>>,
+    router: Arc<RelayRouter>,
 }
 
 impl NetworkFactory {
     pub(crate) fn new(context: Arc<Context>, rejoin: Arc<Mutex<Rejoin>>) -> Self {
-        Self { context, rejoin }
+        Self {
+            context,
+            rejoin,
+            router: Arc::default(),
+        }
     }
 
     fn create_client(&self, target: &Member, append_lane: Lane) -> RaftClient {
@@ -187,11 +195,7 @@ impl NetStreamAppend<Types> for RaftClient {
         async move {
             let pipeline = Pipeline {
                 connection: self.get_peer().connect(self.append_lane).await?,
-                timeout: match self.append_lane {
-                    Lane::Control => CONTROL_TIMEOUT,
-                    _ => REPLICATION_TIMEOUT,
-                },
-                context: self.factory.context.clone(),
+                client: self,
                 deferred: None,
                 input,
                 is_input_finished: false,
@@ -209,10 +213,9 @@ impl NetStreamAppend<Types> for RaftClient {
 }
 
 /// Sends requests without waiting for earlier responses, up to a window.
-struct Pipeline<S> {
+struct Pipeline<'a, S> {
+    client: &'a RaftClient,
     connection: Connection,
-    timeout: Duration,
-    context: Arc<Context>,
     /// A request that only announces a commit, and the time until which it waits for one with
     /// entries to replace it. In a busy cluster that halves the messages.
     deferred: Option<(AppendRequest, Instant)>,
@@ -224,7 +227,7 @@ struct Pipeline<S> {
     window_bytes: usize,
 }
 
-impl<S: Stream<Item = AppendRequest> + Unpin> Pipeline<S> {
+impl<S: Stream<Item = AppendRequest> + Unpin> Pipeline<'_, S> {
     async fn receive_next(&mut self) -> Option<AppendItem> {
         loop {
             let can_send = !self.is_input_finished && self.in_flight_bytes < self.window_bytes;
@@ -234,6 +237,7 @@ impl<S: Stream<Item = AppendRequest> + Unpin> Pipeline<S> {
                 Some((size, response)) = self.in_flight.next() => {
                     self.in_flight_bytes -= size;
                     self.window_bytes = WINDOW_BYTES;
+                    self.record_response(&response);
                     return Some(response.and_then(Response::into_append_result).map_err(Into::into));
                 }
                 request = self.input.next(), if can_send => match request {
@@ -249,9 +253,20 @@ impl<S: Stream<Item = AppendRequest> + Unpin> Pipeline<S> {
         }
     }
 
+    fn record_response(&self, response: &Result<Response, PeerError>) {
+        let (router, follower) = (&self.client.factory.router, self.client.target.replica);
+        match response {
+            Ok(Response::Matched(matched)) => router.record_match(follower, *matched),
+            Err(PeerError::Refused(RequestError::RelayFailed)) => {
+                router.record_failed_fetch(follower)
+            }
+            _ => {}
+        }
+    }
+
     fn send_or_defer(&mut self, request: AppendRequest) {
         let replaced = self.deferred.take();
-        match self.context.pacer.get_interval() {
+        match self.client.factory.context.pacer.get_interval() {
             Some(interval) if request.entries.is_empty() => {
                 let end = replaced.map_or_else(|| Instant::now() + interval, |(_, end)| end);
                 self.deferred = Some((request, end));
@@ -270,7 +285,18 @@ impl<S: Stream<Item = AppendRequest> + Unpin> Pipeline<S> {
         let entry_bytes: usize = request.entries.iter().map(estimate_entry_size).sum();
         let size = REQUEST_OVERHEAD_BYTES + entry_bytes;
         self.in_flight_bytes += size;
-        let response = self.connection.call(Request::Append(request), self.timeout);
+        let RaftClient {
+            factory,
+            target,
+            append_lane,
+        } = self.client;
+        let timeout = match append_lane {
+            Lane::Control => CONTROL_TIMEOUT,
+            _ => REPLICATION_TIMEOUT,
+        };
+        let message =
+            (factory.router).route(&factory.context, target.replica, request, entry_bytes);
+        let response = self.connection.call(message, timeout);
         (self.in_flight).push_back(response.map(move |response| (size, response)).boxed());
     }
 }

@@ -12,7 +12,7 @@ use crate::context::Context;
 use crate::proposer::FORWARD_TIMEOUT;
 use crate::raft_types::{Proposal, to_position};
 use crate::transport::{Confirmation, Request, RequestError, Response};
-use crate::{catch_up, membership, transfer};
+use crate::{catch_up, membership, relay, transfer};
 
 pub(crate) async fn handle_request(
     context: &Arc<Context>,
@@ -22,6 +22,12 @@ pub(crate) async fn handle_request(
     let raft = &consensus.raft;
     Ok(match request {
         Request::Append(request) => consensus.handle_append(context, request).await?,
+        // The transport has replaced it with an append, unless the relay failed.
+        Request::RelayedAppend(_) => return Err(RequestError::RelayFailed),
+        Request::FetchRelayed {
+            first_index,
+            last_log_id,
+        } => Response::Relayed(relay::read_entries(&consensus, first_index, last_log_id).await?),
         Request::Vote(request) => {
             Response::Vote(consensus.handle_vote(context, request, false).await?)
         }

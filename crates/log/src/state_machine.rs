@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use futures::{Stream, TryStreamExt};
-use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::storage::{ApplyResponder, EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder, alias};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -185,6 +185,12 @@ impl Applier {
     }
 }
 
+fn send_results(unsent: Option<(ApplyResponder<Types>, CommandResults)>) {
+    if let Some((responder, results)) = unsent {
+        responder.send(results);
+    }
+}
+
 /// Adapts [`Applier`] to openraft.
 #[derive(Clone)]
 pub(crate) struct StateMachine {
@@ -213,15 +219,16 @@ impl RaftStateMachine<Types> for StateMachine {
     {
         let entries: Vec<_> = entries.try_collect().await?;
         let apply_all = |applier: &Applier| {
-            let answerable = entries.into_iter().filter_map(|(entry, responder)| {
-                let results = applier.apply_entry(entry);
-                Some((responder?, results))
-            });
-            Ok(answerable.collect::<Vec<_>>())
+            // Each result is sent before the next entry is applied, which keeps the leader's
+            // pipeline full. The last one is sent by the caller, which saves a wake-up.
+            let mut unsent = None;
+            for (entry, responder) in entries {
+                send_results(unsent.take());
+                unsent = responder.zip(Some(applier.apply_entry(entry)));
+            }
+            Ok(unsent)
         };
-        for (responder, results) in self.applier.run_blocking(apply_all).await? {
-            responder.send(results);
-        }
+        send_results(self.applier.run_blocking(apply_all).await?);
         Ok(())
     }
 

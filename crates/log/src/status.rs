@@ -119,6 +119,8 @@ pub struct LogStatus {
     pub unapplied_entry_count: u64,
     /// Bytes of retained log.
     pub log_bytes: u64,
-    /// Bytes of writes that wait for their result on this node.
+    /// Bytes of writes that are queued on this node.
     pub pending_write_bytes: u64,
+    /// Bytes sent to peers since the node started, before encryption.
+    pub sent_bytes: u64,
 }

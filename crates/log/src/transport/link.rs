@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::{Stream, StreamExt, TryStreamExt};
@@ -117,6 +118,7 @@ impl Link {
             }
             writer.write_all(&buffer).await?;
             writer.flush().await?;
+            (self.context.sent_bytes).fetch_add(buffer.len() as u64, Ordering::Relaxed);
             buffer.clear();
             buffer.shrink_to(WRITE_BUFFER_BYTES);
         }

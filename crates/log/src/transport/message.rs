@@ -12,9 +12,11 @@ use crate::batch::CommandBatch;
 use crate::config::{Member, ReplicaId};
 use crate::gossip::GossipItem;
 use crate::raft_types::{
-    AppendRequest, CommandResults, LogId, StoredMembership, Types, Vote, VoteRequest, VoteResponse,
+    AppendRequest, CommandResults, Entry, LogId, StoredMembership, Types, Vote, VoteRequest,
+    VoteResponse,
 };
 use crate::rejoin::{LogPosition, MemberReport, Waiver};
+use crate::relay::RelayedAppend;
 use crate::transfer::{CheckpointOffer, ChunkRequest};
 
 pub(super) const PROTOCOL_VERSION: u32 = 1;
@@ -26,7 +28,7 @@ pub(crate) enum Lane {
     Control,
     /// Entries from the leader.
     Replication,
-    /// Commands for the leader.
+    /// Commands for the leader, and entries from a relay.
     Forwarding,
     /// Checkpoints and entries that a node fetches.
     CatchUp,
@@ -57,6 +59,12 @@ pub(super) struct Envelope<T> {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
     Append(AppendRequest),
+    RelayedAppend(RelayedAppend),
+    /// Asks a zone's relay for entries that the leader is sending to it.
+    FetchRelayed {
+        first_index: u64,
+        last_log_id: LogId,
+    },
     Vote(VoteRequest),
     PreVote(VoteRequest),
     TransferLeader(TransferLeaderRequest<Types>),
@@ -111,6 +119,7 @@ pub(crate) enum Response {
     Entries(Option<AppendRequest>),
     CheckpointOffer(CheckpointOffer),
     Chunk(Bytes),
+    Relayed(Vec<Entry>),
 }
 
 impl Response {
@@ -147,6 +156,8 @@ pub(crate) enum RequestError {
     Recovering,
     #[error("the node does not belong to the same cluster")]
     OtherCluster,
+    #[error("the relay did not deliver the entries")]
+    RelayFailed,
     #[error(transparent)]
     Failed(#[from] Error),
 }

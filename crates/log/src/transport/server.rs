@@ -6,7 +6,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use tokio::io::AsyncReadExt;
 
 use tokio::sync::mpsc;
@@ -15,7 +15,9 @@ use super::link::{self, HANDSHAKE_TIMEOUT, Link};
 use super::message::{Envelope, Request, RequestError, Response};
 use crate::context::Context;
 use crate::host::Socket;
-use crate::service;
+use crate::{relay, service};
+
+const MAX_RELAY_FETCHES: usize = 8;
 
 /// Serves `stream`, which comes from `address`, until the peer closes it.
 pub(crate) async fn serve(
@@ -57,7 +59,10 @@ async fn serve_requests(link: &Link, socket: Box<dyn Socket>) -> io::Result<()> 
     let (reader, writer) = tokio::io::split(socket);
     let (reply_sender, reply_queue) = mpsc::unbounded_channel();
     let dispatch = async {
-        let mut requests = pin!(link.receive::<Request>(reader));
+        let requests = (link.receive::<Request>(reader))
+            .map_ok(|envelope| complete_relayed_append(link, envelope).map(Ok))
+            .try_buffered(MAX_RELAY_FETCHES);
+        let mut requests = pin!(requests);
         let mut running = FuturesUnordered::new();
         loop {
             let reply = tokio::select! {
@@ -87,6 +92,20 @@ async fn serve_requests(link: &Link, socket: Box<dyn Socket>) -> io::Result<()> 
         result = dispatch => result,
         result = link.send(writer, reply_queue) => result,
     }
+}
+
+/// Fetches the entries of a relayed append. Later requests wait for it, and so stay in order.
+async fn complete_relayed_append(
+    link: &Link,
+    mut envelope: Envelope<Request>,
+) -> Envelope<Request> {
+    if let Request::RelayedAppend(append) = &envelope.body
+        && link.is_from_own_cluster(&envelope)
+        && let Ok(request) = Box::pin(relay::fetch_entries(&link.context, append.clone())).await
+    {
+        envelope.body = Request::Append(request);
+    }
+    envelope
 }
 
 async fn handle_envelope(
