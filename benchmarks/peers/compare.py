@@ -220,6 +220,8 @@ def main() -> None:
     args = parser.parse_args()
 
     indexes = [measure_tidegate(name, args) for name in INDEX_NAMES if name in args.only]
+    for index in indexes:
+        print(format_row(index), file=sys.stderr, flush=True)
     libraries = []
     if set(args.only) & set(LIBRARY_NAMES):
         with tempfile.TemporaryDirectory() as temporary_directory:
