@@ -28,6 +28,15 @@ def test_lagging_node_gets_only_tokens_that_it_covers() -> None:
     assert list_selected_ids(members, age_ms=3000) == {"current", "slow"}
 
 
+def test_stalled_node_gets_only_tokens_that_it_covers() -> None:
+    members = [create_member("ahead"), create_member("stalled", 2)]
+    assert list_selected_ids(members) == {"ahead", "stalled"}
+    for member in members:
+        member.connection.received_at += 0.03
+    assert list_selected_ids(members) == {"ahead"}
+    assert list_selected_ids(members, age_ms=2) == {"ahead", "stalled"}
+
+
 def test_own_zone_is_preferred_until_its_node_is_silent() -> None:
     members = [create_member("remote"), create_member("local", zone="b")]
     assert list_selected_ids(members, zone="b") == {"local"}

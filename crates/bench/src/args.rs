@@ -94,7 +94,12 @@ fn parse_non_negative(text: &str) -> Result<f64, String> {
 #[derive(Clone, Debug, clap::Args)]
 pub struct BenchArgs {
     /// URLs of one or more nodes. The other members are discovered.
-    #[arg(long, value_delimiter = ',', default_value = "http://127.0.0.1:7420")]
+    #[arg(
+        long,
+        env = "TIDEGATE_URL",
+        value_delimiter = ',',
+        default_value = "http://127.0.0.1:7420"
+    )]
     pub url: Vec<String>,
     /// Rows to load (.npy, float32 or float64) [default: synthetic rows].
     #[arg(long, value_name = "FILE")]

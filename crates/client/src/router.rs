@@ -15,6 +15,8 @@ const READ_SILENCE_LIMIT: Duration = Duration::from_millis(20);
 const WRITE_SILENCE_LIMIT: Duration = Duration::from_secs(1);
 /// A node within this lag reaches any token soon enough to wait for it.
 const CURRENT_LAG_MS: i64 = 20;
+/// A node that has not reached another's watermark after this time gets only tokens that it covers.
+const STALL_LIMIT: Duration = Duration::from_millis(20);
 /// A node beyond this lag is avoided even for tokens that it covers.
 const MAX_LAG_MS: i64 = 1000;
 /// A queue counts as longer than another if it exceeds twice its length by this many reads.
@@ -50,6 +52,8 @@ struct Node {
     report: Option<Report>,
     /// Estimated distance behind the most advanced node.
     lag_ms: i64,
+    /// A watermark of another node that this one has yet to reach, and when it was first seen.
+    target: Option<(Timestamp, Instant)>,
     /// Exponentially decayed count of the reads that this client assigned.
     recent_reads: f64,
 }
@@ -62,7 +66,10 @@ impl Node {
 
     fn is_eligible(&self, minimum: Timestamp) -> bool {
         self.get_serving_report().is_some_and(|report| {
-            self.lag_ms <= CURRENT_LAG_MS
+            // During an election all watermarks stop, at nearly equal but different values.
+            let is_stalled = (self.target)
+                .is_some_and(|(_, seen_at)| report.received_at >= seen_at + STALL_LIMIT);
+            (self.lag_ms <= CURRENT_LAG_MS && !is_stalled)
                 || (self.lag_ms <= MAX_LAG_MS && report.watermark >= minimum)
         })
     }
@@ -115,7 +122,20 @@ impl Router {
         };
         let serving = self.nodes.iter().filter_map(Node::get_serving_report);
         let newest_ms = serving.map(extrapolate).max().unwrap_or(0);
+        let reports = self.nodes.iter().filter_map(Node::get_serving_report);
+        let highest = reports
+            .map(|report| report.watermark)
+            .max()
+            .unwrap_or_default();
         for node in &mut self.nodes {
+            let is_ahead = |&(target, _): &(Timestamp, Instant)| {
+                node.report
+                    .is_some_and(|report| report.watermark < target && target <= highest)
+            };
+            node.target = node
+                .target
+                .filter(is_ahead)
+                .or(Some((highest, now)).filter(is_ahead));
             node.lag_ms = node
                 .report
                 .map_or(0, |report| newest_ms - extrapolate(&report));
@@ -313,6 +333,19 @@ mod tests {
         let reports = [create_report(now, 0), create_report(earlier, 700)].map(Some);
         let counts = count_reads(&mut create_router(&reports, now), NEWEST, 100);
         assert_eq!(counts, [50, 50]);
+    }
+
+    #[test]
+    fn stalled_node_gets_only_tokens_that_it_covers() {
+        let start = Instant::now();
+        let create_reports = |now| [0, 2].map(|lag_ms| Some(create_report(now, lag_ms)));
+        let mut router = create_router(&create_reports(start), start);
+        let token = Timestamp::from_unix_millis(NOW_MS);
+        assert_eq!(count_reads(&mut router, token, 100), [50, 50]);
+        let now = start + STALL_LIMIT;
+        router.update(create_reports(now).into_iter(), now);
+        assert_eq!(count_reads(&mut router, token, 100), [100, 0]);
+        assert_eq!(count_reads(&mut router, Timestamp::ZERO, 100), [0, 100]);
     }
 
     #[test]

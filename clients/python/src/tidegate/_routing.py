@@ -17,6 +17,7 @@ _READ_SILENCE_LIMIT_SECONDS = 0.05
 _WRITE_SILENCE_LIMIT_SECONDS = 1.0
 _CURRENT_LAG_MS = 20
 _MAX_LAG_MS = 1000
+_STALL_LIMIT_SECONDS = 0.02
 _QUEUE_MARGIN = 16
 _ZONE_LOAD_TOLERANCE = 1.05
 _MIN_BALANCED_READS_PER_SECOND = 500
@@ -34,6 +35,18 @@ class Member:
     zone: str = ""
     pinged_at: float = 0.0
     request_count_at_ping: int = 0
+    target: tuple[int, float] = (0, 0.0)
+    """A watermark of another node that this one had yet to reach, and when it was first seen."""
+
+    def update_target(self, watermark: int, highest_watermark: int, now: float) -> None:
+        """Take `highest_watermark` as the new target, unless the previous one is still ahead."""
+        if not watermark < self.target[0] <= highest_watermark:
+            self.target = (highest_watermark, now)
+
+    def is_stalled(self, watermark: int) -> bool:
+        """Return whether the node has stopped short of its target, as during an election."""
+        target, seen_at = self.target
+        return watermark < target and self.connection.received_at >= seen_at + _STALL_LIMIT_SECONDS
 
     def get_state(self, now: float, silence_limit: float) -> messages.NodeState | None:
         """Return the reported state, unless a frame has been unanswered for `silence_limit`."""
@@ -84,12 +97,16 @@ def select_for_read(
         for member, state in serving.items()
     }
     newest_ms = max(positions_ms.values())
-    eligible = [
-        member
-        for member, state in serving.items()
-        if newest_ms - positions_ms[member]
-        <= (_MAX_LAG_MS if state.watermark >= minimum else _CURRENT_LAG_MS)
-    ]
+    highest_watermark = max(state.watermark for state in serving.values())
+    eligible = []
+    for member, state in serving.items():
+        member.update_target(state.watermark, highest_watermark, now)
+        lag_ms = newest_ms - positions_ms[member]
+        is_current = lag_ms <= _CURRENT_LAG_MS and not member.is_stalled(state.watermark)
+        if is_current or (lag_ms <= _MAX_LAG_MS and state.watermark >= minimum):
+            eligible.append(member)
+    if not eligible:
+        return select_fallback(members, now)
     if local := [member for member in eligible if member.zone == zone]:
         mean_load = fmean(serving[member].reads_per_second for member in eligible)
         limit = max(mean_load * _ZONE_LOAD_TOLERANCE, _MIN_BALANCED_READS_PER_SECOND)

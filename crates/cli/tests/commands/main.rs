@@ -1,5 +1,6 @@
 //! The commands of the `tidegate` binary, run as real processes.
 
+mod bench;
 mod cluster;
 mod harness;
 mod serve;

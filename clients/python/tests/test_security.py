@@ -1,0 +1,47 @@
+"""The client against a cluster with TLS and API keys."""
+
+import secrets
+import subprocess
+from pathlib import Path
+
+import pytest
+from conftest import start_cluster
+
+from tidegate import Client, TidegateError
+
+TIMEOUT_MS = 60_000
+
+
+def create_certificates(directory: Path) -> None:
+    """Write ca.pem, and node.pem with node-key.pem for 127.0.0.1."""
+    common = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 1"
+    authority = "-subj /CN=ca -addext keyUsage=critical,keyCertSign -keyout ca-key.pem -out ca.pem"
+    node = (
+        "-subj /CN=node -CA ca.pem -CAkey ca-key.pem -addext basicConstraints=CA:FALSE "
+        "-addext subjectAltName=IP:127.0.0.1 -keyout node-key.pem -out node.pem"
+    )
+    for arguments in (authority, node):
+        subprocess.run(f"{common} {arguments}".split(), cwd=directory, check=True)
+
+
+def test_tls_and_api_keys(tmp_path: Path) -> None:
+    create_certificates(tmp_path)
+    ca_path, config_path = tmp_path / "ca.pem", tmp_path / "tidegate.toml"
+    settings = {name: secrets.token_hex() for name in ("read_key", "admin_key", "cluster_secret")}
+    settings |= {"tls_cert": "node.pem", "tls_key": "node-key.pem", "tls_ca": "ca.pem"}
+    config_path.write_text("".join(f'{name} = "{value}"\n' for name, value in settings.items()))
+
+    with start_cluster(tmp_path / "cluster", f"--config={config_path}") as cluster:
+
+        def create_collection(api_key: str | None, tls_ca: Path | None, timeout_ms: int) -> None:
+            with Client(cluster.get_urls(), api_key=api_key, tls_ca=tls_ca) as client:
+                client.create_session().create_collection("notes", 2, timeout_ms=timeout_ms)
+
+        create_collection(settings["admin_key"], ca_path, TIMEOUT_MS)
+        with pytest.raises(TidegateError, match="PERMISSION_DENIED"):
+            create_collection(settings["read_key"], ca_path, TIMEOUT_MS)
+        for api_key in (None, "wrong"):
+            with pytest.raises(TidegateError, match="UNAUTHENTICATED"):
+                create_collection(api_key, ca_path, TIMEOUT_MS)
+        with pytest.raises(TidegateError, match=r"UNAVAILABLE.*(?i:certificate|handshake)"):
+            create_collection(settings["admin_key"], None, 2000)
