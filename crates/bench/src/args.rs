@@ -158,7 +158,7 @@ pub struct BenchArgs {
     /// Send requests only to the nodes in --url.
     #[arg(long)]
     pub no_discovery: bool,
-    /// Minimum microseconds between frames on a busy connection.
+    /// Microseconds between frames to a busy node. Up to 4 threads share this interval.
     #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(..=20_000))]
     pub linger_us: u32,
     /// Threads that send and check requests, each with its own connections [default: by rate].

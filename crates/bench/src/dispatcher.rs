@@ -10,11 +10,11 @@ use tokio::sync::{mpsc, oneshot};
 use crate::schedule::{Action, Event, Schedule};
 use crate::worker::{FollowUp, Job, Request};
 
-/// At a high rate, the jobs that are due within this time start together. That delays each by half
-/// of it on average, and saves most thread wake-ups.
-const BATCH_INTERVAL: Duration = Duration::from_micros(400);
-/// Events per second above which jobs are batched.
-const MIN_BATCHED_RATE: f64 = 5000.0;
+/// At [`FULL_BATCHING_RATE`], the jobs that are due within this time start together. That delays
+/// each by half of it on average, and saves most thread wake-ups.
+const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(1);
+/// Below this many events per second the interval shrinks in proportion.
+const FULL_BATCHING_RATE: f64 = 50_000.0;
 
 struct Dispatcher {
     started_at: Instant,
@@ -55,14 +55,10 @@ pub(crate) fn dispatch_events(
     (started_at, end): (Instant, Duration),
     queues: Vec<mpsc::UnboundedSender<Vec<Job>>>,
 ) {
-    let is_batched = schedule.get_event_rate() > MIN_BATCHED_RATE;
+    let batching_fraction = (schedule.get_event_rate() / FULL_BATCHING_RATE).min(1.0);
     let mut dispatcher = Dispatcher {
         started_at,
-        min_sleep: if is_batched {
-            BATCH_INTERVAL
-        } else {
-            Duration::ZERO
-        },
+        min_sleep: MAX_BATCH_INTERVAL.mul_f64(batching_fraction),
         workers: queues
             .into_iter()
             .map(|queue| (queue, Vec::new()))

@@ -3,7 +3,7 @@
 use std::panic::resume_unwind;
 use std::process::ExitCode;
 use std::sync::Arc;
-use std::thread;
+use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
@@ -27,8 +27,11 @@ use crate::worker::{Run, execute_jobs};
 
 const WHOLE_RUN: Part = Part { index: 0, count: 1 };
 /// Requests per second for which one thread is started.
-const GRPC_RATE_PER_THREAD: f64 = 30_000.0;
+const GRPC_RATE_PER_THREAD: f64 = 25_000.0;
 const HTTP_RATE_PER_THREAD: f64 = 8_000.0;
+
+/// Bounds the latency that lingering adds when there are many workers.
+const MAX_LINGER_FACTOR: usize = 4;
 
 /// The collection before the timed part.
 struct InitialState {
@@ -79,13 +82,17 @@ fn merge_records(args: &BenchArgs) -> Result<Report> {
     Ok(Report::new(&records, &vectors))
 }
 
+/// Returns the share of `rate` that `part` sends, during the burst if there is one.
+fn get_peak_rate(args: &BenchArgs, rate: f64, part: Part) -> f64 {
+    rate * args.burst.map_or(1.0, |burst| burst.factor.max(1.0)) / f64::from(part.count)
+}
+
 fn select_worker_count(args: &BenchArgs, part: Part) -> Result<usize> {
     let rate_per_thread = match args.protocol {
         Protocol::Grpc => GRPC_RATE_PER_THREAD,
         Protocol::Http => HTTP_RATE_PER_THREAD,
     };
-    let factor = args.burst.map_or(1.0, |burst| burst.factor.max(1.0));
-    let rate = factor * (args.search_rate + args.write_rate) / f64::from(part.count);
+    let rate = get_peak_rate(args, args.search_rate + args.write_rate, part);
     let default_count =
         ((rate / rate_per_thread).ceil() as usize).clamp(1, thread::available_parallelism()?.get());
     Ok(args.threads.map_or(default_count, usize::from))
@@ -181,6 +188,14 @@ fn convert_start_time(unix_seconds: Option<f64>) -> Result<Instant> {
     Ok(Instant::now() + delay)
 }
 
+fn spawn_thread<T: Send + 'static>(
+    name: &str,
+    body: impl FnOnce() -> T + Send + 'static,
+) -> JoinHandle<T> {
+    let builder = thread::Builder::new().name(name.to_owned());
+    builder.spawn(body).expect("cannot start a thread")
+}
+
 fn sleep_until(time: Instant) {
     thread::sleep(time.saturating_duration_since(Instant::now()));
 }
@@ -209,12 +224,19 @@ fn run_workload(
     // Every run has new traffic, also on a reused collection.
     let schedule = Schedule::new(&settings, part, live_versions, rand::random());
     let monitor = Monitor::new(part, settings.data.get_row_limit(), state.rows);
+    let total_seconds = f64::from(args.warmup + args.duration);
+    monitor.reserve_capacity(
+        (1.1 * get_peak_rate(args, args.write_rate, part) * total_seconds) as usize,
+    );
     let (mut connections, mut clients) = (Vec::new(), Vec::new());
-    for _ in 0..select_worker_count(args, part)? {
+    let (worker_count, mut options) = (select_worker_count(args, part)?, options.clone());
+    // Together the workers then send a node as many frames as one shared client would.
+    options.connection.linger *= worker_count.min(MAX_LINGER_FACTOR) as u32;
+    for _ in 0..worker_count {
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
             .build()?;
-        let (transport, client) = runtime.block_on(Transport::connect(args, options))?;
+        let (transport, client) = runtime.block_on(Transport::connect(args, &options))?;
         connections.push((runtime, transport));
         clients.push(client);
     }
@@ -223,19 +245,24 @@ fn run_workload(
         collection: collection.clone(),
         monitor,
         initial_token: state.token,
-        worker_count: connections.len(),
+        worker_count,
         session_count: settings.get_session_count(part),
         started_at: convert_start_time(args.start_at)?,
     });
     let (queues, workers): (Vec<_>, Vec<_>) = (connections.into_iter())
         .map(|connection| {
             let ((queue, jobs), run) = (mpsc::unbounded_channel(), Arc::clone(&run));
-            (queue, thread::spawn(|| execute_jobs(run, connection, jobs)))
+            (
+                queue,
+                spawn_thread("worker", || execute_jobs(run, connection, jobs)),
+            )
         })
         .unzip();
     let (started_at, warmup) = (run.started_at, Duration::from_secs(args.warmup.into()));
     let end = warmup + Duration::from_secs(args.duration.into());
-    thread::spawn(move || dispatch_events(schedule, (started_at, end), queues));
+    spawn_thread("dispatcher", move || {
+        dispatch_events(schedule, (started_at, end), queues)
+    });
 
     let count_extra_attempts = || {
         let statistics = clients.iter().map(Client::get_statistics);

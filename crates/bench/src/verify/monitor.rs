@@ -73,6 +73,17 @@ impl Monitor {
         }
     }
 
+    /// Allocates for `write_count` writes in advance. Growing a large list during the run would
+    /// stall every worker, and the stall would be reported as latency.
+    pub fn reserve_capacity(&self, write_count: usize) {
+        let mut observations = self.observations.lock();
+        // Without the reservation the lists still grow on demand.
+        let _ = observations.writes.try_reserve(write_count);
+        let _ = observations
+            .sightings
+            .try_reserve(write_count.min(MAX_SIGHTINGS));
+    }
+
     pub fn take_observations(&self) -> Observations {
         std::mem::take(&mut self.observations.lock())
     }
