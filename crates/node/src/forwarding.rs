@@ -13,7 +13,6 @@ use tidegate_log::{Member, ReplicaId, ReplicatedLog, format_node_id};
 use tidegate_proto::ReadOperation;
 
 use crate::NodeConfig;
-use crate::gate::policy::{LAG_POLICY, LagPolicy};
 
 #[derive(Default)]
 struct State {
@@ -54,17 +53,8 @@ impl Forwarder {
         let options = request.get_options_mut();
         options.is_forwarded = true;
         options.timeout_ms = Some(timeout.as_millis() as u32);
-        let mut route = Route::Any;
-        if *LAG_POLICY == LagPolicy::Reroute {
-            options.is_forwarded = false;
-            options.set_on_lag(tidegate_proto::OnLag::Wait);
-            let reports = self.log.get_peer_reports();
-            if let Some(peer) = reports.iter().max_by_key(|peer| peer.report.watermark) {
-                route = Route::Only(format_node_id(peer.member.replica));
-            }
-        }
         let client = self.get_client()?;
-        match tokio::time::timeout(timeout, client.read(request, &route)).await {
+        match tokio::time::timeout(timeout, client.read(request, &Route::Any)).await {
             Err(_) => Err(Error::unavailable("no replica answered the forwarded read")),
             // The refused credentials are this node's, not the caller's.
             Ok(Err(error))

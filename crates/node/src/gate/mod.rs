@@ -10,7 +10,6 @@
 
 pub mod decision;
 mod demand;
-pub(crate) mod policy;
 #[cfg(test)]
 mod tests;
 
@@ -24,7 +23,6 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 use self::decision::{Decision, LaggingRead, SHORT_WAIT, decide};
 pub use self::demand::Demand;
-use self::policy::{LAG_POLICY, LagPolicy};
 use crate::counters::{Counter, Limiter, NodeMetrics};
 
 /// The most reads that wait for the watermark at once.
@@ -121,10 +119,7 @@ impl<S: GateSource> Gate<S> {
     pub fn new(source: S) -> Self {
         Self {
             source,
-            wait_queue: Limiter::new(match *LAG_POLICY {
-                LagPolicy::Adaptive => WAIT_QUEUE_CAPACITY,
-                _ => usize::MAX,
-            }),
+            wait_queue: Limiter::new(WAIT_QUEUE_CAPACITY),
             short_wait_expired_at: Mutex::default(),
             served: Counter::default(),
             waited: Counter::default(),
@@ -255,17 +250,6 @@ impl<S: GateSource> Gate<S> {
                 timeout: demand.get_deadline() - started_at,
                 expected_wait: self.estimate_wait(obstacle, now - started_at, now),
                 can_queue: permit.is_some(),
-            };
-            let read = match *LAG_POLICY {
-                LagPolicy::Adaptive => read,
-                LagPolicy::Wait => LaggingRead {
-                    has_tried_forwarding: true,
-                    ..read
-                },
-                LagPolicy::Reroute => LaggingRead {
-                    expected_wait: Duration::MAX,
-                    ..read
-                },
             };
             match decide(&read) {
                 Decision::Wait(duration) if is_unconfirmed => {
