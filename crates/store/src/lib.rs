@@ -23,6 +23,7 @@ mod error;
 pub mod file;
 mod parallel;
 mod pins;
+mod schedule;
 mod snapshot;
 mod state;
 mod store;

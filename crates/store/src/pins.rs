@@ -314,11 +314,16 @@ pub(crate) struct Protection {
 
 impl Protection {
     pub fn find_holder(&self, lifetime: Lifetime) -> Option<Holder> {
-        if lifetime.expiry_timestamp > self.open_range_start {
+        if !self.is_released(lifetime.expiry_timestamp) {
             return Some(Holder::OpenRange);
         }
         let pin = self.pins.iter().find(|pin| pin.covers(lifetime))?;
         Some(Holder::Pin(pin.id))
+    }
+
+    /// Returns whether only pins can hold a version that expired at `timestamp`.
+    pub fn is_released(&self, timestamp: Timestamp) -> bool {
+        timestamp <= self.open_range_start
     }
 
     pub fn contains_pin(&self, id: PinId) -> bool {

@@ -15,6 +15,7 @@ use crate::catalog::{Catalog, CatalogEntry};
 use crate::checkpoint::VectorMoves;
 use crate::deduplication::{DeduplicationWindow, Outcome, RequestId};
 use crate::pins::PinRegistry;
+use crate::schedule::TableSchedule;
 use crate::table::{PREFETCH_GROUP_SIZE, TableWriter, has_external_vectors, prefetch_rows};
 use crate::write::{WritePlan, iterate_ids};
 use crate::{ChangeBatch, Collection};
@@ -30,32 +31,6 @@ enum Plan<'a> {
     Drop(usize),
     SetIndexKind(usize, Option<IndexKind>),
     Write(usize, WritePlan<'a>),
-}
-
-/// A set of table keys with constant-time insertion, so that idle tables cost nothing per batch.
-#[derive(Default)]
-struct TableSet {
-    keys: Vec<usize>,
-    is_member: Vec<bool>,
-}
-
-impl TableSet {
-    #[inline]
-    fn insert(&mut self, key: usize) {
-        if self.is_member.len() <= key {
-            self.is_member.resize(key + 1, false);
-        }
-        if !std::mem::replace(&mut self.is_member[key], true) {
-            self.keys.push(key);
-        }
-    }
-
-    fn retain(&mut self, mut is_retained: impl FnMut(usize) -> bool) {
-        self.keys.retain(|&key| {
-            self.is_member[key] = is_retained(key);
-            self.is_member[key]
-        });
-    }
 }
 
 /// What a batch hands to readers.
@@ -77,8 +52,9 @@ pub(crate) struct State {
     pub requests: DeduplicationWindow,
     tables: Slab<TableWriter>,
     table_keys: BTreeMap<String, usize>,
-    changed_tables: TableSet,
-    tables_with_garbage: TableSet,
+    /// The keys of the tables that the current batch wrote, with repetitions.
+    changed_tables: Vec<usize>,
+    reclamations: TableSchedule,
     effects: BatchEffects,
 }
 
@@ -226,7 +202,7 @@ impl State {
             Plan::NoChange => {}
             Plan::Write(key, plan) => {
                 self.effects.derived_bytes += plan.apply(&mut self.tables[key], self.timestamp);
-                self.changed_tables.insert(key);
+                self.changed_tables.push(key);
             }
             Plan::Create(name, settings) => self.create_collection(name, settings),
             Plan::Drop(key) => self.drop_collection(key),
@@ -296,34 +272,43 @@ impl State {
     fn take_effects(&mut self) -> BatchEffects {
         let mut effects = std::mem::take(&mut self.effects);
         effects.changes.timestamp = self.timestamp;
-        self.changed_tables.retain(|key| {
-            if let Some(table) = self.tables.get_mut(key)
-                && let Some(changes) = table.take_changes()
-            {
-                let dimension = table.collection.settings.dimension;
-                if has_external_vectors(dimension) {
-                    effects.external_vector_bytes +=
-                        changes.inserted.len() * dimension * size_of::<f32>();
-                }
-                effects.changes.tables.push(changes);
+        self.changed_tables.dedup();
+        for key in self.changed_tables.drain(..) {
+            let Some(table) = self.tables.get_mut(key) else {
+                continue;
+            };
+            let Some(changes) = table.take_changes() else {
+                continue;
+            };
+            let dimension = table.collection.settings.dimension;
+            if has_external_vectors(dimension) {
+                effects.external_vector_bytes +=
+                    changes.inserted.len() * dimension * size_of::<f32>();
             }
-            self.tables_with_garbage.insert(key);
-            false
-        });
+            if !changes.expired.is_empty() {
+                self.reclamations.schedule(key, self.timestamp);
+            }
+            effects.changes.tables.push(changes);
+        }
         effects
     }
 
     /// Makes up to `budget` expired slots reusable. This changes nothing that a reader can observe.
     pub fn reclaim(&mut self, registry: &PinRegistry, mut budget: usize) {
-        if self.tables_with_garbage.keys.is_empty() {
+        if self.reclamations.is_empty() {
             return;
         }
         let protection = registry.get_protection();
-        self.tables_with_garbage.retain(|key| {
-            self.tables
-                .get_mut(key)
-                .is_some_and(|table| table.reclaim(&protection, &mut budget))
-        });
+        for key in self
+            .reclamations
+            .take_due(|timestamp| protection.is_released(timestamp))
+        {
+            let table = self.tables.get_mut(key);
+            if let Some(timestamp) = table.and_then(|table| table.reclaim(&protection, &mut budget))
+            {
+                self.reclamations.schedule(key, timestamp);
+            }
+        }
     }
 
     /// Serves vectors from a checkpoint file. This changes nothing that a reader can observe.
@@ -331,7 +316,7 @@ impl State {
         if let Some(entry) = self.catalog.find_by_id(moves.collection) {
             let key = self.table_keys[&entry.collection.name];
             self.tables[key].move_vectors(moves.iter(), moves.timestamp, registry);
-            self.tables_with_garbage.insert(key);
+            self.reclamations.schedule(key, Timestamp::ZERO);
         }
     }
 }

@@ -250,8 +250,8 @@ impl TableWriter {
     }
 
     /// Clears the expired versions that `protection` does not cover, examining at most `budget` of
-    /// them. Returns whether any memory remains to be reclaimed.
-    pub fn reclaim(&mut self, protection: &Protection, budget: &mut usize) -> bool {
+    /// them. If memory remains, returns the timestamp that must be released before the next call.
+    pub fn reclaim(&mut self, protection: &Protection, budget: &mut usize) -> Option<Timestamp> {
         let vacant_slot_count = self.vacant_slots.len();
         let mut expired_versions = std::mem::take(&mut self.expired_versions);
         self.reclaim_from(&mut expired_versions, protection, budget);
@@ -274,7 +274,16 @@ impl TableWriter {
             count.store(count.load(Ordering::Relaxed) + 1, Ordering::Release);
         }
         let has_garbage = self.slots.collect_garbage(protection);
-        has_garbage || !self.expired_versions.is_empty() || !self.held_versions.is_empty()
+        if has_garbage || !self.held_versions.is_empty() {
+            return Some(Timestamp::ZERO);
+        }
+        let oldest_slot = self.expired_versions.front()?.slot;
+        Some(
+            self.slots
+                .get_shared()
+                .get_lifetime(oldest_slot)
+                .expiry_timestamp,
+        )
     }
 
     fn reclaim_from(
