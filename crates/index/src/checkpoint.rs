@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 
 use rayon::ThreadPool;
 use rayon::prelude::*;
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tidegate_core::{CollectionId, CollectionSettings, IndexKind, RowKey, Timestamp};
 use tidegate_store::TableView;
@@ -28,7 +29,7 @@ use crate::vector_index::{REMOVED_SLOT, UpdateContext, VectorIndex};
 
 const FORMAT: FileFormat = FileFormat {
     magic: *b"TGVECIDX",
-    version: 1,
+    version: 2,
 };
 const EXTENSION: &str = "index";
 /// Fewer changes than this are redone faster than a file is written.
@@ -45,6 +46,8 @@ const PREFETCH_GROUP_SIZE: usize = 16;
 
 #[derive(Serialize, Deserialize)]
 struct Header {
+    /// The applied timestamp when the save began.
+    timestamp: Timestamp,
     kind: IndexKind,
     settings: CollectionSettings,
     calibration: CalibrationResult,
@@ -84,9 +87,39 @@ pub(crate) fn get_path(directory: &Path, id: CollectionId) -> PathBuf {
     directory.join(format!("{id}.{EXTENSION}"))
 }
 
+fn parse_collection_id(path: &Path) -> Option<CollectionId> {
+    let stem = path
+        .file_stem()
+        .filter(|_| path.extension() == Some(EXTENSION.as_ref()))?;
+    Some(CollectionId(Timestamp(stem.to_str()?.parse().ok()?)))
+}
+
+fn open_file(path: &Path) -> io::Result<(FileReader, Header)> {
+    let mut reader = FileReader::open(path, FORMAT)?;
+    let header = reader
+        .read_frame()?
+        .and_then(|(_, payload)| postcard::from_bytes(payload).ok());
+    let header = header.ok_or_else(|| create_corruption_error(path, "the header is malformed"))?;
+    Ok((reader, header))
+}
+
+/// Returns when each readable file in `directory` was saved.
+pub(crate) fn read_timestamps(directory: &Path) -> io::Result<FxHashMap<CollectionId, Timestamp>> {
+    let read_timestamp = |path: PathBuf| {
+        Some((
+            parse_collection_id(&path)?,
+            open_file(&path).ok()?.1.timestamp,
+        ))
+    };
+    Ok(std::fs::read_dir(directory)?
+        .filter_map(|entry| read_timestamp(entry.ok()?.path()))
+        .collect())
+}
+
 /// Writes the index. `table` must stay pinned meanwhile, which keeps its slots from being reused.
 fn save(managed: &ManagedVectorIndex, table: TableView<'_>) -> io::Result<()> {
     let header = Header {
+        timestamp: table.get_timestamp(),
         kind: managed.kind,
         settings: table.get_collection().settings,
         calibration: managed.calibration.get_result(),
@@ -124,11 +157,7 @@ pub(crate) fn load(
     thread_pool: &ThreadPool,
 ) -> io::Result<(Box<dyn VectorIndex>, SlotSet)> {
     let path = &managed.checkpoint_path;
-    let mut reader = FileReader::open(path, FORMAT)?;
-    let header = reader
-        .read_frame()?
-        .and_then(|(_, payload)| postcard::from_bytes::<Header>(payload).ok());
-    let header = header.ok_or_else(|| create_corruption_error(path, "the header is malformed"))?;
+    let (mut reader, header) = open_file(path)?;
     if (header.kind, header.settings) != (managed.kind, table.get_collection().settings) {
         return Err(io::Error::other(format!(
             "{} holds another kind of index",
@@ -249,18 +278,13 @@ pub(crate) fn run_checkpointer(engine: &EngineState) {
 fn remove_orphaned_files(engine: &EngineState) -> io::Result<()> {
     let snapshot = engine.store.pin_latest();
     for entry in std::fs::read_dir(&engine.context.directory)? {
-        let entry = entry?;
-        let file_name = entry.file_name();
-        let file_name = file_name.to_string_lossy();
-        let id = file_name
-            .strip_suffix(EXTENSION)
-            .and_then(|stem| stem.strip_suffix('.')?.parse().ok());
-        let is_dropped = |id| {
-            Timestamp(id) <= snapshot.get_timestamp()
-                && snapshot.get_table(CollectionId(Timestamp(id))).is_none()
-        };
-        if file_name.ends_with(TEMPORARY_SUFFIX) || id.is_some_and(is_dropped) {
-            std::fs::remove_file(entry.path())?;
+        let path = entry?.path();
+        let is_dropped =
+            |id: CollectionId| id.0 <= snapshot.get_timestamp() && snapshot.get_table(id).is_none();
+        if path.to_string_lossy().ends_with(TEMPORARY_SUFFIX)
+            || parse_collection_id(&path).is_some_and(is_dropped)
+        {
+            std::fs::remove_file(path)?;
         }
     }
     Ok(())

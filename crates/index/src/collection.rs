@@ -35,7 +35,6 @@ impl CollectionIndexes {
     ) -> Self {
         let tail_limit = get_tail_limit(context, collection);
         let attributes = ManagedAttributeIndex::new(context, start_timestamp);
-        let vectors = ManagedVectorIndex::new(context, collection, true);
         Self {
             name: Arc::from(&*collection.name),
             attributes: Arc::new(TrackedIndex::new(
@@ -43,13 +42,14 @@ impl CollectionIndexes {
                 tail_limit,
                 start_timestamp,
                 existing_row_count,
+                None,
             )),
-            vectors: Arc::new(TrackedIndex::new(
-                vectors,
-                tail_limit,
+            vectors: create_restorable_index(
+                context,
+                collection,
                 start_timestamp,
                 existing_row_count,
-            )),
+            ),
             replacement: None,
         }
     }
@@ -61,15 +61,22 @@ impl CollectionIndexes {
         collection: &Collection,
         start_timestamp: Timestamp,
     ) -> Self {
+        // A request that is replayed from before the checkpoint need not be carried out again.
+        if context
+            .find_later_checkpoint(collection.id, start_timestamp)
+            .is_some()
+        {
+            let vectors = create_restorable_index(context, collection, start_timestamp, Some(0));
+            return Self {
+                vectors,
+                ..self.clone()
+            };
+        }
         let vectors = ManagedVectorIndex::new(context, collection, false);
         let tail_limit = get_tail_limit(context, collection);
+        let replacement = TrackedIndex::new(vectors, tail_limit, start_timestamp, Some(0), None);
         Self {
-            replacement: Some(Arc::new(TrackedIndex::new(
-                vectors,
-                tail_limit,
-                start_timestamp,
-                Some(0),
-            ))),
+            replacement: Some(Arc::new(replacement)),
             ..self.clone()
         }
     }
@@ -104,6 +111,21 @@ impl CollectionIndexes {
             .into_iter()
             .chain(replacement)
     }
+}
+
+fn create_restorable_index(
+    context: &Arc<EngineContext>,
+    collection: &Collection,
+    start_timestamp: Timestamp,
+    existing_row_count: Option<usize>,
+) -> Arc<TrackedIndex<ManagedVectorIndex>> {
+    Arc::new(TrackedIndex::new(
+        ManagedVectorIndex::new(context, collection, true),
+        get_tail_limit(context, collection),
+        start_timestamp,
+        existing_row_count,
+        context.find_later_checkpoint(collection.id, start_timestamp),
+    ))
 }
 
 fn get_tail_limit(context: &EngineContext, collection: &Collection) -> usize {

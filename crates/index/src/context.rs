@@ -4,6 +4,8 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
+use tidegate_core::{CollectionId, Timestamp};
 use tokio::sync::watch;
 
 use crate::signal::Signal;
@@ -38,6 +40,8 @@ pub(crate) struct EngineContext {
     pub options: EngineOptions,
     /// Holds the index checkpoints.
     pub directory: PathBuf,
+    /// When each checkpoint that existed at the start was saved.
+    checkpoint_timestamps: FxHashMap<CollectionId, Timestamp>,
     /// Rows inserted into vector indexes since the start.
     pub inserted_row_count: AtomicU64,
     pub indexer_signal: Signal,
@@ -50,10 +54,15 @@ pub(crate) struct EngineContext {
 }
 
 impl EngineContext {
-    pub fn new(options: EngineOptions, directory: PathBuf) -> Self {
+    pub fn new(
+        options: EngineOptions,
+        directory: PathBuf,
+        checkpoint_timestamps: FxHashMap<CollectionId, Timestamp>,
+    ) -> Self {
         Self {
             options,
             directory,
+            checkpoint_timestamps,
             inserted_row_count: AtomicU64::new(0),
             indexer_signal: Signal::default(),
             compactor_signal: Signal::default(),
@@ -63,6 +72,19 @@ impl EngineContext {
             indexing_delay_micros: AtomicU64::new(0),
             is_stopping: AtomicBool::new(false),
         }
+    }
+
+    /// Returns when the index of `collection` was saved, if that was after `timestamp`. The store
+    /// is then replaying changes that the saved index already has.
+    pub fn find_later_checkpoint(
+        &self,
+        collection: CollectionId,
+        timestamp: Timestamp,
+    ) -> Option<Timestamp> {
+        self.checkpoint_timestamps
+            .get(&collection)
+            .copied()
+            .filter(|&saved| saved > timestamp)
     }
 
     pub fn subscribe_watermarks(&self) -> watch::Receiver<()> {

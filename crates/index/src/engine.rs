@@ -15,7 +15,7 @@ use tokio::sync::watch;
 
 use crate::attribute::run_compactor;
 use crate::calibration::run_calibrator;
-use crate::checkpoint::run_checkpointer;
+use crate::checkpoint::{read_timestamps, run_checkpointer};
 use crate::context::{EngineContext, EngineOptions};
 use crate::pipeline::Pipeline;
 use crate::pipeline::indexer::run_indexer;
@@ -48,7 +48,11 @@ impl IndexEngine {
             .thread_name(|index| format!("index-pool-{index}"))
             .build()
             .map_err(io::Error::other)?;
-        let context = Arc::new(EngineContext::new(options, directory.to_owned()));
+        let context = Arc::new(EngineContext::new(
+            options,
+            directory.to_owned(),
+            read_timestamps(directory)?,
+        ));
         let engine = Self {
             state: Arc::new(EngineState {
                 pipeline: ArcSwap::from_pointee(Pipeline::start(&store, &context)),

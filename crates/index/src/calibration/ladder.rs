@@ -10,7 +10,7 @@ const CHECKED_QUERY_COUNT: f64 = 1_000.0;
 const MARGIN_STANDARD_ERRORS: f64 = 3.0;
 /// Old samples fade, so that each kind counts as at most this many queries.
 const MAX_WEIGHT: f64 = 2_048.0;
-const CONVERGED_WEIGHT: f64 = 700.0;
+const CONVERGED_WEIGHT: f64 = 550.0;
 /// A level with a lower mean will not pass, however many samples it gets.
 const MIN_PROMISING_RECALL: f64 = 0.958;
 /// Above this mean, several levels are skipped at once.

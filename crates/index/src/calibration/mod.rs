@@ -24,6 +24,7 @@ use tidegate_store::TableView;
 use self::ladder::{EffortLadder, MAX_EFFORT};
 use crate::engine::EngineState;
 use crate::partial::PartialIndex;
+use crate::pipeline::tracked_index::BATCH_ROWS;
 
 /// The `k` of the promised recall.
 pub(crate) const PROMISED_K: usize = 10;
@@ -39,18 +40,20 @@ const QUERY_SAMPLING_PERIOD: u32 = 61;
 const UNCALIBRATED_EFFORT: f32 = 4.0;
 /// The margin until real queries have been sampled, since they can be harder than stored rows.
 const UNKNOWN_QUERIES_MARGIN: f32 = 1.5;
-/// A collection that has grown by this factor is calibrated at once, outside the CPU budget. The
+/// A collection that has grown by this factor is calibrated ahead of the CPU budget. The
 /// rounds of a bulk load add up to a constant cost per row.
 const GROWTH_FACTOR: usize = 2;
 /// Samples no longer describe a collection that has grown by this factor.
 const MAX_SAMPLE_GROWTH: f32 = 1.125;
 /// A large collection then gets up to this many rounds at once. Each narrows the margin, which
 /// soon saves more search time than it costs.
-const MAX_EXTRA_ROUNDS: u32 = 5;
+const MAX_EXTRA_ROUNDS: u32 = 3;
 /// The time between routine rounds, in units of the time that a round takes.
 const IDLE_RATIO: u32 = 100;
 /// The same while the effort has not converged, and for all indexes together.
-const SHORT_IDLE_RATIO: u32 = 9;
+const SHORT_IDLE_RATIO: u32 = 50;
+/// The same for the rounds of a growing collection.
+const LOADING_IDLE_RATIO: u32 = 20;
 /// For the time between rounds, a round counts as at least this long.
 const MIN_ROUND_DURATION: Duration = Duration::from_millis(50);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -207,9 +210,9 @@ impl Calibration {
         let mut history = self.history.lock();
         let query_count = self.query_count.load(Ordering::Relaxed);
         let has_queries = query_count >= MIN_QUERY_COUNT;
-        // A round is soon outdated while a bulk load adds over 1% between two polls.
-        let is_loading =
-            row_count > std::mem::replace(&mut history.polled_row_count, row_count) * 101 / 100;
+        // A round is soon outdated while a bulk load adds over 0.2% between two polls.
+        let polled_row_count = std::mem::replace(&mut history.polled_row_count, row_count);
+        let is_loading = row_count > polled_row_count + polled_row_count / 500 + BATCH_ROWS;
         let is_outgrown = row_count as f32 > result.row_count as f32 * MAX_SAMPLE_GROWTH;
         let is_imprecise = is_outgrown || has_queries && !history.ladder.has_converged();
         // Until a small index has been searched often, its searches cost less than a round.
@@ -218,28 +221,36 @@ impl Calibration {
         {
             return None;
         }
-        if row_count >= result.row_count * GROWTH_FACTOR
-            || has_queries && !result.has_real_queries
-            || size == TableSize::Large
-                && is_imprecise
-                && !is_loading
-                && (is_outgrown || history.extra_round_count < MAX_EXTRA_ROUNDS)
-        {
+        let get_due_time = |idle_ratio: u32| {
+            history
+                .last_round
+                .map_or_else(Instant::now, |(end_time, duration)| {
+                    end_time + duration.max(MIN_ROUND_DURATION) * idle_ratio
+                })
+        };
+        let is_large = size == TableSize::Large;
+        let is_immediate = if is_loading {
+            row_count >= result.row_count * GROWTH_FACTOR
+                && get_due_time(LOADING_IDLE_RATIO) <= Instant::now()
+        } else {
+            row_count >= result.row_count * GROWTH_FACTOR
+                || is_large && is_outgrown
+                || has_queries && !result.has_real_queries
+                || is_large
+                    && is_imprecise
+                    && query_count == SAMPLE_SIZE
+                    && history.extra_round_count < MAX_EXTRA_ROUNDS
+        };
+        if is_immediate {
             return Some(Urgency::Immediate);
         }
         let has_changed = change_count - history.change_count > row_count as u64 / 8
             || row_count > result.row_count * 33 / 32;
-        let due_time = history
-            .last_round
-            .map_or_else(Instant::now, |(end_time, duration)| {
-                end_time
-                    + duration.max(MIN_ROUND_DURATION)
-                        * if is_imprecise {
-                            SHORT_IDLE_RATIO
-                        } else {
-                            IDLE_RATIO
-                        }
-            });
+        let due_time = get_due_time(if is_imprecise {
+            SHORT_IDLE_RATIO
+        } else {
+            IDLE_RATIO
+        });
         ((has_changed || has_queries) && due_time <= Instant::now())
             .then_some(Urgency::Budgeted { due_time })
     }

@@ -8,7 +8,7 @@ use tidegate_kernels::ExactQuery;
 use tidegate_store::TableView;
 
 use super::ground_truth::find_true_neighbors;
-use super::ladder::RecallSample;
+use super::ladder::{MAX_EFFORT, RecallSample};
 use super::{Calibration, CalibrationResult, MAX_SAMPLE_GROWTH, PROMISED_K, STORED_SAMPLE_SIZES};
 use crate::engine::EngineState;
 use crate::partial::PartialIndex;
@@ -20,6 +20,13 @@ use crate::vector_index::Reranker;
 
 /// An index needs more rows than this for a meaningful sample.
 pub(super) const MIN_ROW_COUNT: usize = 256;
+
+/// A pass over more vector bytes than this takes seconds, and may read them from disk. A search with
+/// much more effort then stands in for the exact one.
+const MAX_EXACT_PASS_BYTES: usize = 1 << 30;
+const REFERENCE_EFFORT_RATIO: f32 = 12.0;
+/// The recall that such a search is assumed to have.
+const REFERENCE_RECALL: f64 = 0.996;
 
 /// Calibrates `partial`, or else the vector index, of the collection `name`. It does nothing and
 /// returns `None` if the index cannot serve now or holds too few of the rows.
@@ -83,7 +90,22 @@ pub(super) fn run_round(
     };
     let mut exact_searches: Vec<_> = (0..queries.len()).map(start_search).collect();
     let is_stopping = || engine.context.is_stopping();
-    find_true_neighbors(table, &slots, &mut exact_searches, is_stopping).then_some(())?;
+    let previous = calibration.get_result();
+    let reference_effort = choose_reference_effort(table, row_count, previous);
+    match reference_effort {
+        Some(effort) => {
+            let searches = exact_searches.iter_mut().take_while(|_| !is_stopping());
+            searches.for_each(|hits| structure.search(indexes, &tail, effort, hits));
+        }
+        None => {
+            find_true_neighbors(table, &slots, &mut exact_searches, is_stopping).then_some(())?
+        }
+    }
+    let reference_recall = if reference_effort.is_some() {
+        REFERENCE_RECALL
+    } else {
+        1.0
+    };
 
     let miss_weight = visible_count as f64 / (row_count * PROMISED_K) as f64;
     let measure = |effort| {
@@ -97,12 +119,11 @@ pub(super) fn run_round(
                 .partition_point(|hit| hit.distance <= exact.get_distance_bound());
             let is_real_query = exact.criteria.excluded_slot.is_none();
             samples[usize::from(is_real_query)]
-                .add_recall(1.0 - (PROMISED_K - found_count) as f64 * miss_weight);
+                .add_recall(reference_recall - (PROMISED_K - found_count) as f64 * miss_weight);
         }
         samples
     };
     let mut history = calibration.history.lock();
-    let previous = calibration.get_result();
     let has_real_queries = queries.iter().any(|(_, slot)| slot.is_none());
     history.extra_round_count += u32::from(has_real_queries);
     if row_count as f32 > previous.row_count as f32 * MAX_SAMPLE_GROWTH {
@@ -134,6 +155,18 @@ pub(super) fn run_round(
         "calibrated the search effort"
     );
     Some(())
+}
+
+/// Returns the effort of the search that stands in for an exact one, unless an exact pass is cheap
+/// or the data is so hard that no effort is far enough above the calibrated one.
+fn choose_reference_effort(
+    table: TableView<'_>,
+    row_count: usize,
+    previous: CalibrationResult,
+) -> Option<f32> {
+    let bytes = row_count * table.get_collection().settings.dimension * size_of::<f32>();
+    let effort = REFERENCE_EFFORT_RATIO * previous.effort.max(2.0);
+    (bytes > MAX_EXACT_PASS_BYTES && effort <= 2.0 * MAX_EFFORT).then_some(effort.min(MAX_EFFORT))
 }
 
 /// Returns a uniform sample of the rows in `slots`, each with its slot, and the sampled real queries.

@@ -41,6 +41,10 @@ impl Backlog {
         self.entries.read().len()
     }
 
+    pub fn get_tail_limit(&self) -> usize {
+        self.tail_limit
+    }
+
     pub fn get_floor(&self) -> Timestamp {
         Timestamp(self.floor.load(Ordering::Acquire))
     }

@@ -204,6 +204,15 @@ impl ChangeFeed {
                     .push(std::mem::replace(indexes, updated));
             }
         }
+        for collection in batch.created.iter().chain(&batch.updated) {
+            let watermark = collections
+                .get(&collection.id)
+                .map_or(Timestamp::MAX, |indexes| {
+                    indexes.get_watermark(Timestamp::MAX)
+                });
+            self.stalled_watermark
+                .fetch_min(watermark.0, Ordering::Release);
+        }
         state
             .retired_collections
             .extend(batch.dropped.iter().filter_map(|id| collections.remove(id)));

@@ -15,8 +15,11 @@ use crate::slot_set::SlotSet;
 pub(crate) const BATCH_ROWS: usize = 256;
 /// A smaller backlog is indexed after this delay, so that expired rows behind it can be reclaimed.
 const MAX_BATCH_DELAY: Duration = Duration::from_millis(500);
-/// A batch of this size means that one thread is not keeping up.
-const MIN_PARALLEL_ROWS: usize = 3 * BATCH_ROWS;
+/// The thread pool costs extra CPU, so it takes only batches that one thread would need this long for.
+const MAX_SERIAL_DURATION: Duration = Duration::from_millis(60);
+/// The assumed cost of a row until one batch has been timed.
+const INITIAL_ROW_DURATION: Duration = Duration::from_micros(50);
+const MIN_BATCH_LIMIT: usize = 3 * BATCH_ROWS;
 const MAX_BATCH_ROWS: usize = 65_536;
 
 /// What the pipeline needs of a main structure. Only the indexer thread calls these methods.
@@ -96,6 +99,8 @@ struct Progress {
     /// Slots that are expired and still in the structure.
     removable_slots: Vec<u32>,
     batch_limit: usize,
+    /// How long one thread takes to insert a row, averaged over recent batches.
+    row_duration: Duration,
     waiting_since: Option<Instant>,
     is_maintenance_due: bool,
 }
@@ -103,7 +108,9 @@ struct Progress {
 #[derive(Default)]
 enum Phase {
     /// The rows from before the start have not been listed.
-    Unlisted,
+    Unlisted {
+        restore_timestamp: Option<Timestamp>,
+    },
     /// `slots` are the rows from before the start that are not indexed. They were listed at `floor`.
     Building { slots: SlotSet, floor: Timestamp },
     #[default]
@@ -112,16 +119,18 @@ enum Phase {
 
 impl<I: DerivedIndex> TrackedIndex<I> {
     /// Tracks an empty `structure`. `existing_row_count` is `None` for a collection that was created
-    /// after `start_timestamp`.
+    /// after `start_timestamp`. With `restore_timestamp`, indexing waits until the changes reach it,
+    /// because a restore keeps only the rows that exist by then.
     pub fn new(
         structure: I,
         tail_limit: usize,
         start_timestamp: Timestamp,
         existing_row_count: Option<usize>,
+        restore_timestamp: Option<Timestamp>,
     ) -> Self {
-        let (phase, floor) = match existing_row_count {
-            Some(_) => (Phase::Unlisted, Timestamp::MAX),
-            None => (Phase::Streaming, Timestamp::ZERO),
+        let (phase, floor) = match (existing_row_count, restore_timestamp) {
+            (None, None) => (Phase::Streaming, Timestamp::ZERO),
+            _ => (Phase::Unlisted { restore_timestamp }, Timestamp::MAX),
         };
         Self {
             backlog: Backlog::new(tail_limit, floor),
@@ -129,7 +138,8 @@ impl<I: DerivedIndex> TrackedIndex<I> {
             initial_row_count: AtomicUsize::new(existing_row_count.unwrap_or(0)),
             progress: Mutex::new(Progress {
                 phase,
-                batch_limit: MIN_PARALLEL_ROWS,
+                batch_limit: MIN_BATCH_LIMIT,
+                row_duration: INITIAL_ROW_DURATION,
                 ..Progress::default()
             }),
             structure,
@@ -146,8 +156,17 @@ impl<I: DerivedIndex + ?Sized> TrackedIndex<I> {
     /// Indexes one batch if one is due. Returns the remaining workload and the rows indexed.
     pub fn advance(&self, step: Step<'_>) -> (Workload, usize) {
         let progress = &mut *self.progress.lock();
-        if matches!(progress.phase, Phase::Unlisted) {
-            self.list_initial_rows(progress, step);
+        if let Phase::Unlisted { restore_timestamp } = progress.phase {
+            let mut start_timestamp = self.start_timestamp;
+            if let Some(restore_timestamp) = restore_timestamp {
+                if step.available_timestamp < restore_timestamp {
+                    return (Workload::Deferred, 0);
+                }
+                start_timestamp = step.available_timestamp;
+                self.backlog
+                    .pop_front(self.backlog.copy_tail(start_timestamp).len());
+            }
+            self.list_initial_rows(progress, step, start_timestamp);
         }
         let row_count = if let Phase::Building { slots, floor } = &mut progress.phase {
             let batch: Vec<u32> = slots.iter().take(progress.batch_limit).collect();
@@ -180,16 +199,21 @@ impl<I: DerivedIndex + ?Sized> TrackedIndex<I> {
         (workload, row_count)
     }
 
-    fn list_initial_rows(&self, progress: &mut Progress, step: Step<'_>) {
+    fn list_initial_rows(
+        &self,
+        progress: &mut Progress,
+        step: Step<'_>,
+        start_timestamp: Timestamp,
+    ) {
         let table = step.table;
-        progress.indexed_slots =
-            self.structure
-                .restore(table, self.start_timestamp, step.thread_pool);
+        progress.indexed_slots = self
+            .structure
+            .restore(table, start_timestamp, step.thread_pool);
         let is_missing = |&slot: &u32| {
             !progress.indexed_slots.contains(slot)
                 && table
                     .get_lifetime(slot)
-                    .is_some_and(|lifetime| lifetime.commit_timestamp <= self.start_timestamp)
+                    .is_some_and(|lifetime| lifetime.commit_timestamp <= start_timestamp)
         };
         progress.phase = Phase::Building {
             slots: table.scan_slots().filter(is_missing).collect(),
@@ -227,19 +251,31 @@ impl<I: DerivedIndex + ?Sized> TrackedIndex<I> {
             return;
         }
         let start_time = Instant::now();
-        let thread_pool = (slots.len() >= MIN_PARALLEL_ROWS).then_some(step.thread_pool);
-        self.structure.insert(slots, step.table, thread_pool);
+        let is_parallel = self.is_parallel(slots.len(), progress);
+        self.structure
+            .insert(slots, step.table, is_parallel.then_some(step.thread_pool));
         progress.indexed_slots.extend(slots.iter().copied());
         progress.waiting_since = None;
         progress.is_maintenance_due = true;
-        if thread_pool.is_some() {
-            let scale = step
-                .batch_duration
-                .div_duration_f32(start_time.elapsed())
-                .min(4.0);
-            progress.batch_limit =
-                ((slots.len() as f32 * scale) as usize).clamp(MIN_PARALLEL_ROWS, MAX_BATCH_ROWS);
+        let duration = start_time.elapsed();
+        if !is_parallel && slots.len() >= BATCH_ROWS {
+            progress.row_duration = (progress.row_duration * 3 + duration / slots.len() as u32) / 4;
         }
+        if slots.len() >= MIN_BATCH_LIMIT {
+            let scale = step.batch_duration.div_duration_f32(duration).min(4.0);
+            progress.batch_limit =
+                ((slots.len() as f32 * scale) as usize).clamp(MIN_BATCH_LIMIT, MAX_BATCH_ROWS);
+        }
+    }
+
+    /// Returns whether a batch of `row_count` rows should use the thread pool.
+    fn is_parallel(&self, row_count: usize, progress: &Progress) -> bool {
+        let pending_count = self
+            .get_backlog_row_count()
+            .max(progress.removable_slots.len());
+        row_count >= MIN_BATCH_LIMIT
+            && (pending_count > self.backlog.get_tail_limit() / 2
+                || progress.row_duration.mul_f32(pending_count as f32) > MAX_SERIAL_DURATION)
     }
 
     /// Takes note of rows that no reader can see any more. Those that are not yet indexed never
@@ -285,12 +321,13 @@ impl<I: DerivedIndex + ?Sized> TrackedIndex<I> {
             self.structure.remove(
                 slots,
                 table,
-                (slots.len() >= MIN_PARALLEL_ROWS).then_some(thread_pool),
+                self.is_parallel(slots.len(), progress)
+                    .then_some(thread_pool),
             );
             progress.removable_slots.truncate(start);
             progress.is_maintenance_due = true;
         }
-        progress.removable_slots.shrink_to(MIN_PARALLEL_ROWS);
+        progress.removable_slots.shrink_to(MIN_BATCH_LIMIT);
         true
     }
 }

@@ -32,7 +32,12 @@ const MIN_SUPERSET_FRACTION: f32 = 0.1;
 const FILTER_EFFORT_MARGIN: f32 = 1.75;
 /// One filter's queries can change quickly from near its rows to far from them.
 const PARTIAL_EFFORT_MARGIN: f32 = 1.5;
-const LARGE_K_EFFORT_MARGIN: f32 = 1.5;
+const OTHER_K_EFFORT_MARGIN: f32 = 1.4;
+/// A search that rejects this many times the expected rank of its last hit is repeated with the
+/// margin for distant hits. With a bitmap, rejections are not seen, so it always has a margin.
+const MAX_REJECTION_RATIO: f32 = 4.0;
+const DISTANT_HITS_EFFORT_MARGIN: f32 = 2.5;
+const BITMAP_EFFORT_MARGIN: f32 = 3.0;
 
 /// The structure that an approximate search uses.
 #[derive(Clone, Copy)]
@@ -56,34 +61,34 @@ impl Structure<'_> {
     ) {
         hits.rerank(tail);
         let criteria = hits.criteria;
-        let query = IndexQuery {
+        let (index, allowed_slots, match_fraction) = match self {
+            Self::Full(allowed_slots, match_fraction) => (None, allowed_slots, match_fraction),
+            Self::Partial(index, match_fraction) => (Some(index), None, match_fraction),
+        };
+        let mut query = IndexQuery {
             vector: criteria.query.get_vector(),
             k: criteria.k + usize::from(criteria.excluded_slot.is_some()),
             effort: effort
-                * if criteria.k > PROMISED_K {
-                    LARGE_K_EFFORT_MARGIN
-                } else {
+                * if criteria.k == PROMISED_K {
                     1.0
+                } else {
+                    OTHER_K_EFFORT_MARGIN
                 },
-            allowed_slots: None,
-            match_fraction: 1.0,
+            allowed_slots,
+            match_fraction,
         };
-        match self {
-            Self::Full(allowed_slots, match_fraction) => {
-                let query = IndexQuery {
-                    allowed_slots,
-                    match_fraction,
-                    ..query
-                };
-                indexes.vectors.structure.get_index().search(&query, hits);
-            }
-            Self::Partial(index, match_fraction) => index.search(
-                &IndexQuery {
-                    match_fraction,
-                    ..query
-                },
-                hits,
-            ),
+        let search_index = |query: &IndexQuery<'_>, hits: &mut TopHits<'_>| match index {
+            Some(index) => index.search(query, hits),
+            None => indexes.vectors.structure.get_index().search(query, hits),
+        };
+        hits.rejected_count = 0;
+        search_index(&query, hits);
+        // Far more rejections than the filter explains mean that the hits lie beyond a region of
+        // deleted or unmatched rows. Such distant neighbors are harder to find.
+        let expected_rank = query.k.max(PROMISED_K) as f32 / match_fraction;
+        if hits.rejected_count as f32 > MAX_REJECTION_RATIO * expected_rank {
+            query.effort *= DISTANT_HITS_EFFORT_MARGIN;
+            search_index(&query, hits);
         }
     }
 }
@@ -220,10 +225,15 @@ impl Planner<'_> {
                 tail.retain(|&slot| allowed_slots.contains(slot));
             }
             let match_fraction = (match_count as f32 / row_count as f32).min(1.0);
+            let margin = if allowed_slots.is_some() {
+                BITMAP_EFFORT_MARGIN
+            } else {
+                FILTER_EFFORT_MARGIN
+            };
             Structure::Full(allowed_slots.as_ref(), match_fraction).search(
                 indexes,
                 &tail,
-                effort * FILTER_EFFORT_MARGIN,
+                effort * margin,
                 hits,
             );
             if hits.is_full() {

@@ -58,6 +58,8 @@ pub(crate) struct TopHits<'a> {
     /// Every slot that has been a hit, and the excluded slot.
     seen_slots: FxHashSet<u32>,
     distance_bound: f32,
+    /// Candidates that were invisible, or near enough but failed the filter.
+    pub rejected_count: usize,
 }
 
 impl<'a> TopHits<'a> {
@@ -69,6 +71,7 @@ impl<'a> TopHits<'a> {
             hits: BinaryHeap::with_capacity(criteria.k),
             seen_slots,
             distance_bound: f32::INFINITY,
+            rejected_count: 0,
         }
     }
 
@@ -79,14 +82,13 @@ impl<'a> TopHits<'a> {
     /// Scores one row, if it is visible.
     #[inline]
     pub fn submit(&mut self, slot: u32) {
-        if let Some(distance) = self.compute_distance(slot)
-            && distance < self.distance_bound
-            && self
-                .criteria
-                .filter
-                .is_none_or(|filter| is_match(self.criteria.table, slot, filter))
-        {
-            self.insert(Neighbor { distance, slot });
+        let Criteria { table, filter, .. } = self.criteria;
+        match self.compute_distance(slot) {
+            Some(distance) if distance >= self.distance_bound => {}
+            Some(distance) if filter.is_none_or(|filter| is_match(table, slot, filter)) => {
+                self.insert(Neighbor { distance, slot });
+            }
+            _ => self.rejected_count += 1,
         }
     }
 

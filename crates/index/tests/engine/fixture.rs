@@ -161,12 +161,16 @@ impl Fixture {
     }
 
     pub fn create_collection(&mut self, kind: IndexKind, metric: Metric) {
+        self.apply_creation(kind, metric);
+        self.wait_until_indexed();
+    }
+
+    pub fn apply_creation(&mut self, kind: IndexKind, metric: Metric) {
         self.apply(Operation::CreateCollection(CollectionSettings {
             dimension: DIMENSION,
             metric,
         }));
         self.apply(Operation::SetIndexKind(Some(kind)));
-        self.wait_until_indexed();
     }
 
     pub fn apply(&mut self, operation: Operation<'_>) -> Timestamp {

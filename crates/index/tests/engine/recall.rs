@@ -100,31 +100,38 @@ fn holds_after_the_nearest_thousand_rows_are_deleted(kind: IndexKind) {
     let mut fixture = Fixture::new(kind, Metric::Cosine);
     fixture.load(&generate_rows(0..10_000));
     wait_for_calibration(&fixture);
-    let queries = generate_queries(5);
-    let mut recall_sum = 0.0;
-    for vector in &queries {
-        // The open view keeps the deleted rows in the index during the first search.
+    let rng = &mut StdRng::seed_from_u64(4);
+    let mut recalls = Vec::new();
+    for center in &generate_queries(5) {
+        // The open view keeps the deleted rows in the index during the searches.
         let old_view = fixture.open_view();
         let nearest = search_numbers(
             &old_view,
             &SearchQuery {
                 is_exact: true,
-                ..build_query(vector, 1_000)
+                ..build_query(center, 1_000)
             },
         );
         fixture.write(&[], &nearest);
         let view = fixture.open_view();
-        assert!(
-            search_numbers(&view, &build_query(vector, 10))
+        for noise_scale in (0..20).map(|step| step as f32 * 0.001) {
+            let noise = generate_uniform_vector(rng, 0.0);
+            let vector: Vec<f32> = center
                 .iter()
-                .all(|number| !nearest.contains(number))
-        );
-        recall_sum += measure_recall(&view, &build_query(vector, 10));
+                .zip(noise)
+                .map(|(value, noise)| value + noise_scale * noise)
+                .collect();
+            let query = build_query(&vector, 10);
+            assert!(
+                search_numbers(&view, &query)
+                    .iter()
+                    .all(|number| !nearest.contains(number))
+            );
+            recalls.push(measure_recall(&view, &query));
+        }
     }
-    assert!(
-        recall_sum / queries.len() as f64 >= 0.95,
-        "total recall {recall_sum}"
-    );
+    let recall = recalls.iter().sum::<f64>() / recalls.len() as f64;
+    assert!(recall >= 0.95, "recall {recall}");
     fixture.assert_recall(&generate_queries(500), build_query(&[], 10));
 }
 

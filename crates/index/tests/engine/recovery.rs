@@ -7,6 +7,7 @@ use crate::fixture::*;
 
 test_each_kind!(
     a_restart_inserts_only_the_changed_rows,
+    a_saved_index_is_used_when_the_log_replays_its_rows,
     a_damaged_index_file_is_rebuilt,
     a_state_transfer_replaces_the_indexes
 );
@@ -70,6 +71,27 @@ fn a_restart_inserts_only_the_changed_rows(kind: IndexKind) {
     fixture.write(&[], &Vec::from_iter(3_000..5_000));
     fixture.load(&rows[1..1_000]);
     assert_recovery(&fixture, &rows[1..3_000], &rows[4_000]);
+}
+
+fn a_saved_index_is_used_when_the_log_replays_its_rows(kind: IndexKind) {
+    let rows = generate_rows(0..5_000);
+    let fixture = create_loaded_fixture(kind, &rows);
+    // Without a row checkpoint, the store opens empty.
+    let Fixture {
+        engine,
+        store,
+        writer,
+        directory,
+    } = fixture;
+    drop((engine, store, writer));
+    let mut fixture = Fixture::open(directory);
+    fixture.apply_creation(kind, Metric::Cosine);
+    assert!(!fixture.engine.is_ready());
+    fixture.load(&rows);
+    fixture.write(&[], &[0]);
+    assert_recovery(&fixture, &rows[1..], &rows[0]);
+    let inserted_rows = fixture.engine.get_status().inserted_rows;
+    assert!(inserted_rows < 1_024, "{inserted_rows} rows were inserted");
 }
 
 fn a_damaged_index_file_is_rebuilt(kind: IndexKind) {
