@@ -47,6 +47,7 @@ struct Admission<'a> {
     is_rejoin_entry_pending: bool,
     /// Seeds that have neither answered nor failed yet.
     untried_seeds: BTreeSet<String>,
+    has_seed_answered: bool,
 }
 
 /// Returns once this node is admitted and has caught up with its fence.
@@ -66,6 +67,7 @@ pub(crate) async fn run_admission(context: &Arc<Context>, consensus: &Consensus)
         pending_urls: BTreeSet::new(),
         warned_urls: BTreeSet::new(),
         is_rejoin_entry_pending: false,
+        has_seed_answered: false,
         untried_seeds: context.iter_peer_seeds().cloned().collect(),
     };
     let mut poll_timer = tokio::time::interval(POLL_INTERVAL);
@@ -115,7 +117,17 @@ impl Admission<'_> {
         }
         let round = self.get_round();
         let member_urls = self.members.values().map(|member| &member.url);
-        for url in member_urls.chain(context.iter_peer_seeds()) {
+        // The seeds may all have been replaced, but the leader still connects to this node. A node
+        // with no cluster believes such a caller only if no seed answers.
+        let are_seeds_gone = self.untried_seeds.is_empty() && !self.has_seed_answered;
+        let caller_urls = match are_seeds_gone || context.identity.get_cluster_id().is_some() {
+            true => context.list_caller_urls(),
+            false => Vec::new(),
+        };
+        for url in member_urls
+            .chain(context.iter_peer_seeds())
+            .chain(&caller_urls)
+        {
             let is_own = self
                 .members
                 .get(&context.get_replica())
@@ -148,6 +160,8 @@ impl Admission<'_> {
             } => {
                 self.pending_urls.remove(&url);
                 self.untried_seeds.remove(&url);
+                self.has_seed_answered |=
+                    description.is_ok() && self.context.config.seed_urls.contains(&url);
                 let own_cluster_id = self.context.identity.get_cluster_id();
                 match description {
                     Ok(node)

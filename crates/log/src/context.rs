@@ -1,6 +1,6 @@
 //! The state that the log's tasks and its public handle share for the life of the node.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -33,6 +33,8 @@ use crate::view::ClusterView;
 /// How long a replaced leader may still deliver the results of what it has committed.
 const LEADER_LOSS_GRACE: Duration = Duration::from_millis(100);
 
+const MAX_CALLER_COUNT: usize = 16;
+
 pub(crate) struct Context {
     pub(crate) config: LogConfig,
     pub(crate) store: Arc<Store>,
@@ -59,6 +61,8 @@ pub(crate) struct Context {
     /// Attempts to catch up from each source since the last success from it.
     pub(crate) source_attempts: Mutex<BTreeMap<ReplicaId, u32>>,
     pub(crate) transfer_progress: Mutex<Option<TransferProgress>>,
+    /// The URLs of the nodes that connected most recently, oldest first.
+    caller_urls: Mutex<VecDeque<String>>,
     recovery_cause: Mutex<Option<RecoveryCause>>,
 }
 
@@ -86,6 +90,7 @@ impl Context {
             checkpoint_leases: CheckpointLeases::default(),
             source_attempts: Mutex::default(),
             transfer_progress: Mutex::new(None),
+            caller_urls: Mutex::default(),
             recovery_cause: Mutex::new(Some(RecoveryCause::Starting)),
             config,
             faults,
@@ -100,6 +105,19 @@ impl Context {
     /// Returns the seeds other than this node.
     pub(crate) fn iter_peer_seeds(&self) -> impl Iterator<Item = &String> {
         (self.config.seed_urls.iter()).filter(|url| **url != self.config.member.url)
+    }
+
+    pub(crate) fn record_caller(&self, url: String) {
+        let mut caller_urls = self.caller_urls.lock();
+        caller_urls.retain(|caller_url| *caller_url != url);
+        if caller_urls.len() == MAX_CALLER_COUNT {
+            caller_urls.pop_front();
+        }
+        caller_urls.push_back(url);
+    }
+
+    pub(crate) fn list_caller_urls(&self) -> Vec<String> {
+        self.caller_urls.lock().iter().cloned().collect()
     }
 
     pub(crate) fn get_peer(self: &Arc<Self>, replica: ReplicaId) -> Option<Peer> {

@@ -14,7 +14,7 @@ use crate::faults::LogFaults;
 use crate::runtime::LogThread;
 use crate::status::{LogStatus, NodeReport, PeerReport};
 use crate::transport::MembershipChange;
-use crate::{admin, host, membership, proposer, transport};
+use crate::{admin, host, membership, proposer, retention, transport};
 
 /// One node's part of the replicated log.
 ///
@@ -183,12 +183,14 @@ impl ReplicatedLog {
         let _ = self.thread.run(admin::hand_over_leadership(context)).await;
     }
 
-    /// Hands over leadership, completes the writes in flight, stops the log and releases the store's writer.
+    /// Hands over leadership, completes the writes in flight, writes a row checkpoint, stops the log
+    /// and releases the store's writer.
     pub async fn shutdown(&self) {
         self.hand_over_leadership().await;
         let context = self.context.clone();
         let drain = async move {
             proposer::drain_commands(&context).await;
+            retention::checkpoint_before_stop(&context).await;
             Ok(())
         };
         // An error means that the log has stopped already.

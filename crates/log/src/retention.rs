@@ -25,6 +25,18 @@ pub(crate) async fn run_retention(context: &Context, consensus: &Consensus) {
     }
 }
 
+/// A failure costs only time: the next start replays the log instead.
+pub(crate) async fn checkpoint_before_stop(context: &Context) {
+    if let Some(consensus) = context.consensus.load_full()
+        && let Err(error) = consensus
+            .applier
+            .run_blocking(Applier::write_final_checkpoint)
+            .await
+    {
+        tracing::warn!(%error, "cannot write a checkpoint before stopping");
+    }
+}
+
 async fn truncate_log(context: &Context, consensus: &Consensus) -> io::Result<()> {
     let Consensus { raft, wal, .. } = consensus;
     let retention_bytes = context.config.retention_bytes;

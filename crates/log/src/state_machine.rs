@@ -115,10 +115,9 @@ impl Applier {
         let _checkpoint_guard = self.checkpoint_lock.lock();
         let (sender, receiver) = std::sync::mpsc::channel();
         let mut inner = self.inner.lock();
-        inner.state.cluster_id = self.context.identity.get_cluster_id();
-        let log_state = postcard::to_stdvec(&(STATE_FORMAT_VERSION, &inner.state));
+        let log_state = self.encode_state(&mut inner.state)?;
         let on_done = move |result| drop(sender.send(result));
-        (inner.writer).start_checkpoint(log_state.map_err(io::Error::other)?, on_done);
+        (inner.writer).start_checkpoint(log_state, on_done);
         drop(inner);
         let result = receiver.recv().map_err(io::Error::other)?;
         if let Some(error) = result.as_ref().err().filter(|error| error.is_corruption()) {
@@ -127,6 +126,22 @@ impl Applier {
             std::process::abort();
         }
         Ok(result.map(drop)?)
+    }
+
+    /// Writes a checkpoint at full speed, so that the next start has no log to replay. No entry
+    /// is applied meanwhile.
+    pub(crate) fn write_final_checkpoint(&self) -> io::Result<()> {
+        let _checkpoint_guard = self.checkpoint_lock.lock();
+        let Inner { writer, state } = &mut *self.inner.lock();
+        if state.last_applied > get_checkpoint_state(&self.context.store)?.last_applied {
+            writer.write_checkpoint(self.encode_state(state)?)?;
+        }
+        Ok(())
+    }
+
+    fn encode_state(&self, state: &mut AppliedState) -> io::Result<Vec<u8>> {
+        state.cluster_id = self.context.identity.get_cluster_id();
+        postcard::to_stdvec(&(STATE_FORMAT_VERSION, state)).map_err(io::Error::other)
     }
 
     /// Makes restored rows the first entry of a new cluster with `membership`. That entry exists

@@ -149,6 +149,7 @@ impl Peer {
             context: self.context.clone(),
             peer,
             lane,
+            is_receiving_log: lane == Lane::CatchUp,
         };
         let (requests, queue) = mpsc::unbounded_channel();
         let calls = Arc::new(Calls::default());

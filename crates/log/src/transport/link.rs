@@ -25,7 +25,7 @@ use crate::queue::MAX_COMMAND_BYTES;
 pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 const LENGTH_BYTES: usize = size_of::<u32>();
 const MAX_FRAME_BYTES: usize = MAX_COMMAND_BYTES + (8 << 20);
-const MAX_GREETING_BYTES: u32 = 256;
+const MAX_GREETING_BYTES: u32 = 512;
 /// Holds an entry of a busy cluster, so that one system call reads it.
 const READ_BUFFER_BYTES: usize = 256 << 10;
 /// Queued messages are written together up to this size, and no larger buffer is kept.
@@ -41,6 +41,7 @@ pub(super) async fn write_greeting(
     let greeting = Greeting {
         protocol_version: PROTOCOL_VERSION,
         replica: context.get_replica(),
+        url: context.config.member.url.clone(),
         lane,
     };
     let mut buffer = Vec::new();
@@ -72,6 +73,8 @@ pub(super) struct Link {
     pub(super) context: Arc<Context>,
     pub(super) peer: ReplicaId,
     pub(super) lane: Lane,
+    /// Whether the incoming messages are log entries or checkpoint data.
+    pub(super) is_receiving_log: bool,
 }
 
 impl Link {
@@ -155,9 +158,9 @@ impl Link {
     fn hold_incoming(&self) -> impl Future<Output = ()> {
         let delay = {
             let faults = self.context.faults.borrow();
-            match self.lane {
-                Lane::Replication | Lane::CatchUp => faults.peer_delay + faults.log_delivery_delay,
-                Lane::Control | Lane::Forwarding => faults.peer_delay,
+            match self.is_receiving_log {
+                true => faults.peer_delay + faults.log_delivery_delay,
+                false => faults.peer_delay,
             }
         };
         let due = (!delay.is_zero()).then(|| Instant::now() + delay);

@@ -44,6 +44,8 @@ pub(super) struct Greeting {
     pub(super) protocol_version: u32,
     pub(super) replica: ReplicaId,
     pub(super) lane: Lane,
+    /// The advertised URL of the sender.
+    pub(super) url: String,
 }
 
 /// A request, or the reply to the request with the same `id`.

@@ -12,7 +12,7 @@ use tokio::io::AsyncReadExt;
 use tokio::sync::mpsc;
 
 use super::link::{self, HANDSHAKE_TIMEOUT, Link};
-use super::message::{Envelope, Request, RequestError, Response};
+use super::message::{Envelope, Lane, Request, RequestError, Response};
 use crate::context::Context;
 use crate::host::Socket;
 use crate::{relay, service};
@@ -47,10 +47,12 @@ async fn accept(
     };
     let greeting = link::read_greeting(&mut socket).await?;
     link::write_greeting(&mut socket, &context, greeting.lane).await?;
+    context.record_caller(greeting.url);
     let link = Link {
         context,
         peer: greeting.replica,
         lane: greeting.lane,
+        is_receiving_log: greeting.lane == Lane::Replication,
     };
     Ok((link, socket))
 }

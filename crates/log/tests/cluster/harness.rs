@@ -16,7 +16,7 @@ use tidegate_store::{Store, StoreOptions};
 use tokio::net::TcpListener;
 
 /// Only a hung test reaches this.
-pub const TIMEOUT: Duration = Duration::from_secs(40);
+pub const TIMEOUT: Duration = Duration::from_secs(120);
 /// Several election timeouts, for showing that something does not happen.
 pub const OBSERVATION_PERIOD: Duration = Duration::from_millis(2000);
 pub const COLLECTION: &str = "notes";

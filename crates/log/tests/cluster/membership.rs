@@ -136,6 +136,18 @@ async fn members_are_added_replaced_moved_and_removed() {
 }
 
 #[tokio::test]
+async fn an_emptied_node_rejoins_although_its_seeds_are_gone() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    let departed_url = cluster.add_node(9).await.get_url();
+    let node = &mut cluster.nodes[2];
+    node.stop();
+    node.erase_directory();
+    node.config.seed_urls = vec![departed_url];
+    node.start();
+    cluster.wait_until_converged().await;
+}
+
+#[tokio::test]
 async fn the_last_voter_cannot_be_removed_and_one_replica_can_grow() {
     let mut cluster = Cluster::create(2, |_| {}).await;
     cluster.nodes[0].config.seed_urls.clear();
