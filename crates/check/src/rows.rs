@@ -211,18 +211,14 @@ impl Metric {
 
     /// Returns the score that the API specifies for `vector` under `query`.
     pub fn compute_score(self, query: &[f32], vector: &[f32]) -> f32 {
-        let compute_dot =
-            |left: &[f32], right: &[f32]| left.iter().zip(right).map(|(x, y)| x * y).sum::<f32>();
+        let compute_dot = |left, right| sum_pairs(left, right, |x, y| x * y);
         match self {
             Self::Cosine => {
                 compute_dot(query, vector)
                     / (compute_dot(query, query) * compute_dot(vector, vector)).sqrt()
             }
             Self::Dot => compute_dot(query, vector),
-            Self::L2 => {
-                let squares = query.iter().zip(vector).map(|(x, y)| (x - y) * (x - y));
-                squares.sum::<f32>().sqrt()
-            }
+            Self::L2 => sum_pairs(query, vector, |x, y| (x - y) * (x - y)).sqrt(),
         }
     }
 
@@ -230,6 +226,18 @@ impl Metric {
     pub fn to_similarity(self, score: f32) -> f32 {
         if self == Self::L2 { -score } else { score }
     }
+}
+
+/// Sums `term` over the pairs of components, in independent lanes so that the loop is vectorized.
+fn sum_pairs(left: &[f32], right: &[f32], term: impl Fn(f32, f32) -> f32) -> f32 {
+    let ((left_chunks, left_rest), (right_chunks, right_rest)) =
+        (left.as_chunks::<4>(), right.as_chunks::<4>());
+    let mut lanes = [0.0; 4];
+    for (left, right) in left_chunks.iter().zip(right_chunks) {
+        lanes = std::array::from_fn(|lane| lanes[lane] + term(left[lane], right[lane]));
+    }
+    let rest = left_rest.iter().zip(right_rest).map(|(&x, &y)| term(x, y));
+    lanes.into_iter().chain(rest).sum()
 }
 
 /// Returns how far two correct float32 evaluations of `score` may differ by rounding.

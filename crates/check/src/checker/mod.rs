@@ -43,7 +43,7 @@ pub fn check_history(history: &History, clock_error: Duration) -> Report {
     let writes = writes::resolve_writes(history, &acknowledged, &watermarks, &mut report);
     let models = model::build_models(&writes, &mut report);
     refusals::check_refusals(&writes, &models, &mut report);
-    scan::check_scans(history, &models, &mut report);
+    let report = report.merge(scan::check_scans(history, &models));
     let mut report = report.merge(snapshot::check_snapshots(history, &models));
     search::check_recall(&mut report);
     report

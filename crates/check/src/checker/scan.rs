@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
+use rayon::prelude::*;
+
 use super::model::CollectionModel;
 use super::report::{Promise, Report};
 use crate::history::{
@@ -16,11 +18,7 @@ struct Page<'history> {
     is_last: bool,
 }
 
-pub(super) fn check_scans(
-    history: &History,
-    models: &BTreeMap<u8, CollectionModel>,
-    report: &mut Report,
-) {
+pub(super) fn check_scans(history: &History, models: &BTreeMap<u8, CollectionModel>) -> Report {
     let mut scans = HashMap::<u64, Vec<Page<'_>>>::new();
     for operation in &history.operations {
         if let Exchange::Read {
@@ -44,13 +42,18 @@ pub(super) fn check_scans(
             scans.entry(request.scan_id).or_default().push(page);
         }
     }
-    for pages in scans.values() {
+    let check_scan = |mut report, (_, pages): (u64, Vec<Page<'_>>)| {
         if let Some(last) = pages.iter().find(|page| page.is_last)
             && let Some(model) = models.get(&last.operation.collection)
         {
-            check_finished_scan(pages, last, model, report);
+            check_finished_scan(&pages, last, model, &mut report);
         }
-    }
+        report
+    };
+    scans
+        .into_par_iter()
+        .fold(Report::default, check_scan)
+        .reduce(Report::default, Report::merge)
 }
 
 fn check_finished_scan(
@@ -77,8 +80,8 @@ fn check_finished_scan(
         }
     }
     let missed = model.iterate_versions(first, first).find(|row| {
-        !returned.contains(&row.key)
-            && model.matches_throughout(row, last_page.request.filter, last)
+        model.matches_throughout(row, last_page.request.filter, last)
+            && !returned.contains(&row.key)
             && model.is_row_certain(row.key, last)
     });
     if let Some(row) = missed {

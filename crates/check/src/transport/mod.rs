@@ -26,7 +26,7 @@ const CONTROL_TIMEOUT: Duration = Duration::from_secs(2);
 /// Credentials for a secured cluster.
 #[derive(Clone, Default, clap::Args)]
 pub struct Credentials {
-    /// API key that may create and drop collections
+    /// API key with the admin role, which rebuilding an index needs
     #[arg(long, env = "TIDEGATE_API_KEY", hide_env_values = true)]
     pub api_key: Option<String>,
     /// PEM file with the certificate authority of https URLs
