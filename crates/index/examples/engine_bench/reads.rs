@@ -11,7 +11,7 @@ use tidegate_index::{ScanCursor, SearchQuery};
 use crate::database::{CREATED_RANGE, Database, FIRST_COLLECTION, get_region};
 
 /// Recall is measured on this many of the searches of a figure.
-const RECALL_QUERY_COUNT: usize = 100;
+const RECALL_QUERY_COUNT: usize = 200;
 
 /// A vector and the text of a filter, which may be empty.
 type Search<'a> = (&'a [f32], String);
