@@ -21,6 +21,7 @@ mod checkpoint;
 mod deduplication;
 mod error;
 pub mod file;
+mod filter_matcher;
 mod parallel;
 mod pins;
 mod schedule;

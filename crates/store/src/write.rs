@@ -16,6 +16,7 @@ use tidegate_core::validation::{
 use tidegate_core::{CollectionSettings, Error, ErrorCode, Result, RowKey, Timestamp};
 use tidegate_filter::Filter;
 
+use crate::filter_matcher::FilterMatcher;
 use crate::table::{PREFETCH_GROUP_SIZE, TableWriter, prefetch_rows};
 
 /// Replaying a filter on one slot takes about as long as replaying this many bytes of upserts.
@@ -33,7 +34,7 @@ pub(crate) struct WritePlan<'a> {
     upserts: &'a [Upsert<'a>],
     deletes: &'a [&'a str],
     updated_rows: Vec<UpdatedRow<'a>>,
-    delete_filter: Option<Box<Filter>>,
+    delete_filter: Option<Box<FilterMatcher>>,
 }
 
 impl<'a> WritePlan<'a> {
@@ -65,7 +66,7 @@ impl<'a> WritePlan<'a> {
             .delete_filter
             .map(Filter::parse)
             .transpose()?
-            .map(Box::new);
+            .map(|filter| Box::new(FilterMatcher::new(filter)));
         for (index, condition) in write.conditions.iter().enumerate() {
             check_condition(index, condition, table)?;
         }

@@ -1,0 +1,104 @@
+//! Evaluates one filter on many rows, rejecting most of them without parsing their attributes.
+//!
+//! If the filter requires an attribute to equal one of a few strings, a matching row contains one of
+//! them literally, or else it contains an escape sequence.
+
+use memchr::memmem::Finder;
+use tidegate_filter::{Condition, Expression, Filter, Scalar};
+
+/// More substring searches than this cost as much as parsing the row.
+const MAX_LITERAL_COUNT: usize = 4;
+
+pub(crate) struct FilterMatcher {
+    filter: Filter,
+    /// Absent if the filter requires no string.
+    literals: Option<Vec<Finder<'static>>>,
+}
+
+impl FilterMatcher {
+    pub fn new(filter: Filter) -> Self {
+        let create_finder = |literal| Finder::new(literal).into_owned();
+        let literals = find_required_literals(filter.get_expression());
+        Self {
+            literals: literals.map(|literals| literals.into_iter().map(create_finder).collect()),
+            filter,
+        }
+    }
+
+    /// Returns the same as [`Filter::matches`].
+    #[inline]
+    pub fn matches(&self, attributes: &str) -> bool {
+        let bytes = attributes.as_bytes();
+        let is_candidate = self.literals.as_ref().is_none_or(|literals| {
+            literals.iter().any(|literal| literal.find(bytes).is_some())
+                || memchr::memchr(b'\\', bytes).is_some()
+        });
+        is_candidate && self.filter.matches(attributes)
+    }
+}
+
+/// Returns strings of which every row that passes `expression` has at least one as a value.
+fn find_required_literals(expression: &Expression) -> Option<Vec<&str>> {
+    let literals = match expression {
+        // The longer the shortest literal, the fewer rows contain one by chance.
+        Expression::And(operands) => (operands.iter().filter_map(find_required_literals))
+            .max_by_key(|literals| literals.iter().map(|literal| literal.len()).min())?,
+        Expression::Or(operands) => operands
+            .iter()
+            .map(find_required_literals)
+            .collect::<Option<Vec<_>>>()?
+            .concat(),
+        Expression::Attribute {
+            condition: Condition::In(values),
+            ..
+        } => (values.iter())
+            .map(|value| match value {
+                Scalar::String(text) => Some(&**text),
+                _ => None,
+            })
+            .collect::<Option<_>>()?,
+        Expression::Attribute { .. } | Expression::Not(_) => return None,
+    };
+    (literals.len() <= MAX_LITERAL_COUNT).then_some(literals)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn result_equals_that_of_the_filter() {
+        let values = [
+            r#""red""#,
+            r#""r\u0065d""#,
+            r#""a\"b""#,
+            r#""""#,
+            r#"["blue","red"]"#,
+            "1",
+            "null",
+        ];
+        let rows = values
+            .iter()
+            .flat_map(|a| values.map(|b| format!(r#"{{"a":{a},"b":{b}}}"#)));
+        let rows: Vec<_> = rows.chain(["{}".to_owned()]).collect();
+        for (json, has_literals) in [
+            (r#"{"a":"red"}"#, true),
+            (r#"{"a":"a\"b"}"#, true),
+            (r#"{"a":""}"#, true),
+            (r#"{"a":{"$in":["blue","x"]},"b":1}"#, true),
+            (r#"{"$or":[{"a":"blue"},{"b":"red"}]}"#, true),
+            (r#"{"$or":[{"a":"blue"},{"b":1}]}"#, false),
+            (r#"{"a":{"$in":["blue",null]}}"#, false),
+            (r#"{"a":{"$ne":"red"}}"#, false),
+            ("{}", false),
+        ] {
+            let filter = Filter::parse(json).unwrap();
+            let matcher = FilterMatcher::new(filter.clone());
+            assert_eq!(matcher.literals.is_some(), has_literals, "{json}");
+            assert!(rows.iter().any(|row| filter.matches(row)), "{json}");
+            for row in &rows {
+                assert_eq!(matcher.matches(row), filter.matches(row), "{json} on {row}");
+            }
+        }
+    }
+}
