@@ -11,6 +11,7 @@
 
 mod arch;
 mod candidates;
+mod entry_layout;
 mod float;
 mod int8;
 mod memory;
@@ -20,12 +21,13 @@ mod rotation;
 pub use arch::lanes::LANE_COUNT;
 pub use arch::{INSTRUCTION_SET_VARIABLE, InstructionSet, run_vectorized};
 pub use candidates::Candidates;
+pub use entry_layout::EntryLayout;
 pub use float::{ExactQuery, compute_dot, compute_dot_matrix, compute_squared_l2, normalize};
 pub use int8::{QuantizedQuery, QuantizedRows};
 pub use memory::{
     AlignedBuffer, AtomicLine, CACHE_LINE_BYTES, SegmentedArray, prefetch, prefetch_address,
 };
 pub use residual::{
-    Centroid, CodeWidth, Residual, ScoreFormula, VACANT_ENTRY, decode_residual_norm,
+    Centroid, CodeWidth, Residual, ScoreFormula,
 };
 pub use rotation::Rotation;

@@ -1,9 +1,8 @@
 //! Residual codes of 1, 2 or 4 bits a dimension, scanned in blocks of 16 entries.
 //!
-//! An *entry* encodes the residual `r = vector - centroid` as a word of two bfloat16 factors (the
-//! norm of `r` and a scale) followed by words of codes. The scale makes the estimated dot product
-//! unbiased, as in RaBitQ. A *block* holds word `i` of 16 entries in its line `i`, so that one
-//! multiply-add instruction advances 16 dot products and no horizontal sum is needed.
+//! An *entry* encodes the residual `r = vector - centroid` as its norm and a code for each dimension.
+//! Levels are spaced for Gaussian values of that norm, and scaled so that estimated dot products are
+//! unbiased. [`EntryLayout`] arranges entries for scanning.
 //!
 //! Vectors must be rotated and padded by a [`Rotation`](crate::Rotation). Estimates can differ in
 //! their last bits between instruction sets.
@@ -15,9 +14,6 @@ use tidegate_core::limits::MAX_DIMENSION;
 use crate::arch::lanes::{CodeSums, Lanes, QueryGroup, vectorize};
 use crate::int8::{find_max_magnitude, round_to_integer};
 use crate::{AtomicLine, Candidates, InstructionSet, LANE_COUNT};
-
-/// The first word of an entry that no scan reports. Its factors are NaN.
-pub const VACANT_ENTRY: u32 = u32::MAX;
 
 /// The 16-bit centroid values in one line.
 const CENTROID_VALUES_PER_LINE: usize = 2 * LANE_COUNT;
@@ -45,11 +41,6 @@ macro_rules! vectorize_for_width {
 }
 
 impl CodeWidth {
-    /// Returns the words in an entry, which is also the number of lines in a block.
-    pub fn get_entry_word_count(self, dimension: usize) -> usize {
-        1 + dimension * self as usize / 32
-    }
-
     /// Returns the standard error of an estimated dot product between two unit vectors.
     pub fn get_standard_error(self, dimension: usize) -> f32 {
         let relative_error = match self {
@@ -200,7 +191,7 @@ impl Residual {
         self.values.as_flattened()
     }
 
-    /// Appends the words of this residual's entry to `words`.
+    /// Appends this residual's entry to `words`: the bits of its norm, then its codes.
     pub fn encode(&self, width: CodeWidth, words: &mut Vec<u32>) {
         vectorize_for_width!(
             InstructionSet::get_active(),
@@ -227,16 +218,6 @@ impl Residual {
             scan_blocks(self, formula, blocks, upcoming, first_item, candidates)
         );
     }
-}
-
-/// Returns the residual norm in the first word of an entry.
-#[inline]
-pub fn decode_residual_norm(first_word: u32) -> f32 {
-    f32::from_bits(first_word & 0xffff_0000)
-}
-
-fn round_to_bfloat16(value: f32) -> u32 {
-    (value.to_bits() + 0x8000) >> 16
 }
 
 #[inline(always)]
@@ -282,17 +263,25 @@ const fn get_code_offset(bits: usize) -> f32 {
     ((1 << bits) - 1) as f32 / 2.0
 }
 
+/// Returns the uniform step that minimizes the squared error for a standard normal variable, and
+/// the mean product of that variable and its code minus the offset.
+const fn get_gaussian_quantizer(bits: usize) -> (f32, f32) {
+    match bits {
+        1 => (1.0, 0.3989),
+        2 => (0.9957, 0.8849),
+        _ => (0.3352, 2.9489),
+    }
+}
+
 #[inline(always)]
 fn encode_entry<L: Lanes, const BITS: usize>(residual: &Residual, words: &mut Vec<u32>) {
-    // The uniform steps that minimize the squared error for a standard normal variable.
-    let relative_step = if BITS == 4 { 0.3352 } else { 0.9957 };
+    let relative_step = get_gaussian_quantizer(BITS).0;
     let norm = residual.squared_norm.sqrt();
     let dimension = (residual.values.len() * LANE_COUNT) as f32;
     let inverse_step = L::splat(dimension.sqrt() / (relative_step * norm.max(1e-30)));
     let offset = L::splat(get_code_offset(BITS));
     let start = words.len();
     words.resize(start + 1 + residual.values.len() * BITS / 2, 0);
-    let mut products = L::splat(0.0);
     let pairs = residual.values.as_chunks::<2>().0;
     for (pair, code_words) in pairs
         .iter()
@@ -305,9 +294,6 @@ fn encode_entry<L: Lanes, const BITS: usize>(residual: &Residual, words: &mut Ve
                 .mul_add(inverse_step, offset)
                 .max(L::splat(0.0))
                 .min(offset.add(offset));
-            // Adding and subtracting 2^23 rounds to an integer.
-            let levels = levels.add(L::splat(8_388_608.0)).sub(L::splat(8_388_608.0));
-            products = levels.sub(offset).mul_add(values, products);
             *codes = levels.round_to_i8();
         }
         let fields: [u32; 8] = bytemuck::cast(codes);
@@ -315,8 +301,7 @@ fn encode_entry<L: Lanes, const BITS: usize>(residual: &Residual, words: &mut Ve
             *word = (0..8 / BITS).fold(0, |word, field| word | fields[field] << (field * BITS));
         }
     }
-    let scale = residual.squared_norm / products.reduce_sum().max(f32::MIN_POSITIVE);
-    words[start] = round_to_bfloat16(norm) << 16 | round_to_bfloat16(scale);
+    words[start] = norm.to_bits();
 }
 
 /// Prefetches the first `COUNT` of `lines` and drops them, if there are that many.
@@ -338,31 +323,36 @@ fn scan_blocks<L: Lanes, const BITS: usize>(
     candidates: &mut Candidates,
 ) {
     let query: &[QueryGroup] = bytemuck::cast_slice(&residual.integers);
-    let block_length = 1 + query.len() * BITS;
+    let block_length = query.len() * BITS;
     let limit = L::splat(candidates.get_limit());
-    let dot_scale = L::splat(formula.dot_factor * residual.step);
-    let dot_offset = L::splat(-formula.dot_factor * get_code_offset(BITS) * residual.sum);
+    // A code times this and the norm estimates a value of the residual.
+    let level_scale = (((32 * query.len()) as f32).sqrt() * get_gaussian_quantizer(BITS).1).recip();
+    let dot_factor = formula.dot_factor * level_scale;
+    let sum_factor = L::splat(dot_factor * residual.step);
+    let linear = L::splat(formula.linear - dot_factor * get_code_offset(BITS) * residual.sum);
     let mut items: [u32; LANE_COUNT] = from_fn(|lane| first_item + lane as u32);
-    let (mut blocks, mut upcoming) = (blocks, upcoming);
+    let (mut lines, mut upcoming) = (blocks, upcoming);
     candidates.append(
-        blocks.len() * LANE_COUNT / 2,
+        lines.len() * LANE_COUNT,
         #[inline(always)]
         |appender| {
-            while let Some((block, remainder)) = blocks.split_at_checked(block_length) {
-                blocks = remainder;
-                let mut sums = L::Sums::create_zero();
-                for (lines, query) in block[1..].as_chunks::<BITS>().0.iter().zip(query) {
-                    prefetch_next::<BITS>(&mut upcoming);
-                    sums.add_lines(lines, query);
-                }
+            while let Some(norm_line) = lines.split_off_first() {
                 prefetch_next::<1>(&mut upcoming);
-                let dots = L::convert_i32(sums.get_totals::<BITS>()).mul_add(dot_scale, dot_offset);
-                let (norms, scales) = L::split_bfloat16_pairs(&block[0]);
-                let slopes = norms.mul_add(L::splat(formula.quadratic), L::splat(formula.linear));
-                let scores =
-                    dots.mul_add(scales, norms.mul_add(slopes, L::splat(formula.constant)));
-                appender.append_below(scores, items, limit);
-                items = from_fn(|lane| items[lane] + LANE_COUNT as u32);
+                let (high_norms, low_norms) = L::split_bfloat16_pairs(norm_line);
+                for norms in [low_norms, high_norms] {
+                    let Some(block) = lines.split_off(..block_length) else {
+                        return;
+                    };
+                    let mut sums = L::Sums::create_zero();
+                    for (code_lines, query) in block.as_chunks::<BITS>().0.iter().zip(query) {
+                        prefetch_next::<BITS>(&mut upcoming);
+                        sums.add_lines(code_lines, query);
+                    }
+                    let slopes = norms.mul_add(L::splat(formula.quadratic), linear);
+                    let slopes = L::convert_i32(sums.get_totals::<BITS>()).mul_add(sum_factor, slopes);
+                    appender.append_below(norms.mul_add(slopes, L::splat(formula.constant)), items, limit);
+                    items = from_fn(|lane| items[lane] + LANE_COUNT as u32);
+                }
             }
         },
     );
@@ -392,8 +382,9 @@ mod tests {
         };
         let centroid_lines = create_lines(Centroid::get_line_count(dimension));
         let centroid = Centroid::write(&vec![5.0; dimension], &centroid_lines);
-        let word_count = width.get_entry_word_count(dimension);
-        let blocks = create_lines(2 * word_count);
+        let layout = crate::EntryLayout::new(dimension, width);
+        let blocks = create_lines(layout.get_line_count(48));
+        layout.clear_all(&blocks);
         let mut residual = Residual::default();
         let rows: Vec<_> = (0..32).map(|_| generate_vector()).collect();
         let mut norms = Vec::new();
@@ -401,12 +392,10 @@ mod tests {
             let mut words = Vec::new();
             vectorize!(set, set_residual(&mut residual, row, centroid));
             vectorize_for_width!(set, width, encode_entry(&residual, &mut words));
-            norms.push(decode_residual_norm(words[0]));
-            for (line, word) in blocks[index / LANE_COUNT * word_count..].iter().zip(words) {
-                line.set_word(index % LANE_COUNT, word);
-            }
+            layout.write(&blocks, index, &words);
+            norms.push(layout.get_norm(&blocks, index));
         }
-        blocks[0].set_word(3, VACANT_ENTRY);
+        layout.clear(&blocks, 3);
 
         let query = generate_vector();
         vectorize!(set, set_residual(&mut residual, &query, centroid));

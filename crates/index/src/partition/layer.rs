@@ -8,10 +8,7 @@ use std::f32::consts::SQRT_2;
 use std::sync::atomic::{AtomicU32, Ordering, fence};
 
 use tidegate_core::Metric;
-use tidegate_kernels::{
-    AtomicLine, Centroid, CodeWidth, LANE_COUNT, SegmentedArray, VACANT_ENTRY, compute_dot,
-    decode_residual_norm, prefetch,
-};
+use tidegate_kernels::{AtomicLine, Centroid, CodeWidth, EntryLayout, LANE_COUNT, SegmentedArray, compute_dot, prefetch};
 
 /// The most entries that a list of any layer can hold.
 pub(super) const MAX_CAPACITY: usize = 256;
@@ -85,7 +82,7 @@ pub(super) struct Layer {
     pub width: CodeWidth,
     /// The entries that a list can hold; a multiple of the block size.
     pub capacity: usize,
-    pub entry_word_count: usize,
+    pub layout: EntryLayout,
     centroid_line_count: usize,
     lines: SegmentedArray<AtomicLine>,
     summaries: SegmentedArray<Summary>,
@@ -93,15 +90,15 @@ pub(super) struct Layer {
 
 impl Layer {
     pub fn new(dimension: usize, width: CodeWidth, capacity: usize) -> Self {
-        let entry_word_count = width.get_entry_word_count(dimension);
+        let layout = EntryLayout::new(dimension, width);
         let centroid_line_count = Centroid::get_line_count(dimension);
         Self {
             width,
             capacity,
-            entry_word_count,
+            layout,
             centroid_line_count,
             lines: SegmentedArray::new(
-                centroid_line_count + capacity / LANE_COUNT * (entry_word_count + 1),
+                centroid_line_count + layout.get_line_count(capacity) + capacity / LANE_COUNT,
             ),
             summaries: SegmentedArray::new(1),
         }
@@ -147,7 +144,7 @@ impl Layer {
         let length = summary.length.load(Ordering::Acquire) as usize;
         let scale = f32::from_bits(summary.centroid_scale.load(Ordering::Relaxed));
         let line_count =
-            self.centroid_line_count + length.div_ceil(LANE_COUNT) * self.entry_word_count;
+            self.centroid_line_count + self.layout.get_line_count(length);
         let lines = &self.lines.get_row(list as usize)[..line_count];
         let (centroid_lines, blocks) = lines.split_at(self.centroid_line_count);
         ListView {
@@ -166,12 +163,10 @@ impl Layer {
         &self.lines.get_row(list as usize)[..self.centroid_line_count]
     }
 
-    /// Returns the block that holds `location`; the entry is one word of each line.
+    /// Returns all blocks of `list`, in use or not.
     #[inline]
-    fn get_block(&self, location: Location) -> &[AtomicLine] {
-        let start =
-            self.centroid_line_count + location.get_position() / LANE_COUNT * self.entry_word_count;
-        &self.lines.get_row(location.get_list() as usize)[start..][..self.entry_word_count]
+    fn get_blocks(&self, list: u32) -> &[AtomicLine] {
+        &self.lines.get_row(list as usize)[self.centroid_line_count..][..self.layout.get_line_count(self.capacity)]
     }
 
     #[inline]
@@ -191,9 +186,7 @@ impl Layer {
     /// Returns the distance from an entry's vector to the centroid, or NaN for a vacancy.
     #[inline]
     pub fn get_residual_norm(&self, location: Location) -> f32 {
-        decode_residual_norm(
-            self.get_block(location)[0].get_word(location.get_position() % LANE_COUNT),
-        )
+        self.layout.get_norm(self.get_blocks(location.get_list()), location.get_position())
     }
 
     #[inline]
@@ -211,14 +204,14 @@ impl Layer {
 
     /// Prefetches what [`Self::set_entry`] writes.
     pub fn prefetch_entry(&self, location: Location) {
-        prefetch(self.get_block(location));
+        self.layout.prefetch_entry(self.get_blocks(location.get_list()), location.get_position());
         self.prefetch_summary(location.get_list());
         self.prefetch_item(location);
     }
 
     /// Prefetches what [`Self::clear_entry`] writes.
-    pub fn prefetch_first_word(&self, location: Location) {
-        self.get_block(location)[0].prefetch();
+    pub fn prefetch_norm(&self, location: Location) {
+        self.layout.prefetch_norm(self.get_blocks(location.get_list()), location.get_position());
     }
 
     /// Adds an unused list and returns its number.
@@ -236,10 +229,7 @@ impl Layer {
     /// Gives an unused list its centroid and makes every position vacant.
     pub fn initialize_list(&self, list: u32, centroid: &[f32], band: Band) {
         let scale = Centroid::write(centroid, self.get_centroid_lines(list)).scale;
-        for position in (0..self.capacity).step_by(LANE_COUNT) {
-            let line = &self.get_block(Location::new(list, position))[0];
-            (0..LANE_COUNT).for_each(|lane| line.set_word(lane, VACANT_ENTRY));
-        }
+        self.layout.clear_all(self.get_blocks(list));
         let summary = self.get_summary(list);
         summary
             .centroid_scale
@@ -249,22 +239,12 @@ impl Layer {
 
     /// Fills a vacant position. Searches see it once the list's length covers it.
     pub fn set_entry(&self, location: Location, item: u32, words: &[u32]) {
-        let (block, lane) = (
-            self.get_block(location),
-            location.get_position() % LANE_COUNT,
-        );
-        self.get_item_line(location).set_word(lane, item);
-        block
-            .iter()
-            .zip(words)
-            .skip(1)
-            .for_each(|(line, &word)| line.set_word(lane, word));
-        fence(Ordering::Release);
-        block[0].set_word(lane, words[0]);
+        self.get_item_line(location).set_word(location.get_position() % LANE_COUNT, item);
+        self.layout.write(self.get_blocks(location.get_list()), location.get_position(), words);
     }
 
     pub fn clear_entry(&self, location: Location) {
-        self.get_block(location)[0].set_word(location.get_position() % LANE_COUNT, VACANT_ENTRY);
+        self.layout.clear(self.get_blocks(location.get_list()), location.get_position());
     }
 
     pub fn set_length(&self, list: u32, length: usize) {

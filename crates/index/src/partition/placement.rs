@@ -273,7 +273,7 @@ impl Writer<'_> {
             .slot_hashes
             .update(&self.tree.exact_matches, &plan.hashes);
         let mut overflow = plan.unplaced_items.clone();
-        for (index, words) in plan.words.chunks_exact(layer.entry_word_count).enumerate() {
+        for (index, words) in plan.words.chunks_exact(layer.layout.get_word_count()).enumerate() {
             let state = &self.state.layers[level];
             if let Some(upcoming) = plan.placements.get(index + 2 * PREFETCH_DISTANCE) {
                 state.prefetch_list(upcoming.list);

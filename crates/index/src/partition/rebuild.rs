@@ -265,7 +265,7 @@ impl Writer<'_> {
             state.lists[list as usize] = ListState::default();
             state.live_lists.insert(list);
             layer.initialize_list(list, &image.centroid, image.band);
-            for (index, words) in image.words.chunks_exact(layer.entry_word_count).enumerate() {
+            for (index, words) in image.words.chunks_exact(layer.layout.get_word_count()).enumerate() {
                 if let Some(&(item, _)) = image.members.get(index + 2 * PREFETCH_DISTANCE) {
                     self.state.layers[level].prefetch_locations(item);
                 }

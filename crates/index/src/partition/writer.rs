@@ -322,7 +322,7 @@ impl Writer<'_> {
             for &location in &locations {
                 self.state.layers[0].prefetch_list(location.get_list());
                 layer.prefetch_summary(location.get_list());
-                layer.prefetch_first_word(location);
+                layer.prefetch_norm(location);
             }
             for location in locations {
                 self.detach_entry(0, location, layer.get_min_size());
