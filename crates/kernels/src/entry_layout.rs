@@ -19,7 +19,9 @@ pub struct EntryLayout {
 impl EntryLayout {
     /// Creates the layout for rotated vectors of `dimension` values.
     pub fn new(dimension: usize, width: CodeWidth) -> Self {
-        Self { block_line_count: dimension * width as usize / 32 }
+        Self {
+            block_line_count: dimension * width as usize / 32,
+        }
     }
 
     /// Returns the words that [`Residual::encode`](crate::Residual::encode) appends for an entry.
@@ -39,7 +41,10 @@ impl EntryLayout {
     fn locate(self, lines: &[AtomicLine], position: usize) -> (&AtomicLine, &[AtomicLine]) {
         let block = position / LANE_COUNT;
         let pair = &lines[block / 2 * (1 + 2 * self.block_line_count)..];
-        (&pair[0], &pair[1 + block % 2 * self.block_line_count..][..self.block_line_count])
+        (
+            &pair[0],
+            &pair[1 + block % 2 * self.block_line_count..][..self.block_line_count],
+        )
     }
 
     /// Returns the bit offset of the norm of `position` in its word.
@@ -51,7 +56,10 @@ impl EntryLayout {
     /// Returns the residual norm at `position`, or NaN if it is vacant.
     #[inline]
     pub fn get_norm(self, lines: &[AtomicLine], position: usize) -> f32 {
-        let word = self.locate(lines, position).0.get_word(position % LANE_COUNT);
+        let word = self
+            .locate(lines, position)
+            .0
+            .get_word(position % LANE_COUNT);
         f32::from_bits(word >> Self::get_norm_shift(position) << 16)
     }
 
@@ -59,7 +67,10 @@ impl EntryLayout {
     fn set_norm(self, lines: &[AtomicLine], position: usize, norm_bits: u32) {
         let (line, lane) = (self.locate(lines, position).0, position % LANE_COUNT);
         let shift = Self::get_norm_shift(position);
-        line.set_word(lane, line.get_word(lane) & !(0xffff << shift) | norm_bits << shift);
+        line.set_word(
+            lane,
+            line.get_word(lane) & !(0xffff << shift) | norm_bits << shift,
+        );
     }
 
     /// Fills the vacant `position`. A thread that sees the entry and then executes an acquire fence

@@ -27,7 +27,5 @@ pub use int8::{QuantizedQuery, QuantizedRows};
 pub use memory::{
     AlignedBuffer, AtomicLine, CACHE_LINE_BYTES, SegmentedArray, prefetch, prefetch_address,
 };
-pub use residual::{
-    Centroid, CodeWidth, Residual, ScoreFormula,
-};
+pub use residual::{Centroid, CodeWidth, Residual, ScoreFormula};
 pub use rotation::Rotation;

@@ -349,8 +349,13 @@ fn scan_blocks<L: Lanes, const BITS: usize>(
                         sums.add_lines(code_lines, query);
                     }
                     let slopes = norms.mul_add(L::splat(formula.quadratic), linear);
-                    let slopes = L::convert_i32(sums.get_totals::<BITS>()).mul_add(sum_factor, slopes);
-                    appender.append_below(norms.mul_add(slopes, L::splat(formula.constant)), items, limit);
+                    let slopes =
+                        L::convert_i32(sums.get_totals::<BITS>()).mul_add(sum_factor, slopes);
+                    appender.append_below(
+                        norms.mul_add(slopes, L::splat(formula.constant)),
+                        items,
+                        limit,
+                    );
                     items = from_fn(|lane| items[lane] + LANE_COUNT as u32);
                 }
             }

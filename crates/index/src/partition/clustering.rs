@@ -22,17 +22,28 @@ impl<'a> Vectors<'a> {
     }
 
     /// Returns the mean of the vectors `members`, of which there must be at least one.
-    pub fn compute_mean(self, members: &[usize]) -> Vec<f32> {
-        let mut mean = vec![0.0; self.dimension];
+    fn compute_mean(self, members: &[usize]) -> Vec<f32> {
+        self.compute_weighted_mean(members, |_| 1.0)
+    }
+
+    /// Returns the mean of the vectors `members` with positive weights.
+    pub fn compute_weighted_mean(
+        self,
+        members: &[usize],
+        get_weight: impl Fn(usize) -> f32,
+    ) -> Vec<f32> {
+        let (mut mean, mut total_weight) = (vec![0.0; self.dimension], 0.0);
         run_vectorized(
             #[inline(always)]
             || {
                 for &member in members {
+                    let weight = get_weight(member);
+                    total_weight += weight;
                     mean.iter_mut()
                         .zip(self.get_vector(member))
-                        .for_each(|(sum, value)| *sum += value);
+                        .for_each(|(sum, value)| *sum += weight * value);
                 }
-                mean.iter_mut().for_each(|sum| *sum /= members.len() as f32);
+                mean.iter_mut().for_each(|sum| *sum /= total_weight);
             },
         );
         mean

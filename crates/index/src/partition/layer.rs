@@ -8,7 +8,9 @@ use std::f32::consts::SQRT_2;
 use std::sync::atomic::{AtomicU32, Ordering, fence};
 
 use tidegate_core::Metric;
-use tidegate_kernels::{AtomicLine, Centroid, CodeWidth, EntryLayout, LANE_COUNT, SegmentedArray, compute_dot, prefetch};
+use tidegate_kernels::{
+    AtomicLine, Centroid, CodeWidth, EntryLayout, LANE_COUNT, SegmentedArray, compute_dot, prefetch,
+};
 
 /// The most entries that a list of any layer can hold.
 pub(super) const MAX_CAPACITY: usize = 256;
@@ -143,8 +145,7 @@ impl Layer {
         let summary = self.get_summary(list);
         let length = summary.length.load(Ordering::Acquire) as usize;
         let scale = f32::from_bits(summary.centroid_scale.load(Ordering::Relaxed));
-        let line_count =
-            self.centroid_line_count + self.layout.get_line_count(length);
+        let line_count = self.centroid_line_count + self.layout.get_line_count(length);
         let lines = &self.lines.get_row(list as usize)[..line_count];
         let (centroid_lines, blocks) = lines.split_at(self.centroid_line_count);
         ListView {
@@ -166,7 +167,8 @@ impl Layer {
     /// Returns all blocks of `list`, in use or not.
     #[inline]
     fn get_blocks(&self, list: u32) -> &[AtomicLine] {
-        &self.lines.get_row(list as usize)[self.centroid_line_count..][..self.layout.get_line_count(self.capacity)]
+        &self.lines.get_row(list as usize)[self.centroid_line_count..]
+            [..self.layout.get_line_count(self.capacity)]
     }
 
     #[inline]
@@ -186,7 +188,10 @@ impl Layer {
     /// Returns the distance from an entry's vector to the centroid, or NaN for a vacancy.
     #[inline]
     pub fn get_residual_norm(&self, location: Location) -> f32 {
-        self.layout.get_norm(self.get_blocks(location.get_list()), location.get_position())
+        self.layout.get_norm(
+            self.get_blocks(location.get_list()),
+            location.get_position(),
+        )
     }
 
     #[inline]
@@ -204,14 +209,20 @@ impl Layer {
 
     /// Prefetches what [`Self::set_entry`] writes.
     pub fn prefetch_entry(&self, location: Location) {
-        self.layout.prefetch_entry(self.get_blocks(location.get_list()), location.get_position());
+        self.layout.prefetch_entry(
+            self.get_blocks(location.get_list()),
+            location.get_position(),
+        );
         self.prefetch_summary(location.get_list());
         self.prefetch_item(location);
     }
 
     /// Prefetches what [`Self::clear_entry`] writes.
     pub fn prefetch_norm(&self, location: Location) {
-        self.layout.prefetch_norm(self.get_blocks(location.get_list()), location.get_position());
+        self.layout.prefetch_norm(
+            self.get_blocks(location.get_list()),
+            location.get_position(),
+        );
     }
 
     /// Adds an unused list and returns its number.
@@ -239,12 +250,20 @@ impl Layer {
 
     /// Fills a vacant position. Searches see it once the list's length covers it.
     pub fn set_entry(&self, location: Location, item: u32, words: &[u32]) {
-        self.get_item_line(location).set_word(location.get_position() % LANE_COUNT, item);
-        self.layout.write(self.get_blocks(location.get_list()), location.get_position(), words);
+        self.get_item_line(location)
+            .set_word(location.get_position() % LANE_COUNT, item);
+        self.layout.write(
+            self.get_blocks(location.get_list()),
+            location.get_position(),
+            words,
+        );
     }
 
     pub fn clear_entry(&self, location: Location) {
-        self.layout.clear(self.get_blocks(location.get_list()), location.get_position());
+        self.layout.clear(
+            self.get_blocks(location.get_list()),
+            location.get_position(),
+        );
     }
 
     pub fn set_length(&self, list: u32, length: usize) {

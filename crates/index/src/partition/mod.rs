@@ -1,6 +1,6 @@
 //! A partitioned vector index: a tree of centroids over lists of quantized rows.
 //!
-//! Each row lives in one *list*, encoded as a few bits a dimension of its offset from the list's
+//! Each row has an *entry* in two *lists*: a few bits a dimension of its offset from the list's
 //! centroid. The centroids of one *layer* of lists are the *items* of the layer above, so the same
 //! code stores, searches, splits and merges every layer. There is no training step: the tree grows
 //! from one list by splitting, and follows the data by recomputing centroids as their rows change.

@@ -15,7 +15,7 @@ use super::writer::Writer;
 use crate::slot_set::SlotSet;
 use crate::vector_index::REMOVED_SLOT;
 
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 
 fn write_words(writer: &mut dyn io::Write, words: impl IntoIterator<Item = u32>) -> io::Result<()> {
     writer.write_all(

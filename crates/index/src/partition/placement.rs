@@ -14,20 +14,22 @@ use super::tree::{Beam, Descent, LEVEL_COUNT};
 use super::writer::{PREFETCH_DISTANCE, Writer};
 
 /// The entries from which an item chooses its lists.
-const LIST_BEAM: usize = 8;
+const LIST_BEAM: usize = 10;
 
 /// The groups that a row typically scans for its lists, and the lists of the layers above.
 const ROW_GROUP_COUNT: f32 = 6.0;
 const ROW_UPPER_COUNT: f32 = 12.0;
 
 /// Centroids are placed rarely and guide every search, so they look wider in every layer.
-const CENTROID_GROUP_COUNT: f32 = 32.0;
+const CENTROID_GROUP_COUNT: f32 = 24.0;
 
 /// The entries of neighboring lists that a new list takes items from.
-const NEIGHBOR_BEAM: usize = 32;
+const NEIGHBOR_BEAM: usize = 24;
 
-/// The penalty on the squared component that the two residuals of an item share.
-const ORTHOGONALITY_WEIGHT: f32 = 0.6;
+/// The penalty on the squared component that the two residuals of a row share, per square root of
+/// the dimension. Longer vectors offer more orthogonal directions, so they can afford more.
+const ORTHOGONALITY_WEIGHT: f32 = 0.0625;
+const MAX_ORTHOGONALITY_WEIGHT: f32 = 1.5;
 
 /// An entry to add.
 #[derive(Clone, Copy)]
@@ -188,6 +190,8 @@ impl Writer<'_> {
             .max(f32::MIN_POSITIVE)
             .sqrt()
             .recip();
+        let weight =
+            (ORTHOGONALITY_WEIGHT * (vector.len() as f32).sqrt()).min(MAX_ORTHOGONALITY_WEIGHT);
         let mut best = (f32::INFINITY, None);
         for (&squared_distance, &list) in lists.get_scores().iter().zip(lists.get_items()) {
             let projection = (vector_dot
@@ -196,7 +200,7 @@ impl Writer<'_> {
                     .centroid
                     .compute_dot(residual.get_values()))
                 * inverse_norm;
-            let loss = squared_distance + ORTHOGONALITY_WEIGHT * projection * projection;
+            let loss = squared_distance + weight * projection * projection;
             if list != primary && loss < best.0 {
                 best = (loss, Some(list));
             }
@@ -273,7 +277,11 @@ impl Writer<'_> {
             .slot_hashes
             .update(&self.tree.exact_matches, &plan.hashes);
         let mut overflow = plan.unplaced_items.clone();
-        for (index, words) in plan.words.chunks_exact(layer.layout.get_word_count()).enumerate() {
+        for (index, words) in plan
+            .words
+            .chunks_exact(layer.layout.get_word_count())
+            .enumerate()
+        {
             let state = &self.state.layers[level];
             if let Some(upcoming) = plan.placements.get(index + 2 * PREFETCH_DISTANCE) {
                 state.prefetch_list(upcoming.list);

@@ -16,6 +16,9 @@ use super::writer::{DeferredStep, ListState, PREFETCH_DISTANCE, Writer};
 const ROW_DISPLACEMENT_RATIO: f32 = 1.06;
 const CENTROID_DISPLACEMENT_RATIO: f32 = 0.9;
 
+/// The weight in a centroid of a row whose other list is nearer.
+const SECONDARY_WEIGHT: f32 = 0.02;
+
 /// A list to replace, if any, and items to add to its replacements.
 struct Rebuild {
     old_list: Option<u32>,
@@ -197,13 +200,18 @@ impl Writer<'_> {
             values: &values,
             dimension: self.tree.get_dimension(),
         };
+        let weights = self.compute_weights(level, &members);
         let (mut images, mut displaced_items) = (Vec::new(), Vec::new());
         for cluster in vectors.divide(layer.capacity * 7 / 8) {
             let entries = cluster
                 .iter()
                 .map(|&index| (members[index], vectors.get_vector(index)));
-            let image =
-                self.encode_list(level, rebuild.band, vectors.compute_mean(&cluster), entries);
+            let image = self.encode_list(
+                level,
+                rebuild.band,
+                vectors.compute_weighted_mean(&cluster, |index| weights[index]),
+                entries,
+            );
             for (&(item, source), &squared_norm) in image.members.iter().zip(&image.squared_norms) {
                 let tolerance = if level == 0 {
                     ROW_DISPLACEMENT_RATIO
@@ -219,6 +227,36 @@ impl Writer<'_> {
             images.push(image);
         }
         (images, displaced_items)
+    }
+
+    /// Returns how much each of `members` counts towards its list's centroid.
+    fn compute_weights(&self, level: usize, members: &[Member]) -> Vec<f32> {
+        let (layer, state) = (&self.tree.layers[level], &self.state.layers[level]);
+        let find_other_entry = |&(item, location): &Member| {
+            let mut others = state.get_locations(item).into_iter();
+            others
+                .find(|&other| other != location && other != Location::NONE)
+                .inspect(|&other| layer.prefetch_norm(other))
+        };
+        members
+            .iter()
+            .for_each(|member| state.prefetch_locations(member.0));
+        let other_entries: Vec<_> = members.iter().map(find_other_entry).collect();
+        let weights = members
+            .iter()
+            .zip(other_entries)
+            .map(|(&(_, location), other)| {
+                let is_nearer = |other| {
+                    location == Location::NONE
+                        || layer.get_residual_norm(other) < layer.get_residual_norm(location)
+                };
+                if other.is_some_and(is_nearer) {
+                    SECONDARY_WEIGHT
+                } else {
+                    1.0
+                }
+            });
+        weights.collect()
     }
 
     pub fn encode_list<'v>(
@@ -265,7 +303,11 @@ impl Writer<'_> {
             state.lists[list as usize] = ListState::default();
             state.live_lists.insert(list);
             layer.initialize_list(list, &image.centroid, image.band);
-            for (index, words) in image.words.chunks_exact(layer.layout.get_word_count()).enumerate() {
+            for (index, words) in image
+                .words
+                .chunks_exact(layer.layout.get_word_count())
+                .enumerate()
+            {
                 if let Some(&(item, _)) = image.members.get(index + 2 * PREFETCH_DISTANCE) {
                     self.state.layers[level].prefetch_locations(item);
                 }

@@ -204,12 +204,20 @@ impl Search<'_> {
             self.scratch.rows.get_items(),
         );
         let mut upcoming = locations.iter().map(|&location| Location(location));
-        upcoming.by_ref().take(RERANK_BATCH_LENGTH).for_each(|location| layer.prefetch_item(location));
-        for (scores, locations) in scores.chunks(RERANK_BATCH_LENGTH).zip(locations.chunks(RERANK_BATCH_LENGTH)) {
+        upcoming
+            .by_ref()
+            .take(RERANK_BATCH_LENGTH)
+            .for_each(|location| layer.prefetch_item(location));
+        for (scores, locations) in scores
+            .chunks(RERANK_BATCH_LENGTH)
+            .zip(locations.chunks(RERANK_BATCH_LENGTH))
+        {
             let bound = self.get_score_bound();
             let (mut slots, mut length) = ([0; RERANK_BATCH_LENGTH], 0);
             for (_, &location) in scores.iter().zip(locations).filter(|pair| *pair.0 < bound) {
-                upcoming.next().inspect(|&location| layer.prefetch_item(location));
+                upcoming
+                    .next()
+                    .inspect(|&location| layer.prefetch_item(location));
                 slots[length] = layer.get_item(Location(location));
                 length += 1;
             }

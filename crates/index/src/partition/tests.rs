@@ -171,5 +171,5 @@ fn load_rejects_another_dimension() {
     fixture.index.save(&mut saved).unwrap();
     let result =
         PartitionIndex::new(64, Metric::Cosine).load(&mut &saved[..], &[], fixture.get_context());
-    assert!(result.unwrap_err().to_string().contains("expected [1, 64]"));
+    assert!(result.unwrap_err().to_string().contains("expected [2, 64]"));
 }

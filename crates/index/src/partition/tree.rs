@@ -15,7 +15,7 @@ use crate::slot_set::SlotSet;
 /// Rows are in level 0. The top layer has no parent and is scanned whole.
 pub(super) const LEVEL_COUNT: usize = 4;
 
-const ROW_LIST_CAPACITY: usize = 256;
+const ROW_LIST_CAPACITY: usize = 192;
 const CENTROID_LIST_CAPACITY: usize = 128;
 
 const ENTRIES_PER_TYPICAL_LIST: f32 = 3.0;

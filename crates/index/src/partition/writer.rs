@@ -22,7 +22,7 @@ use crate::vector_index::UpdateContext;
 pub(super) const PREFETCH_DISTANCE: usize = 8;
 
 /// A list gets a new centroid once it has taken this many new entries for each that it holds.
-const STALE_FRACTION: f32 = 1.0;
+const STALE_FRACTION: f32 = 0.8;
 
 /// Extends `values` with `default` to include `index`, leaving at most an eighth unused.
 pub(super) fn grow_to_index<T: Clone>(values: &mut Vec<T>, index: usize, default: T) {
