@@ -144,6 +144,19 @@ impl<I: TestedIndex> Fixture<I> {
         reranker.hits
     }
 
+    /// Returns the visible slots, nearest to `vector` first.
+    pub fn sort_slots_by_distance(&self, vector: &[f32]) -> Vec<u32> {
+        let query = ExactQuery::new(self.metric, vector);
+        let get_distance = |slot| query.compute_distance(self.vectors.get_vector(slot));
+        let mut rows: Vec<_> = self
+            .visible
+            .iter()
+            .map(|slot| (get_distance(slot), slot))
+            .collect();
+        rows.sort_by(|a, b| a.0.total_cmp(&b.0));
+        rows.into_iter().map(|row| row.1).collect()
+    }
+
     /// Returns the tie-aware recall among the visible slots.
     pub fn measure_recall(&self, queries: &[Vec<f32>]) -> f64 {
         let slots: Vec<u32> = self.visible.iter().collect();

@@ -7,7 +7,6 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use rand::prelude::*;
 use tidegate_core::Metric;
-use tidegate_kernels::ExactQuery;
 
 use self::fixture::{Fixture, TestedIndex, generate_data, scale_vector};
 use crate::slot_set::SlotSet;
@@ -133,10 +132,7 @@ pub fn every_row_is_found_by_its_own_vector_at_the_lowest_effort<I: TestedIndex>
 pub fn searches_past_the_1000_nearest_rows_when_they_are_invisible_or_removed<I: TestedIndex>() {
     let (rows, queries) = generate_data(32, 5000, |_, _| {});
     let mut fixture = Fixture::<I>::build(Metric::L2, rows);
-    let query = ExactQuery::new(Metric::L2, &queries[0]);
-    let get_distance = |slot: u32| query.compute_distance(fixture.vectors.get_vector(slot));
-    let mut slots: Vec<u32> = fixture.visible.iter().collect();
-    slots.sort_by(|&a, &b| get_distance(a).total_cmp(&get_distance(b)));
+    let slots = fixture.sort_slots_by_distance(&queries[0]);
 
     fixture.hide(&slots[..1000]);
     fixture.assert_recall(&queries[..1]);

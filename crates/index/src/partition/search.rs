@@ -39,7 +39,11 @@ const CANDIDATES_PER_HIT: f32 = 8.0;
 const RERANK_BATCH_LENGTH: usize = 32;
 
 /// A yield this high after all chosen lists means that the matching rows lie elsewhere.
-const RETRY_YIELD: f32 = 0.5;
+const RETRY_YIELD: f32 = 0.4;
+
+/// A result this many standard errors worse than the best dropped candidate means that too few were
+/// kept: either the reranker rejected them, or very many rows lie at nearly the same distance.
+const RETRY_ERROR: f32 = 0.5;
 
 /// A retry needs the rows at the end of its candidates, not their majority, so the number of lists
 /// also grows with this power of the retry's factor.
@@ -156,11 +160,11 @@ impl Search<'_> {
         self.rerank_rows();
 
         let bound = self.get_score_bound();
-        let were_rejected = self.scratch.rows.get_limit() < bound
-            && self.scratch.rows.get_limit() + self.estimate_max_error() < bound;
+        let are_too_few = self.scratch.rows.get_limit() < bound
+            && self.scratch.rows.get_limit() + self.compute_retry_margin() < bound;
         let lie_elsewhere =
             has_unchosen_lists && (bound == f32::INFINITY || last_yield >= RETRY_YIELD);
-        !(were_rejected || lie_elsewhere) || hit_count >= entry_count
+        !(are_too_few || lie_elsewhere) || hit_count >= entry_count
     }
 
     /// Returns the score that a row must beat to enter the result.
@@ -174,9 +178,8 @@ impl Search<'_> {
         }
     }
 
-    /// Returns a likely bound on how far the last candidate's score can be below its exact value.
-    /// A result that is worse than this shows that the reranker rejected most candidates.
-    fn estimate_max_error(&mut self) -> f32 {
+    /// Returns [`RETRY_ERROR`] standard errors of the last candidate's score, plus its rounding error.
+    fn compute_retry_margin(&mut self) -> f32 {
         let (layer, scanner) = (&self.tree.layers[0], &mut self.scratch.descent.scanner);
         let Some(&location) = self.scratch.rows.get_items().last() else {
             return 0.0;
@@ -193,7 +196,7 @@ impl Search<'_> {
             } else {
                 0.0
             };
-        2.0 * standard_error + rounding_error
+        RETRY_ERROR * standard_error + rounding_error
     }
 
     /// Submits the collected rows, best first, while they could enter the result.

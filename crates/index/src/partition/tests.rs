@@ -146,6 +146,20 @@ fn removing_most_rows_merges_their_lists() {
 }
 
 #[test]
+fn recall_holds_for_queries_whose_1000_nearest_rows_were_removed() {
+    let (rows, queries) = generate_data(64, 30_000, |_, _| {});
+    let mut fixture = Fixture::<PartitionIndex>::build(Metric::Cosine, rows);
+    let mut recall_sum = 0.0;
+    for query in &queries[..20] {
+        let slots = fixture.sort_slots_by_distance(query);
+        fixture.remove(&slots[..1000]);
+        recall_sum += fixture.measure_recall(std::slice::from_ref(query));
+        fixture.insert(&slots[..1000]);
+    }
+    assert!(recall_sum / 20.0 >= 0.95, "recall is {}", recall_sum / 20.0);
+}
+
+#[test]
 fn extreme_magnitudes_are_indexed_and_found() {
     for metric in [Metric::Cosine, Metric::Dot, Metric::L2] {
         let (rows, _) = generate_data(64, 3000, |index, vector| {
