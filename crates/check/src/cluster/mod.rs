@@ -169,7 +169,7 @@ impl LocalCluster {
 
     /// Returns the index of a running node that reports itself as the leader, if there is one.
     pub async fn find_leader(&self) -> Option<usize> {
-        let claims = self.nodes.iter().map(async |node| {
+        let claims = self.nodes.iter().map(|node| async move {
             node.is_running()
                 && node
                     .endpoint

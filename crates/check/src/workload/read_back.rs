@@ -21,7 +21,7 @@ pub(super) async fn read_back_rows(context: &Context) {
         .recorder
         .list_targets()
         .into_iter()
-        .map(async |target| {
+        .map(|target| async move {
             let route = Route {
                 target,
                 protocol: Protocol::Grpc,

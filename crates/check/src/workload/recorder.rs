@@ -85,7 +85,7 @@ impl Recorder {
     }
 
     pub(super) async fn set_endpoints(&self, endpoints: Vec<Arc<Endpoint>>) {
-        let targets = endpoints.into_iter().map(async |endpoint| {
+        let targets = endpoints.into_iter().map(|endpoint| async move {
             let status = endpoint.get_status().await.unwrap_or_default();
             let node_id = status["node_id"].as_str().map(str::to_owned);
             Arc::new(Target {
