@@ -4,7 +4,8 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use parking_lot::Mutex;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tidegate_core::{CollectionId, Timestamp};
 use tokio::sync::watch;
 
@@ -20,7 +21,7 @@ pub struct EngineOptions {
     /// A lagging index keeps serving older tokens until more expired rows than this, and more than
     /// a quarter of the live rows, wait for it. Then it skips ahead and is not ready meanwhile.
     pub min_retained_rows: usize,
-    /// A search scans a collection exactly if its vectors are no larger than this, or than 32
+    /// A search scans a collection exactly if its vectors are no larger than this, or than 128
     /// times this before its effort is calibrated.
     pub exact_scan_bytes: usize,
 }
@@ -31,7 +32,7 @@ impl Default for EngineOptions {
             thread_count: std::thread::available_parallelism().map_or(1, usize::from),
             tail_bytes: 2 << 20,
             min_retained_rows: 500_000,
-            exact_scan_bytes: 1 << 20,
+            exact_scan_bytes: 256 << 10,
         }
     }
 }
@@ -44,6 +45,8 @@ pub(crate) struct EngineContext {
     checkpoint_timestamps: FxHashMap<CollectionId, Timestamp>,
     /// Rows inserted into vector indexes since the start.
     pub inserted_row_count: AtomicU64,
+    /// The collections whose attribute index may need compaction.
+    pub due_compactions: Mutex<FxHashSet<CollectionId>>,
     pub indexer_signal: Signal,
     pub compactor_signal: Signal,
     pub calibrator_signal: Signal,
@@ -64,6 +67,7 @@ impl EngineContext {
             directory,
             checkpoint_timestamps,
             inserted_row_count: AtomicU64::new(0),
+            due_compactions: Mutex::default(),
             indexer_signal: Signal::default(),
             compactor_signal: Signal::default(),
             calibrator_signal: Signal::default(),

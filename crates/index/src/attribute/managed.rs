@@ -90,8 +90,12 @@ impl DerivedIndex for ManagedAttributeIndex {
         );
     }
 
-    fn maintain(&self, _table: TableView<'_>, _indexed_slots: &SlotSet) -> bool {
+    fn maintain(&self, table: TableView<'_>, _indexed_slots: &SlotSet) -> bool {
         if self.index.is_compaction_due() {
+            self.context
+                .due_compactions
+                .lock()
+                .insert(table.get_collection().id);
             self.context.compactor_signal.wake();
         }
         false
@@ -105,15 +109,24 @@ impl DerivedIndex for ManagedAttributeIndex {
 /// Compacts attribute indexes until the engine stops. A large merge takes too long for the indexer
 /// thread, whose pauses fill the tails.
 pub(crate) fn run_compactor(engine: &EngineState) {
-    while !engine.context.is_stopping() {
-        let collections = engine.pipeline.load().feed.collections.load_full();
-        let compacted_count = collections
-            .values()
-            .filter(|indexes| indexes.attributes.structure.index.compact())
-            .count();
-        drop(collections);
-        if compacted_count == 0 {
-            engine.context.compactor_signal.wait_idle();
+    let context = &engine.context;
+    while !context.is_stopping() {
+        let due_collections = std::mem::take(&mut *context.due_compactions.lock());
+        if due_collections.is_empty() {
+            context.compactor_signal.wait_idle();
+        }
+        for id in due_collections {
+            let indexes = engine
+                .pipeline
+                .load()
+                .feed
+                .collections
+                .load()
+                .get(&id)
+                .cloned();
+            if indexes.is_some_and(|indexes| indexes.attributes.structure.index.compact()) {
+                context.due_compactions.lock().insert(id);
+            }
         }
     }
 }

@@ -70,7 +70,7 @@ pub(crate) enum TableSize {
 
 impl TableSize {
     pub fn classify(table: TableView<'_>, exact_scan_bytes: usize) -> Self {
-        const MEDIUM_RATIO: usize = 32;
+        const MEDIUM_RATIO: usize = 128;
         match table.get_slot_count() as usize
             * table.get_collection().settings.dimension
             * size_of::<f32>()
