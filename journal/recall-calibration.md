@@ -20,7 +20,7 @@ as a search keeps ties and rounding identical.
 
 Rejected without building:
 
-- **A high-effort search as the truth.** It cannot see rows that the index has lost. We estimated it
+- **A high-effort search as the only truth.** It cannot see rows that the index has lost. We estimated it
   to be only 2 times cheaper for each sample at 64 dimensions, once an exact sample corrects its bias.
 - **A standing set of queries, updated with every insert.** Its cost follows the write rate, about 1.4%
   of a core for 1,000 queries by arithmetic, and it would never follow a change in the queries.
@@ -64,13 +64,29 @@ little to detect. With 3 standard errors:
 | 48 stored without a margin + 224 real | 1.70 | 1.45 | 1.35 | 0.08% | 0.08% |
 | The same, with a prior on the variance (chosen) | 1.74 | 1.45 | 1.35 | 0.06% | 0.07% |
 
-The first four rounds save 17% of all later search work, so a large collection runs them back to back.
-After that, rounds take 1% of a core.
+The first four rounds save 17% of all later search work, so a large collection runs three of them back
+to back. After that, rounds take 1% of a core, or 2% until the samples have converged.
+
+## Cost
+
+A round on 1M × 64 rows takes 0.5 to 0.6 s on a busy machine. In three 25 s runs of a replica's load on 3M
+rows, the thread used 0.004, 0.017 and 0.086 core; the spread is whether one of the first rounds fell into
+the run. The schedule was wrong twice before that:
+
+- **Rounds ran continuously during a load,** on 0.75 of 4 cores. The rule "calibrate when the rows have
+  doubled" compared the store's row count with that of a lagging view, so it was always true. A client also
+  saw 330 to 1,000 searches/s for some seconds after a load. We did not isolate that cause. A round on a
+  stale view meets many invisible rows and overestimates the effort, so its result is now capped. Searches
+  right after a load of 1M rows took 270 to 790 µs, and under 170 µs once the next round had ended.
+- **A cluster run showed 0.11 to 0.28 core,** and a load of 2M × 768 rows spent 35% of its CPU here, reading
+  vectors from disk. Rounds are now spaced by their own wall time: 5% during a load, 2% or 1% otherwise.
+  Above 1 GiB of vectors, a search at 12 or more times the effort replaces the pass. Its recall is assumed
+  to be 0.996, which we have not measured.
 
 ## Before the first round
 
 A collection of up to 32 MiB of vectors is scanned exactly, and gets no round until it has had 224
-searches. That keeps 1,000 small collections from costing 1,000 rounds. A larger one is calibrated each
-time that it doubles during a load, which adds a constant cost per row, and again when the load pauses.
+searches. That keeps 1,000 small collections from costing 1,000 rounds. A larger one is calibrated when it
+has doubled during a load and the budget allows, and again when the load pauses.
 It searches at effort 4 without any round, and with a margin of 1.5 until real queries have been sampled.
 The result is saved with the index, so a restart does not begin again.

@@ -9,7 +9,10 @@ use tidegate_store::TableView;
 
 use super::ground_truth::find_true_neighbors;
 use super::ladder::{MAX_EFFORT, RecallSample};
-use super::{Calibration, CalibrationResult, MAX_SAMPLE_GROWTH, PROMISED_K, STORED_SAMPLE_SIZES};
+use super::{
+    Calibration, CalibrationResult, MAX_SAMPLE_GROWTH, PROMISED_K, STORED_SAMPLE_SIZES,
+    UNCALIBRATED_EFFORT,
+};
 use crate::engine::EngineState;
 use crate::partial::PartialIndex;
 use crate::read::search::Structure;
@@ -57,6 +60,7 @@ pub(super) fn run_round(
         ),
     };
     let visible_slots: SlotSet = table.scan_slots().collect();
+    let visible_row_count = visible_slots.count_slots();
     let slots: SlotSet = match filter {
         Some(filter) => {
             let candidates = view.read_attributes()?.select(filter).to_slot_set()?;
@@ -130,7 +134,11 @@ pub(super) fn run_round(
         history.ladder.clear_samples();
         history.extra_round_count = 0;
     }
-    let (effort, recall) = history.ladder.choose_effort(measure);
+    let (mut effort, recall) = history.ladder.choose_effort(measure);
+    // Rows that were indexed during the round are invisible to its searches and make them look hard.
+    if table.get_row_count() > visible_row_count + visible_row_count / 2 {
+        effort = effort.min(UNCALIBRATED_EFFORT.max(previous.effort));
+    }
     if is_stopping() {
         return None;
     }
