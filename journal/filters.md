@@ -92,7 +92,7 @@ space, queried from the other, fell short:
 
 A flat margin of 2.5 also passed, but charges every filter. The reranker counts the rows that it rejects.
 Four times more than the selectivity explains means that the hits are far away, and only then does the search
-run again. Those searches cost 3.5 to 5 times as much as an uncorrelated one. The same rule covers a query
+run again. Those searches cost 3.6 to 5.3 times as much as an uncorrelated one. The same rule covers a query
 whose 1,000 nearest rows were just deleted, where a test had measured 0.94 on 5 queries.
 
 ## The limit on conditions
