@@ -134,6 +134,11 @@ pub(crate) struct RequestRecord {
     entry: [u8; 16],
 }
 
+/// Up to [`RECORDS_PER_CHUNK`] records. One growing array would pause the writer to copy itself.
+pub(crate) type RequestChunk = Vec<RequestRecord>;
+
+const RECORDS_PER_CHUNK: usize = 2048;
+
 #[derive(Default)]
 struct Bucket {
     sorted: Vec<u128>,
@@ -155,7 +160,7 @@ pub(crate) struct DeduplicationWindow {
     /// The buckets below this index have been sorted.
     first_unsorted_index: u64,
     /// The entries since the last checkpoint, if the store writes checkpoints.
-    unsaved_records: Option<Vec<RequestRecord>>,
+    unsaved_records: Option<Vec<RequestChunk>>,
 }
 
 impl DeduplicationWindow {
@@ -226,7 +231,11 @@ impl DeduplicationWindow {
         {
             bucket.sort();
         }
-        if let Some(records) = &mut self.unsaved_records {
+        if let Some(chunks) = &mut self.unsaved_records {
+            let records = match chunks.last_mut() {
+                Some(records) if records.len() < RECORDS_PER_CHUNK => records,
+                _ => chunks.push_mut(Vec::with_capacity(RECORDS_PER_CHUNK)),
+            };
             records.push(RequestRecord {
                 bucket_index,
                 entry: entry.to_le_bytes(),
@@ -254,7 +263,7 @@ impl DeduplicationWindow {
         self.first_unsorted_index = end_index;
     }
 
-    pub fn take_unsaved_records(&mut self) -> Vec<RequestRecord> {
+    pub fn take_unsaved_records(&mut self) -> Vec<RequestChunk> {
         self.unsaved_records
             .as_mut()
             .map(std::mem::take)

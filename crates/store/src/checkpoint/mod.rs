@@ -32,7 +32,7 @@ use save::SavedState;
 pub(crate) use segment::VectorMoves;
 use tidegate_core::Timestamp;
 
-use crate::deduplication::RequestRecord;
+use crate::deduplication::RequestChunk;
 use crate::state::State;
 use crate::{Snapshot, StoreError, StoreOptions};
 
@@ -74,7 +74,7 @@ pub(crate) struct CheckpointJob {
     pub snapshot: Snapshot,
     pub log_state: Vec<u8>,
     /// The deduplication entries since the previous job.
-    pub requests: Vec<RequestRecord>,
+    pub requests: Vec<RequestChunk>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -12,7 +12,7 @@ use super::manifest::{FileId, FileKind, Manifest, RequestFileRecord, StoredFile}
 use super::pacing::Pacer;
 use super::segment::{DEAD_ROW, SEGMENT_FORMAT, Segment, SegmentWriter, VectorMoves};
 use super::{Checkpoint, CheckpointJob};
-use crate::deduplication::{RequestRecord, get_first_bucket_index};
+use crate::deduplication::{RequestChunk, get_first_bucket_index};
 use crate::file::{FileFormat, FileWriter};
 use crate::{Snapshot, StoreError};
 
@@ -20,9 +20,6 @@ pub(super) const REQUESTS_FORMAT: FileFormat = FileFormat {
     magic: *b"TGREQSTS",
     version: 1,
 };
-
-/// Each frame of a request file holds whole records.
-const REQUESTS_PER_FRAME: usize = 8192;
 
 /// Compaction keeps the size of all segments within this multiple of their live rows.
 const MAX_SPACE_AMPLIFICATION: f64 = 1.7;
@@ -40,7 +37,7 @@ pub(super) struct SavedState {
     pub segments: Vec<Segment>,
     pub request_files: Vec<RequestFileRecord>,
     /// Deduplication entries that failed checkpoints did not save.
-    pub unsaved_requests: Vec<RequestRecord>,
+    pub unsaved_requests: Vec<RequestChunk>,
 }
 
 impl SavedState {
@@ -59,8 +56,11 @@ impl SavedState {
         let timestamp = snapshot.get_timestamp();
         let first_bucket_index = get_first_bucket_index(timestamp);
         self.unsaved_requests.extend(requests);
-        self.unsaved_requests
-            .retain(|record| record.bucket_index >= first_bucket_index);
+        self.unsaved_requests.retain(|chunk| {
+            chunk
+                .iter()
+                .any(|record| record.bucket_index >= first_bucket_index)
+        });
         pacer.record_progress(0)?;
 
         self.mark_dead_rows(&snapshot);
@@ -225,17 +225,22 @@ fn collect_live_rows(
 }
 
 fn write_requests(
-    records: &[RequestRecord],
+    chunks: &[RequestChunk],
     directory: &Path,
     pacer: &mut Pacer,
 ) -> Result<Option<RequestFileRecord>, StoreError> {
-    let Some(last_bucket_index) = records.iter().map(|record| record.bucket_index).max() else {
+    let Some(last_bucket_index) = chunks
+        .iter()
+        .flatten()
+        .map(|record| record.bucket_index)
+        .max()
+    else {
         return Ok(None);
     };
     let id = FileId::generate();
     let mut writer =
         FileWriter::create(&id.get_path(FileKind::Requests, directory), REQUESTS_FORMAT)?;
-    for frame in records.chunks(REQUESTS_PER_FRAME) {
+    for frame in chunks.iter().map(Vec::as_slice) {
         writer.write_frame(bytemuck::cast_slice(frame))?;
         pacer.record_progress(size_of_val(frame))?;
     }

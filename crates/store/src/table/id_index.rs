@@ -21,7 +21,7 @@ const BUCKET_WORDS: usize = 8;
 /// Also the index of the overflow count in a bucket.
 const BUCKET_ENTRIES: usize = 7;
 /// Mean entries per bucket at which growth starts.
-const MAX_MEAN_ENTRIES: usize = 5;
+const MAX_MEAN_ENTRIES: usize = 6;
 const COPIED_BUCKETS_PER_INSERTION: usize = 16;
 const VACANT: u64 = 0;
 
