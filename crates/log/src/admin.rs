@@ -6,13 +6,13 @@ use std::time::{Duration, Instant};
 
 use futures::future::{join_all, try_join_all};
 use openraft::Membership;
-use openraft::async_runtime::WatchReceiver;
 use tidegate_core::{Error, ErrorCode, Result, Timestamp};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::config::{Member, ReplicaId, format_node_id, parse_socket_address};
 use crate::consensus::Consensus;
 use crate::context::Context;
+use crate::leadership;
 use crate::raft_types::{StoredMembership, make_log_id};
 use crate::rejoin::{Waiver, get_epoch};
 use crate::status::{RecoveryCause, format_node_ids};
@@ -22,7 +22,6 @@ use crate::transport::{NodeDescription, Peer, Request};
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(30);
 const DESCRIBE_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
-const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(crate) fn make_precondition_error(message: impl Into<String>) -> Error {
     Error::new(ErrorCode::FailedPrecondition, message)
@@ -201,29 +200,7 @@ async fn describe_members(context: &Arc<Context>) -> Result<Vec<NodeDescription>
 }
 
 pub(crate) async fn hand_over_leadership(context: Arc<Context>) -> Result<()> {
-    let consensus = get_consensus(&context)?;
-    let replica = context.get_replica();
-    let matched = consensus
-        .raft
-        .metrics()
-        .borrow_watched()
-        .replication
-        .clone();
-    let Some(matched) = matched else {
-        return Ok(());
-    };
-    let candidates = context.gossip.list_live_voters().into_iter();
-    if let Some(successor) = candidates.max_by_key(|voter| matched.get(voter).copied()) {
-        tracing::info!(
-            successor = format_node_id(successor),
-            "handing over leadership"
-        );
-        let transfer = consensus.raft.trigger().transfer_leader(successor).await;
-        transfer.map_err(|error| Error::unavailable(error.to_string()))?;
-        let handed_over = context.wait_for_view(|view| view.leader.is_some_and(|l| l != replica));
-        // After a timeout the followers elect a leader by themselves.
-        let _ = timeout(HANDOVER_TIMEOUT, handed_over).await;
-    }
+    leadership::hand_over(&context, &*get_consensus(&context)?).await;
     Ok(())
 }
 

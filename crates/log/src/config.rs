@@ -83,8 +83,9 @@ pub struct LogConfig {
     pub seed_urls: Vec<String>,
     /// Authenticates and encrypts peer traffic. Without it, peer traffic is plain TCP.
     pub cluster_secret: Option<ClusterSecret>,
-    /// Bytes of log to keep for replicas that are behind. Entries after the newest row
-    /// checkpoint are kept regardless.
+    /// Bytes of log to keep for replicas that are down. Entries after the newest row checkpoint
+    /// are kept regardless. While a live replica lacks older entries, up to 256 MiB plus twice the
+    /// checkpoint's size is kept in addition.
     pub retention_bytes: u64,
     /// The highest rate at which this node downloads a peer's checkpoint.
     pub transfer_bytes_per_second: u64,

@@ -4,6 +4,7 @@
 //! itself, so Raft sees a recovering replica as one that is down.
 
 use std::sync::Arc;
+use std::time::Duration;
 use std::{fs, io};
 
 use openraft::SnapshotPolicy;
@@ -32,6 +33,8 @@ const HEARTBEAT_INTERVAL_MS: u64 = 100;
 /// A follower campaigns after the leader's lease, which lasts the maximum, plus a random time in
 /// this range: 600 to 800 ms after the last message.
 const ELECTION_TIMEOUT_MS: std::ops::Range<u64> = 200..400;
+/// Raft accepts writes only while a quorum has acknowledged a message sent this recently.
+pub(crate) const LEADER_LEASE: Duration = Duration::from_millis(ELECTION_TIMEOUT_MS.end);
 const MAX_UNAPPLIED_BYTES: u64 = 32 << 20;
 const WRITE_TEST_BYTES: usize = 1 << 20;
 const SEGMENTS_PER_RETENTION: u64 = 8;

@@ -24,6 +24,7 @@ pub(crate) const MAX_LIVE_REPORT_AGE: Duration = Duration::from_secs(2);
 pub(crate) struct GossipItem {
     replica: ReplicaId,
     is_voter: bool,
+    next_index: Option<u64>,
     report: NodeReport,
     age: Duration,
 }
@@ -31,6 +32,8 @@ pub(crate) struct GossipItem {
 #[derive(Clone, Copy, Default)]
 struct StoredReport {
     is_voter: bool,
+    /// The first entry that the node lacks; `None` while it cannot take entries.
+    next_index: Option<u64>,
     report: NodeReport,
     /// On the local boot clock.
     sent_at: Duration,
@@ -64,6 +67,26 @@ impl Gossip {
             .entry(self.replica)
             .or_default()
             .is_voter = is_voter;
+    }
+
+    pub(crate) fn set_next_index(&self, next_index: Option<u64>) {
+        self.reports
+            .lock()
+            .entry(self.replica)
+            .or_default()
+            .next_index = next_index;
+    }
+
+    /// Returns the first entry that any other live member lacks.
+    pub(crate) fn find_first_needed_index(&self) -> Option<u64> {
+        let items = self.collect_items(|replica| replica != self.replica);
+        let view = self.view.borrow();
+        (items.iter())
+            .filter(|item| {
+                item.age < MAX_LIVE_REPORT_AGE && view.get_member(item.replica).is_some()
+            })
+            .filter_map(|item| item.next_index)
+            .min()
     }
 
     /// Returns whether more than half of the members are up and report a lagging index.
@@ -108,6 +131,7 @@ impl Gossip {
             if sent_at >= stored.sent_at {
                 *stored = StoredReport {
                     is_voter: item.is_voter,
+                    next_index: item.next_index,
                     report: item.report,
                     sent_at,
                 };
@@ -124,6 +148,7 @@ impl Gossip {
         let items = included.map(|(&replica, stored)| GossipItem {
             replica,
             is_voter: stored.is_voter,
+            next_index: stored.next_index,
             report: stored.report,
             age: match replica == self.replica {
                 true => Duration::ZERO,

@@ -32,6 +32,7 @@ mod gossip;
 mod handle;
 pub mod host;
 mod identity;
+mod leadership;
 mod membership;
 mod proposer;
 mod queue;

@@ -8,11 +8,15 @@ use openraft::async_runtime::WatchReceiver;
 use crate::consensus::Consensus;
 use crate::context::Context;
 use crate::state_machine::{Applier, get_checkpoint_state};
+use crate::wal::Wal;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const FAILURE_DELAY: Duration = Duration::from_secs(5);
 /// Bounds the log that a restart replays, whatever the row store asks for.
 const MAX_BYTES_AFTER_CHECKPOINT: u64 = 256 << 20;
+
+/// The log kept beyond the retention for a live member, besides twice the checkpoint's size.
+const MIN_EXTRA_BYTES: u64 = 256 << 20;
 
 pub(crate) async fn run_retention(context: &Context, consensus: &Consensus) {
     loop {
@@ -60,9 +64,29 @@ async fn truncate_log(context: &Context, consensus: &Consensus) -> io::Result<()
             .metrics(|m| m.snapshot >= checkpoint, "checkpoint")
             .await;
     }
-    if let Some(log_id) = wal.find_last_excess_entry(retention_bytes).min(checkpoint) {
-        let purge = raft.trigger().purge_log(log_id.index).await;
-        purge.map_err(io::Error::other)?;
+    let checkpoint_index = checkpoint.map(|log_id| log_id.index);
+    if let Some(index) = find_last_unneeded_index(context, wal).min(checkpoint_index) {
+        raft.trigger()
+            .purge_log(index)
+            .await
+            .map_err(io::Error::other)?;
     }
     Ok(())
+}
+
+/// Returns the newest entry beyond the retention that no live member lacks.
+///
+/// A member that downloads a checkpoint needs all the log that is written meanwhile, or it would
+/// have to start again forever. That extra log is bounded too, in proportion to the download.
+fn find_last_unneeded_index(context: &Context, wal: &Wal) -> Option<u64> {
+    let find_excess = |bytes| wal.find_last_excess_entry(bytes).map(|log_id| log_id.index);
+    let retention_bytes = context.config.retention_bytes;
+    let Some(first_needed_index) = context.gossip.find_first_needed_index() else {
+        return find_excess(retention_bytes);
+    };
+    let checkpoint = context.store.get_checkpoint();
+    let files = checkpoint.iter().flat_map(|checkpoint| &checkpoint.files);
+    let extra_bytes = MIN_EXTRA_BYTES + 2 * files.map(|file| file.size).sum::<u64>();
+    let unneeded_index = find_excess(retention_bytes).min(first_needed_index.checked_sub(1));
+    unneeded_index.max(find_excess(retention_bytes.saturating_add(extra_bytes)))
 }

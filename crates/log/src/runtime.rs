@@ -13,7 +13,7 @@ use crate::consensus::{Consensus, OpenLog};
 use crate::context::Context;
 use crate::state_machine::Applier;
 use crate::status::RecoveryCause;
-use crate::{admission, catch_up, freshness, proposer, retention, view};
+use crate::{admission, catch_up, freshness, leadership, proposer, retention, view};
 
 const RESTART_DELAY: Duration = Duration::from_secs(1);
 
@@ -145,6 +145,7 @@ async fn run_consensus(
             admission::run_admission(context, &consensus),
             catch_up::run_catch_up(context, &consensus),
             retention::run_retention(context, &consensus),
+            leadership::resign_when_slow(context, &consensus),
         )
     };
     let result = tokio::select! {
@@ -161,6 +162,7 @@ async fn stop_consensus(context: &Context) {
     context.set_recovery_cause(Some(RecoveryCause::Starting));
     context.view.send_modify(|view| view.leader = None);
     *context.transfer_progress.lock() = None;
+    context.gossip.set_next_index(None);
     if let Some(consensus) = context.consensus.swap(None) {
         // An error repeats the failure that has already stopped Raft.
         let _ = consensus.raft.try_shutdown().await;

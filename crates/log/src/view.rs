@@ -10,6 +10,7 @@ use crate::config::{Member, ReplicaId};
 use crate::consensus::Consensus;
 use crate::context::Context;
 use crate::raft_types::{StoredMembership, Types};
+use crate::status::RecoveryCause;
 
 /// A leader is forgotten after this long without contact between it and this node or a quorum.
 const LEADER_CONTACT_TIMEOUT: Duration = Duration::from_millis(700);
@@ -55,6 +56,9 @@ pub(crate) async fn maintain_view(context: &Context, consensus: &Consensus) -> S
             Ok(()) => return "Raft stopped".into(),
             Err(fatal) => return fatal.to_string(),
         }
+        let has_diverged = context.get_recovery_cause() == Some(RecoveryCause::Diverged);
+        let next_index = metrics.last_log_index.map_or(0, |index| index + 1);
+        (context.gossip).set_next_index((!has_diverged).then_some(next_index));
         let leader = find_leader(&metrics);
         context.view.send_if_modified(|view| {
             let is_leader_changed = std::mem::replace(&mut view.leader, leader) != leader;

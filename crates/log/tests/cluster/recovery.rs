@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tidegate_core::ErrorCode;
 use tidegate_log::{LogConfig, LogFaults, RecoveryCause};
@@ -187,6 +187,31 @@ async fn state_transfer_comes_from_a_follower_resumes_and_keeps_deletes() {
         cluster.wait_until_converged().await;
         assert!(laggard.has_row("kept") && !laggard.has_row("deleted"));
         laggard.stop();
+    }
+}
+
+#[tokio::test]
+async fn state_transfer_finishes_although_more_than_the_retention_is_written_meanwhile() {
+    let cluster = Cluster::start(3, |config| {
+        limit_retention(config);
+        config.transfer_bytes_per_second = 512 << 10;
+    })
+    .await;
+    let order = cluster.order_by_leadership().await;
+    let (leader, laggard) = (&cluster.nodes[order[0]], &cluster.nodes[order[2]]);
+    laggard.stop();
+    write_past_retention(&cluster, leader).await;
+    laggard.start();
+    let store = laggard.get_running().unwrap().store;
+    let deadline = Instant::now() + TIMEOUT;
+    for batch in (0..40).cycle() {
+        let ids: Vec<_> = (0..100).map(|row| format!("{batch}-{row}")).collect();
+        let timestamp = leader.commit(encode_write(&ids, &[])).await;
+        tokio::time::sleep(Duration::from_millis(30)).await;
+        if store.get_applied_timestamp() >= timestamp {
+            break;
+        }
+        assert!(Instant::now() < deadline, "the node does not catch up");
     }
 }
 

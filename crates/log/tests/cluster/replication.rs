@@ -161,6 +161,25 @@ async fn large_entries_pass_through_a_relay_and_survive_its_loss() {
 }
 
 #[tokio::test]
+async fn a_leader_whose_acknowledgements_are_late_resigns() {
+    let cluster = Cluster::start(3, |_| {}).await;
+    let order = cluster.order_by_leadership().await;
+    cluster.nodes[order[0]].get_log().set_faults(LogFaults {
+        peer_delay: Duration::from_millis(512),
+        ..LogFaults::default()
+    });
+    let follower = &cluster.nodes[order[1]];
+    let is_replaced = || {
+        follower
+            .get_log()
+            .get_leader()
+            .is_some_and(|l| l as usize != order[0])
+    };
+    wait_until("another leader", is_replaced).await;
+    follower.upsert("a").await;
+}
+
+#[tokio::test]
 async fn a_lagging_follower_still_accepts_writes() {
     let cluster = Cluster::start(3, |_| {}).await;
     let follower = &cluster.nodes[cluster.order_by_leadership().await[1]];
