@@ -24,6 +24,7 @@ macro_rules! define_search_types {
     ($($fields:tt)*) => {
         define_read_request! {
             /// Has exactly one of `vector` and `id`.
+            #[schema(example = json!({"vector": [1, 0, 0], "k": 10, "filter": {"team": "billing"}}))]
             struct SearchRequest { $($fields)* }
         }
 
@@ -119,8 +120,9 @@ async fn search(PathParameter(collection): PathParameter, call: Call) -> HttpRes
 }
 
 define_read_request! {
+    #[schema(example = json!({"searches": [{"vector": [1, 0, 0], "k": 3}, {"vector": [0, 1, 0], "k": 3}]}))]
     struct BatchSearchRequest {
-        #[schema(value_type = Vec<Query>, min_items = 1, max_items = 256)]
+        #[schema(value_type = Vec<Query>, max_items = 256)]
         searches: BoundedList<Object<Query>, MAX_BATCH_SEARCHES>,
     }
 }

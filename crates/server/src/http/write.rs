@@ -78,6 +78,10 @@ impl From<Object<Condition>> for proto::Condition {
 }
 
 define_write_request! {
+    #[schema(example = json!({
+        "upserts": [{"id": "ticket-17", "vector": [1, 0, 0], "attributes": {"team": "billing"}}],
+        "deletes": ["ticket-16"],
+    }))]
     struct WriteRequest {
         #[schema(value_type = Option<Vec<Upsert>>, max_items = 10_000)]
         upserts: Option<RowList<Object<Upsert>>>,

@@ -17,7 +17,7 @@ STATE_DEPENDENT_REFUSAL = re.compile(
             r"length in bytes must be",
             r"magnitude of at most 1e17|number out of range",
             r"expected a decimal timestamp",
-            r"exactly one of vector and id|vector dimension must be",
+            r"vector and id are both set|vector dimension must be",
             r"^INVALID_ARGUMENT: (searches\[\d+\]\.)?(delete_)?filter\b",
             r"^INVALID_ARGUMENT: cursor\b",
         ]
