@@ -3,6 +3,7 @@
 mod connection;
 mod executor;
 mod linger;
+mod pacer;
 mod pool;
 mod socket;
 

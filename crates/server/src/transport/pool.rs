@@ -19,6 +19,8 @@ use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::pacer;
+
 /// The period over which thread utilization is measured.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// Above this utilization a thread is saturated, and more threads become active.
@@ -73,6 +75,7 @@ impl ThreadPool {
         let mut io_threads = Vec::new();
         for index in 0..thread_count {
             let mut builder = Builder::new_current_thread();
+            builder.on_thread_park(pacer::delay_next_wake);
             io_threads.push(start_runtime(
                 &mut builder,
                 format!("io-{index}"),
