@@ -2,6 +2,7 @@
 //! forms of timestamps, attributes and bounded lists.
 
 use std::fmt;
+use std::io::{Cursor, Write};
 use std::marker::PhantomData;
 
 use axum::http::HeaderValue;
@@ -19,8 +20,7 @@ use utoipa::ToSchema;
 
 /// Bytes on each side of a syntax error that its message repeats.
 const EXCERPT_RADIUS: usize = 16;
-/// Most characters of a parser's message, which may repeat a whole value.
-const MAX_MESSAGE_CHARACTERS: usize = 400;
+const MAX_MESSAGE_BYTES: usize = 400;
 const RESPONSE_CAPACITY: usize = 2048;
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
@@ -32,28 +32,31 @@ pub(super) fn parse_body<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
             "request body is empty, expected a JSON object",
         ));
     }
-    let error = match serde_json::from_slice(body) {
+    let description = match serde_json::from_slice(body) {
         Ok(Object(value)) => return Ok(value),
-        Err(error) => error,
+        Err(error) if error.classify() == Category::Data => shorten(&error),
+        Err(error) => format!("{error}, near {}", quote(&get_excerpt(body, &error))),
     };
     // Tracking the path slows parsing, so only a body that failed is parsed with it.
     let mut deserializer = serde_json::Deserializer::from_slice(body);
-    let field = match serde_path_to_error::deserialize::<_, Object<T>>(&mut deserializer) {
-        Err(error) if error.path().iter().len() > 0 => error.path().to_string(),
-        _ => String::new(),
+    let path = match serde_path_to_error::deserialize::<_, Object<T>>(&mut deserializer) {
+        Err(error) => shorten(error.path()),
+        Ok(_) => String::new(),
     };
-    let field = match field.trim_end_matches(['.', '?']) {
+    let field = match path.trim_end_matches(['.', '?']) {
         "" => "request body",
         field => field,
     };
-    let mut message = format!(
-        "{field:.100}: {:.MAX_MESSAGE_CHARACTERS$}",
-        error.to_string()
-    );
-    if error.classify() != Category::Data {
-        message += &format!(", near {}", quote(&get_excerpt(body, &error)));
-    }
-    Err(Error::invalid_argument(message))
+    Err(Error::invalid_argument(format!("{field}: {description}")))
+}
+
+/// Formats the start of `value`, which may repeat megabytes of the request.
+fn shorten(value: &impl fmt::Display) -> String {
+    let mut buffer = [0; MAX_MESSAGE_BYTES];
+    let mut cursor = Cursor::new(&mut buffer[..]);
+    let suffix = write!(cursor, "{value}").map_or("...", |()| "");
+    let length = cursor.position() as usize;
+    String::from_utf8_lossy(&buffer[..length]).into_owned() + suffix
 }
 
 fn get_excerpt(body: &[u8], error: &serde_json::Error) -> String {
@@ -72,17 +75,14 @@ pub(super) fn parse_query<T: DeserializeOwned>(query: &str) -> Result<T> {
     serde_path_to_error::deserialize(serde_urlencoded::Deserializer::new(pairs)).map_err(|error| {
         let name = error.path().to_string();
         let value = { pairs }.find_map(|(key, value)| (key == name).then_some(value));
-        Error::invalid_argument(match value {
-            // The value of an unknown parameter could be a credential.
-            Some(value) if !error.inner().to_string().starts_with("unknown field") => {
-                format!(
-                    "query parameter {name}={}: {:.400}",
-                    quote(&value),
-                    error.inner().to_string()
-                )
-            }
-            _ => format!("query string: {:.400}", error.inner().to_string()),
-        })
+        let description = shorten(error.inner());
+        // The value of an unknown parameter could be a credential.
+        Error::invalid_argument(
+            match value.filter(|_| !description.starts_with("unknown field")) {
+                Some(value) => format!("query parameter {name}={}: {description}", quote(&value)),
+                None => format!("query string: {description}"),
+            },
+        )
     })
 }
 

@@ -88,6 +88,9 @@ impl Acceptor {
         if self.connections.is_closed() || self.connections.len() >= MAX_CONNECTION_COUNT {
             return Err(io::ErrorKind::ConnectionRefused.into());
         }
+        // Frees the buffered response of a client that has vanished or stopped reading.
+        #[cfg(target_os = "linux")]
+        socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(IDLE_TIMEOUT))?;
         let is_tls = first_byte == [TLS_HANDSHAKE_BYTE];
         let connection = self
             .clone()
