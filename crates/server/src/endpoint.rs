@@ -104,7 +104,8 @@ mod tests {
         let services = descriptors.file.iter().flat_map(|file| &file.service);
         for method in services.flat_map(|service| &service.method) {
             let is_match = |kind: &OperationKind| kind.get_name() == method.name();
-            let is_served = method.client_streaming() || OperationKind::ALL.iter().any(is_match);
+            let is_stream = method.client_streaming() || method.server_streaming();
+            let is_served = is_stream || OperationKind::ALL.iter().any(is_match);
             assert!(is_served, "{}", method.name());
         }
     }

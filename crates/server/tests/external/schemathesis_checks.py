@@ -14,6 +14,7 @@ STATE_DEPENDENT_REFUSAL = re.compile(
             r"but the collection has dimension",
             r"is a zero vector",
             r"a second time in one write",
+            r"number of ids \(upserts plus deletes",
             r"length in bytes must be",
             r"magnitude of at most 1e17|number out of range",
             r"expected a decimal timestamp",
