@@ -6,7 +6,7 @@ use std::sync::{Arc, mpsc};
 
 use tidegate_core::{Result, Timestamp};
 
-use crate::checkpoint::{CheckpointJob, Checkpointer, Pacing};
+use crate::checkpoint::{CheckpointJob, Checkpointer};
 use crate::state::State;
 use crate::{Checkpoint, Store, StoreError};
 
@@ -99,26 +99,6 @@ impl StoreWriter {
         log_state: Vec<u8>,
         on_done: impl FnOnce(Result<Arc<Checkpoint>, StoreError>) + Send + 'static,
     ) {
-        self.submit_checkpoint(log_state, Pacing::Background, Box::new(on_done));
-    }
-
-    /// Writes a checkpoint at full speed and waits until it is durable.
-    pub fn write_checkpoint(&mut self, log_state: Vec<u8>) -> Result<Arc<Checkpoint>, StoreError> {
-        let (sender, receiver) = mpsc::channel();
-        self.submit_checkpoint(
-            log_state,
-            Pacing::FullSpeed,
-            Box::new(move |result| drop(sender.send(result))),
-        );
-        receiver.recv().unwrap_or(Err(StoreError::Cancelled))
-    }
-
-    fn submit_checkpoint(
-        &mut self,
-        log_state: Vec<u8>,
-        pacing: Pacing,
-        on_done: crate::checkpoint::Completion,
-    ) {
         let Some(checkpointer) = &mut self.checkpointer else {
             return on_done(Err(create_in_memory_error()));
         };
@@ -127,7 +107,14 @@ impl StoreWriter {
             log_state,
             requests: self.state.requests.take_unsaved_records(),
         };
-        checkpointer.submit(job, pacing, self.state.count_slots(), on_done);
+        checkpointer.submit(job, self.state.count_slots(), Box::new(on_done));
+    }
+
+    /// Writes a checkpoint and waits until it is durable.
+    pub fn write_checkpoint(&mut self, log_state: Vec<u8>) -> Result<Arc<Checkpoint>, StoreError> {
+        let (sender, receiver) = mpsc::channel();
+        self.start_checkpoint(log_state, move |result| drop(sender.send(result)));
+        receiver.recv().unwrap_or(Err(StoreError::Cancelled))
     }
 
     /// Replaces all state by the checkpoint whose files are in `staging_directory`.

@@ -11,22 +11,20 @@
 mod directory;
 mod load;
 mod manifest;
-mod pacing;
 mod save;
 mod segment;
 
 use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak, mpsc};
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
 use directory::{CheckpointDirectory, find_manifest};
 use load::load_checkpoint;
 use manifest::{FileKind, Manifest};
-use pacing::{JobControl, Pacer};
 use parking_lot::Mutex;
 use save::SavedState;
 pub(crate) use segment::VectorMoves;
@@ -38,9 +36,6 @@ use crate::{Snapshot, StoreError, StoreOptions};
 
 /// A checkpoint examines every slot, so at least this many bytes a slot are written between two.
 const MIN_INTERVAL_BYTES_PER_SLOT: u64 = 32;
-
-/// A background checkpoint writes this many times faster than the log grew before it.
-const PACING_FACTOR: f64 = 5.0;
 
 /// Beyond this many bytes of vectors that wait for the next checkpoint, the writer is slowed.
 const MAX_UNSAVED_VECTOR_BYTES: u64 = 128 << 20;
@@ -77,10 +72,17 @@ pub(crate) struct CheckpointJob {
     pub requests: Vec<RequestChunk>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Pacing {
-    Background,
-    FullSpeed,
+/// The writer's request to abandon one checkpoint.
+#[derive(Default)]
+struct Cancellation(AtomicBool);
+
+impl Cancellation {
+    fn check(&self) -> Result<(), StoreError> {
+        if self.0.load(Ordering::Relaxed) {
+            return Err(StoreError::Cancelled);
+        }
+        Ok(())
+    }
 }
 
 pub(crate) type Completion = Box<dyn FnOnce(Result<Arc<Checkpoint>, StoreError>) + Send>;
@@ -100,14 +102,18 @@ struct Shared {
 }
 
 impl Shared {
-    fn run_job(&self, job: CheckpointJob, mut pacer: Pacer) -> Result<Arc<Checkpoint>, StoreError> {
+    fn run_job(
+        &self,
+        job: CheckpointJob,
+        cancellation: Arc<Cancellation>,
+    ) -> Result<Arc<Checkpoint>, StoreError> {
         let Storage {
             directory,
             saved_state,
         } = &mut *self.storage.lock();
         let result =
             saved_state
-                .save(job, directory, &mut pacer)
+                .save(job, directory, &cancellation)
                 .map(|(checkpoint, vector_moves)| {
                     self.vector_moves.lock().extend(vector_moves);
                     checkpoint
@@ -122,9 +128,8 @@ pub(crate) struct Checkpointer {
     options: StoreOptions,
     shared: Arc<Shared>,
     worker: Option<(mpsc::Sender<Task>, JoinHandle<()>)>,
-    /// The checkpoint thread drops a job's control when the job ends.
-    jobs: Vec<Weak<JobControl>>,
-    interval_start: Instant,
+    /// The checkpoint thread drops a job's cancellation when the job ends.
+    jobs: Vec<Weak<Cancellation>>,
     interval_bytes: u64,
     written_bytes: u64,
     /// The part of `written_bytes` that occupies the heap until the next checkpoint.
@@ -162,7 +167,6 @@ impl Checkpointer {
             }),
             worker: Some((sender, thread)),
             jobs: Vec::new(),
-            interval_start: Instant::now(),
             interval_bytes: 0,
             written_bytes: 0,
             external_vector_bytes: 0,
@@ -178,32 +182,22 @@ impl Checkpointer {
             .checkpoint_interval_bytes
             .max(slot_count * MIN_INTERVAL_BYTES_PER_SLOT);
         self.interval_bytes = (mean_bytes as f64 * rand::random_range(0.75..1.25)) as u64;
-        self.interval_start = Instant::now();
         self.written_bytes = 0;
         self.external_vector_bytes = 0;
     }
 
-    fn iter_running_jobs(&self) -> impl Iterator<Item = Arc<JobControl>> {
+    fn iter_running_jobs(&self) -> impl Iterator<Item = Arc<Cancellation>> {
         self.jobs.iter().filter_map(Weak::upgrade)
-    }
-
-    fn expedite_jobs(&self) {
-        self.iter_running_jobs()
-            .for_each(|job| job.is_urgent.store(true, Ordering::Relaxed));
     }
 
     fn cancel_jobs(&self) {
         self.iter_running_jobs()
-            .for_each(|job| job.is_cancelled.store(true, Ordering::Relaxed));
+            .for_each(|job| job.0.store(true, Ordering::Relaxed));
     }
 
     pub fn record_write(&mut self, size_bytes: u64, external_vector_bytes: u64) {
         self.written_bytes += size_bytes;
         self.external_vector_bytes += external_vector_bytes;
-        if self.written_bytes < self.interval_bytes {
-            return;
-        }
-        self.expedite_jobs();
         let excess_bytes = self
             .external_vector_bytes
             .saturating_sub(self.interval_bytes.max(MAX_UNSAVED_VECTOR_BYTES));
@@ -222,25 +216,13 @@ impl Checkpointer {
         self.written_bytes >= self.interval_bytes && self.iter_running_jobs().next().is_none()
     }
 
-    pub fn submit(
-        &mut self,
-        job: CheckpointJob,
-        pacing: Pacing,
-        slot_count: u64,
-        on_done: Completion,
-    ) {
-        self.expedite_jobs();
+    pub fn submit(&mut self, job: CheckpointJob, slot_count: u64, on_done: Completion) {
         self.jobs.retain(|job| job.strong_count() > 0);
-        let control = Arc::new(JobControl {
-            is_urgent: (pacing == Pacing::FullSpeed).into(),
-            ..JobControl::default()
-        });
-        self.jobs.push(Arc::downgrade(&control));
-        let bytes_per_second =
-            PACING_FACTOR * self.written_bytes as f64 / self.interval_start.elapsed().as_secs_f64();
+        let cancellation = Arc::default();
+        self.jobs.push(Arc::downgrade(&cancellation));
         self.start_interval(slot_count);
         let shared = Arc::clone(&self.shared);
-        let run_job = move || on_done(shared.run_job(job, Pacer::new(control, bytes_per_second)));
+        let run_job = move || on_done(shared.run_job(job, cancellation));
         if let Some((sender, _)) = &self.worker {
             sender
                 .send(Box::new(run_job))

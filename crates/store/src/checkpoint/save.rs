@@ -9,9 +9,8 @@ use tidegate_core::{CollectionId, Timestamp};
 use super::directory::CheckpointDirectory;
 use super::load::read_frames;
 use super::manifest::{FileId, FileKind, Manifest, RequestFileRecord, StoredFile};
-use super::pacing::Pacer;
 use super::segment::{DEAD_ROW, SEGMENT_FORMAT, Segment, SegmentWriter, VectorMoves};
-use super::{Checkpoint, CheckpointJob};
+use super::{Cancellation, Checkpoint, CheckpointJob};
 use crate::deduplication::{RequestChunk, get_first_bucket_index};
 use crate::file::{FileFormat, FileWriter};
 use crate::{Snapshot, StoreError};
@@ -46,7 +45,7 @@ impl SavedState {
         &mut self,
         job: CheckpointJob,
         directory: &mut CheckpointDirectory,
-        pacer: &mut Pacer,
+        cancellation: &Cancellation,
     ) -> Result<(Arc<Checkpoint>, Vec<VectorMoves>), StoreError> {
         let CheckpointJob {
             snapshot,
@@ -61,7 +60,7 @@ impl SavedState {
                 .iter()
                 .any(|record| record.bucket_index >= first_bucket_index)
         });
-        pacer.record_progress(0)?;
+        cancellation.check()?;
 
         self.mark_dead_rows(&snapshot);
         let (mut slots, new_bytes) = self.find_new_rows(&snapshot);
@@ -70,7 +69,7 @@ impl SavedState {
         for segment in compacted_segments {
             collect_live_rows(segment, &directory.path, &mut slots)?;
         }
-        let mut writer = SegmentWriter::new(&directory.path, timestamp, pacer);
+        let mut writer = SegmentWriter::new(&directory.path, timestamp, cancellation);
         for table in snapshot.list_tables() {
             writer.write_rows(
                 table,
@@ -88,11 +87,7 @@ impl SavedState {
 
         let mut request_files = self.request_files.clone();
         request_files.retain(|record| record.last_bucket_index >= first_bucket_index);
-        request_files.extend(write_requests(
-            &self.unsaved_requests,
-            &directory.path,
-            pacer,
-        )?);
+        request_files.extend(write_requests(&self.unsaved_requests, &directory.path)?);
         let manifest = Manifest {
             timestamp,
             log_state,
@@ -227,7 +222,6 @@ fn collect_live_rows(
 fn write_requests(
     chunks: &[RequestChunk],
     directory: &Path,
-    pacer: &mut Pacer,
 ) -> Result<Option<RequestFileRecord>, StoreError> {
     let Some(last_bucket_index) = chunks
         .iter()
@@ -242,7 +236,6 @@ fn write_requests(
         FileWriter::create(&id.get_path(FileKind::Requests, directory), REQUESTS_FORMAT)?;
     for frame in chunks.iter().map(Vec::as_slice) {
         writer.write_frame(bytemuck::cast_slice(frame))?;
-        pacer.record_progress(size_of_val(frame))?;
     }
     Ok(Some(RequestFileRecord {
         file: StoredFile {

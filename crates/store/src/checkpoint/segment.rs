@@ -12,8 +12,8 @@ use tidegate_core::command::Upsert;
 use tidegate_core::limits::{MAX_ATTRIBUTES_BYTES, MAX_ID_BYTES};
 use tidegate_core::{CollectionId, Timestamp};
 
+use super::Cancellation;
 use super::manifest::{BlockRecord, FileId, FileKind, SegmentRecord, StoredFile};
-use super::pacing::Pacer;
 use crate::file::{FileFormat, FileWriter};
 use crate::table::{MappedFile, MappedVector, has_external_vectors};
 use crate::{StoreError, TableView};
@@ -149,7 +149,7 @@ struct OpenSegment {
 pub(super) struct SegmentWriter<'a> {
     directory: &'a Path,
     timestamp: Timestamp,
-    pacer: &'a mut Pacer,
+    cancellation: &'a Cancellation,
     open_segment: Option<OpenSegment>,
     segments: Vec<Segment>,
     vector_moves: Vec<VectorMoves>,
@@ -159,11 +159,11 @@ pub(super) struct SegmentWriter<'a> {
 }
 
 impl<'a> SegmentWriter<'a> {
-    pub fn new(directory: &'a Path, timestamp: Timestamp, pacer: &'a mut Pacer) -> Self {
+    pub fn new(directory: &'a Path, timestamp: Timestamp, cancellation: &'a Cancellation) -> Self {
         Self {
             directory,
             timestamp,
-            pacer,
+            cancellation,
             open_segment: None,
             segments: Vec::new(),
             vector_moves: Vec::new(),
@@ -237,7 +237,7 @@ impl<'a> SegmentWriter<'a> {
         if segment.writer.get_size_bytes() >= SEGMENT_BYTES {
             self.commit_segment()?;
         }
-        self.pacer.record_progress(size_bytes)
+        self.cancellation.check()
     }
 
     fn commit_segment(&mut self) -> io::Result<()> {

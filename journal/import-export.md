@@ -1,0 +1,47 @@
+# Import, export, backup and restore
+
+## Problem
+
+A backup must hold all collections at one watermark while writes continue, and a restored cluster must
+refuse the old tokens, because it may lack writes that they cover.
+
+| Option | Assessment |
+|---|---|
+| Paged `scan` | Each page has its own watermark. |
+| Copy a checkpoint's files, and start nodes from them | The fastest restore, and it keeps commit timestamps. But it needs access to the nodes' disks, holds up to 1.7 times the rows, and ties backups to the store's format. |
+| Stream one snapshot (`Dump`), and restore by ordinary writes | Chosen. It needs only a URL, can restore one collection, and a new cluster has a new identity anyway. |
+
+The dump passes the gate and then pins the row store, not an index view, which would keep every
+version that expires later too. A client that stops reading loses its snapshot after 60 s.
+
+Eight batches are in flight, so a repeated id could overtake itself. The uploader remembers the keys of
+unacknowledged batches and waits only for the batch that has the same key.
+
+## Measurements
+
+1M × 64, one node and the command sharing 4 cores, three runs, in seconds:
+
+| Format | Import | Reading alone (one run) | Export |
+|---|---|---|---|
+| JSON Lines, 846 MB | 8.8 to 9.6 | 2.6 | 2.7 to 3.7 |
+| Parquet, 267 MB | 6.4 to 8.4 | 1.5 | 2.1 to 3.2 |
+| .npy with metadata, 335 MB | 6.3 to 8.3 | 1.2 | 2.0 to 2.3 |
+| Backup, 330 MB | 7.5 to 8.1 | | 1.1 to 1.8 |
+
+Reading takes a fifth to a third of an import, and the rest is the node indexing on the same cores, so
+the readers were not tuned further. No command used more than 192 MB.
+
+## What other programs' files showed
+
+All formats go through one set of rules: Parquet columns other than the vector are encoded as JSON and
+parsed like a line. Files written by pandas, Polars, PyArrow and NumPy, and 24 variations of a JSON
+Lines file, found:
+
+- A binary id column was silently imported as hexadecimal digits, `a` as `61`, as a side effect of
+  that encoding. Binary ids are now text or UUIDs.
+- An empty file imported nothing and succeeded. It is now an error.
+- A JSON array and a NumPy object array were refused without saying what to do.
+
+Comments, trailing commas, NaN, numbers as text and bare CR line ends are refused with the line
+number. A `.npy` metadata file is counted before any row is sent, because one missing line would give
+every later vector the wrong id.
