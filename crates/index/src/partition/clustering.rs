@@ -5,8 +5,9 @@ use tidegate_kernels::{compute_dot, compute_squared_l2, run_vectorized};
 const MAX_ITERATIONS: usize = 6;
 const POWER_ITERATIONS: usize = 3;
 
-/// The smaller side of a division gets at least this fraction of the vectors.
-const MIN_SIDE_FRACTION: f32 = 0.2;
+/// The smaller side of a division gets at least this fraction of the vectors, which keeps it above
+/// the size at which a list is merged.
+const MIN_SIDE_FRACTION: f32 = 0.38;
 
 /// Contiguous vectors, addressed by index.
 #[derive(Clone, Copy)]

@@ -108,7 +108,7 @@ impl Layer {
 
     /// Returns the size below which a list is merged into its neighbors.
     pub fn get_min_size(&self) -> usize {
-        self.capacity / 8
+        self.capacity / 3
     }
 
     /// Returns the number of allocated lists, unused ones included.

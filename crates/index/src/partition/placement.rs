@@ -14,7 +14,7 @@ use super::tree::{Beam, Descent, LEVEL_COUNT};
 use super::writer::{PREFETCH_DISTANCE, Writer};
 
 /// The entries from which an item chooses its lists.
-const LIST_BEAM: usize = 10;
+const LIST_BEAM: usize = 8;
 
 /// The groups that a row typically scans for its lists, and the lists of the layers above.
 const ROW_GROUP_COUNT: f32 = 6.0;

@@ -96,7 +96,7 @@ impl Writer<'_> {
                 // The last list of a layer has no neighbor to merge into.
                 if list_state.size == 0 || list_state.size < min_size.min(state.entry_count) {
                     small_lists.push(list);
-                } else if list_state.new_entry_count >= min_size {
+                } else if list_state.new_entry_count >= min_size / 2 {
                     stale_lists.push(list);
                 }
             }
