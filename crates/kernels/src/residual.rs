@@ -4,14 +4,14 @@
 //! Levels are spaced for Gaussian values of that norm, and scaled so that estimated dot products are
 //! unbiased. [`EntryLayout`] arranges entries for scanning.
 //!
-//! Vectors must be rotated and padded by a [`Rotation`](crate::Rotation). Estimates can differ in
-//! their last bits between instruction sets.
+//! Vectors must be rotated and padded by a [`Rotation`](crate::Rotation). Estimates can differ
+//! slightly between instruction sets.
 
 use std::array::from_fn;
 
 use tidegate_core::limits::MAX_DIMENSION;
 
-use crate::arch::lanes::{CodeSums, Lanes, QueryGroup, vectorize};
+use crate::arch::lanes::{CodeSums, Lanes, QueryBuffer, vectorize};
 use crate::int8::{find_max_magnitude, round_to_integer};
 use crate::{AtomicLine, Candidates, InstructionSet, LANE_COUNT};
 
@@ -157,6 +157,7 @@ pub struct Residual {
     squared_norm: f32,
     /// `values / step`, rounded.
     integers: Vec<[i8; LANE_COUNT]>,
+    query_buffer: QueryBuffer,
     step: f32,
     sum: f32,
 }
@@ -204,7 +205,7 @@ impl Residual {
     /// `first_item`. Meanwhile it prefetches `upcoming`.
     #[inline]
     pub fn scan(
-        &self,
+        &mut self,
         width: CodeWidth,
         formula: ScoreFormula,
         (blocks, upcoming): (&[AtomicLine], &[AtomicLine]),
@@ -215,7 +216,7 @@ impl Residual {
         vectorize_for_width!(
             set,
             width,
-            scan_blocks(self, formula, blocks, upcoming, first_item, candidates)
+            scan_blocks(self, formula, (blocks, upcoming), first_item, candidates)
         );
     }
 }
@@ -315,14 +316,31 @@ fn prefetch_next<const COUNT: usize>(lines: &mut &[AtomicLine]) {
 
 #[inline(always)]
 fn scan_blocks<L: Lanes, const BITS: usize>(
-    residual: &Residual,
+    residual: &mut Residual,
     formula: ScoreFormula,
-    blocks: &[AtomicLine],
-    upcoming: &[AtomicLine],
+    lines: (&[AtomicLine], &[AtomicLine]),
     first_item: u32,
     candidates: &mut Candidates,
 ) {
-    let query: &[QueryGroup] = bytemuck::cast_slice(&residual.integers);
+    if BITS == 1 {
+        scan_with_sums::<L, L::SignSums, BITS>(residual, formula, lines, first_item, candidates);
+    } else {
+        scan_with_sums::<L, L::Sums, BITS>(residual, formula, lines, first_item, candidates);
+    }
+}
+
+#[inline(always)]
+fn scan_with_sums<L: Lanes, S: CodeSums, const BITS: usize>(
+    residual: &mut Residual,
+    formula: ScoreFormula,
+    (mut lines, mut upcoming): (&[AtomicLine], &[AtomicLine]),
+    first_item: u32,
+    candidates: &mut Candidates,
+) {
+    let query = S::prepare_query(
+        bytemuck::cast_slice(&residual.integers),
+        &mut residual.query_buffer,
+    );
     let block_length = query.len() * BITS;
     let limit = L::splat(candidates.get_limit());
     // A code times this and the norm estimates a value of the residual.
@@ -331,7 +349,6 @@ fn scan_blocks<L: Lanes, const BITS: usize>(
     let sum_factor = L::splat(dot_factor * residual.step);
     let linear = L::splat(formula.linear - dot_factor * get_code_offset(BITS) * residual.sum);
     let mut items: [u32; LANE_COUNT] = from_fn(|lane| first_item + lane as u32);
-    let (mut lines, mut upcoming) = (blocks, upcoming);
     candidates.append(
         lines.len() * LANE_COUNT,
         #[inline(always)]
@@ -343,7 +360,7 @@ fn scan_blocks<L: Lanes, const BITS: usize>(
                     let Some(block) = lines.split_off(..block_length) else {
                         return;
                     };
-                    let mut sums = L::Sums::create_zero();
+                    let mut sums = S::create_zero();
                     for (code_lines, query) in block.as_chunks::<BITS>().0.iter().zip(query) {
                         prefetch_next::<BITS>(&mut upcoming);
                         sums.add_lines(code_lines, query);
@@ -415,7 +432,13 @@ mod tests {
         vectorize_for_width!(
             set,
             width,
-            scan_blocks(&residual, formula, &blocks, &blocks, 100, &mut candidates)
+            scan_blocks(
+                &mut residual,
+                formula,
+                (&blocks, &blocks),
+                100,
+                &mut candidates
+            )
         );
         assert!(
             candidates
@@ -444,12 +467,14 @@ mod tests {
                     (0.3..2.0).contains(&variance),
                     "{width:?}, {dimension}: {variance}"
                 );
+                // AVX2 rounds the query further for 1-bit codes.
+                let tolerance = if width == CodeWidth::One { 0.4 } else { 0.05 };
                 for set in sets {
                     let errors = measure_errors(set, width, dimension);
                     let is_close = errors
                         .iter()
                         .zip(&expected)
-                        .all(|(a, b)| (a - b).abs() < 0.05);
+                        .all(|(a, b)| (a - b).abs() < tolerance);
                     assert!(is_close, "{set:?}, {width:?}, {dimension}");
                 }
             }

@@ -4,7 +4,7 @@ use std::arch::x86_64::*;
 
 use bytemuck::cast;
 
-use super::lanes::{CodeSums, LANE_COUNT, Lanes, QueryGroup, intrinsic_methods};
+use super::lanes::{CodeSums, LANE_COUNT, Lanes, QueryGroup, intrinsic_methods, use_plain_query};
 use crate::AtomicLine;
 use crate::int8::CodeLine;
 
@@ -87,6 +87,7 @@ pub(crate) struct Vector([__m256; 2]);
 
 impl Lanes for Vector {
     type Sums = Sums;
+    type SignSums = super::avx2_signs::SignSums;
 
     intrinsic_methods! {
         fn load(values: [f32; LANE_COUNT]) -> Self { Self(cast(values)) }
@@ -148,6 +149,8 @@ impl Lanes for Vector {
 pub(crate) struct Sums([__m256i; 2]);
 
 impl CodeSums for Sums {
+    use_plain_query!();
+
     intrinsic_methods! {
         fn create_zero() -> Self { Self([_mm256_setzero_si256(); 2]) }
 

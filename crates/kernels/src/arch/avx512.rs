@@ -4,7 +4,7 @@ use std::arch::x86_64::*;
 
 use bytemuck::cast;
 
-use super::lanes::{CodeSums, LANE_COUNT, Lanes, QueryGroup, intrinsic_methods};
+use super::lanes::{CodeSums, LANE_COUNT, Lanes, QueryGroup, intrinsic_methods, use_plain_query};
 use crate::AtomicLine;
 use crate::int8::CodeLine;
 
@@ -57,6 +57,7 @@ pub(crate) struct Vector(__m512);
 
 impl Lanes for Vector {
     type Sums = Sums;
+    type SignSums = Sums;
 
     intrinsic_methods! {
         fn load(values: [f32; LANE_COUNT]) -> Self { Self(cast(values)) }
@@ -105,6 +106,8 @@ impl Lanes for Vector {
 pub(crate) struct Sums([__m512i; 8]);
 
 impl CodeSums for Sums {
+    use_plain_query!();
+
     intrinsic_methods! {
         fn create_zero() -> Self { Self([_mm512_setzero_si512(); 8]) }
 

@@ -10,6 +10,8 @@ pub const LANE_COUNT: usize = 16;
 /// Sixteen float32 values in registers.
 pub(crate) trait Lanes: Copy {
     type Sums: CodeSums;
+    /// The sums for codes of one bit.
+    type SignSums: CodeSums;
 
     fn load(values: [f32; LANE_COUNT]) -> Self;
     fn splat(value: f32) -> Self;
@@ -53,13 +55,41 @@ pub(crate) trait Lanes: Copy {
 /// Thirty-two values of a query.
 pub(crate) type QueryGroup = [[i8; 4]; 8];
 
+/// Room for a converted query, with one element for each [`QueryGroup`].
+pub(crate) type QueryBuffer = Vec<[i8; 64]>;
+
+/// Implements [`CodeSums::prepare_query`] for sums that multiply by the query's own values.
+macro_rules! use_plain_query {
+    () => {
+        type Query = QueryGroup;
+
+        #[inline(always)]
+        fn prepare_query<'a>(
+            groups: &'a [QueryGroup],
+            _buffer: &'a mut $crate::arch::lanes::QueryBuffer,
+        ) -> &'a [QueryGroup] {
+            groups
+        }
+    };
+}
+pub(crate) use use_plain_query;
+
 /// The running dot products of a query with the codes of 16 rows.
 pub(crate) trait CodeSums: Copy {
+    /// A [`QueryGroup`] in the form that `add_lines` needs.
+    type Query;
+
+    /// Converts a query, using `buffer` if its form changes.
+    fn prepare_query<'a>(
+        groups: &'a [QueryGroup],
+        buffer: &'a mut QueryBuffer,
+    ) -> &'a [Self::Query];
+
     fn create_zero() -> Self;
 
     /// Adds 32 dimensions. Each line holds a word for each row, and bits `field * BITS..` of byte `j`
     /// of a word are an unsigned code, which is multiplied by `query[line * 8 / BITS + field][j]`.
-    fn add_lines<const BITS: usize>(&mut self, lines: &[AtomicLine; BITS], query: &QueryGroup);
+    fn add_lines<const BITS: usize>(&mut self, lines: &[AtomicLine; BITS], query: &Self::Query);
 
     fn get_totals<const BITS: usize>(self) -> [i32; LANE_COUNT];
 }

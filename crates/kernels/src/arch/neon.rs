@@ -4,7 +4,7 @@ use std::arch::aarch64::*;
 
 use bytemuck::cast;
 
-use super::lanes::{CodeSums, LANE_COUNT, QueryGroup, intrinsic_methods};
+use super::lanes::{CodeSums, LANE_COUNT, QueryGroup, intrinsic_methods, use_plain_query};
 use crate::AtomicLine;
 use crate::int8::CodeLine;
 
@@ -38,6 +38,8 @@ pub(crate) fn compute_int8_dots<'a>(
 pub(crate) struct Sums([int32x4_t; 4]);
 
 impl CodeSums for Sums {
+    use_plain_query!();
+
     intrinsic_methods! {
         fn create_zero() -> Self { Self([vdupq_n_s32(0); 4]) }
 

@@ -3,7 +3,7 @@
 use std::array::from_fn;
 use std::marker::PhantomData;
 
-use super::lanes::{CodeSums, LANE_COUNT, Lanes, QueryGroup};
+use super::lanes::{CodeSums, LANE_COUNT, Lanes, QueryGroup, use_plain_query};
 use crate::AtomicLine;
 use crate::int8::{CodeLine, round_to_integer};
 
@@ -44,6 +44,7 @@ impl<S> Vector<S> {
 
 impl<S: CodeSums> Lanes for Vector<S> {
     type Sums = S;
+    type SignSums = S;
 
     #[inline]
     fn load(values: [f32; LANE_COUNT]) -> Self {
@@ -124,6 +125,8 @@ impl<S: CodeSums> Lanes for Vector<S> {
 pub(crate) struct Sums([i32; LANE_COUNT]);
 
 impl CodeSums for Sums {
+    use_plain_query!();
+
     #[inline]
     fn create_zero() -> Self {
         Self([0; LANE_COUNT])
