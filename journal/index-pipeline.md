@@ -61,6 +61,32 @@ The attribute index is rebuilt instead of saved, in chunks on all cores.
 3. **The thread pool ran under a steady load.** It took any batch of 768 rows, which is only 35 ms of
    writes, so one delayed wake-up was enough. It now needs half a tail, or 60 ms of measured serial work.
 
+## Bulk load
+
+The target is 300,000 searchable rows/s, and the engine alone **misses** it: 125,000 to 172,000 on 4 cores.
+The store applies over 1M rows/s, so the vector index is the limit.
+
+| Attempt | Rows/s |
+|---|---|
+| First partitioned index, 4 cores (busy machine) | 68,000 and 140,000 |
+| Attribute runs built on all cores (busy machine, with a newer index) | 131,000 and 148,000 |
+| No continuous calibration during the load, which had used 0.75 of the 4 cores (idle machine) | 125,000 to 172,000 |
+| 8 cores (busy machine, with a newer index) | 160,000 to 186,000 |
+| Batches of 300 ms instead of 30 ms, 8 shared cores, one run each | 77,000 against 102,000; not kept |
+
+These ran at different times, so they do not show the gain of each change. A profile on the busy machine has
+15 µs a row in the thread pool and 2.3 µs on the indexer thread, mostly for choosing and filling list
+positions. The two do not overlap, so the ceiling is 165,000 rows/s on 4 cores, 240,000 on 8 and 435,000 on
+any number. Reaching the target on a small machine needs both a cheaper insert and a parallel placement.
+
+## Many collections
+
+With 1,000 collections of 3,000 rows under a replica's load, a profile showed 8% of all CPU in the compactor,
+mostly looking for work, and about 60% in exact scans. Compactions are now queued, and only collections of up
+to 256 KiB are always scanned, instead of 1 MiB. The compactor then took 0.009 core. Searches still
+averaged 220 µs (one run, busy machine), but that run gave each collection 240 searches, and the first 224 are
+exact scans. We have not measured the state after calibration.
+
 ## Online rebuild
 
 A replacement index is one more consumer of the same changes. It starts from the rows that exist, and a
