@@ -91,6 +91,25 @@ The work moves and does not shrink. The reference workload's 100 KB entries stay
 not be compared on the saturated machine. TLS raised the mean log thread from 1.8–2.0 to 2.3–2.4 with
 12 replicas at 64 dimensions.
 
+## Overload
+
+The queues were first bounded only in bytes. With 90,000 writes/s offered to a cluster that could commit
+75,000, the log kept committing behind a standing queue of 4 to 6 s, and no write was on time.
+
+Each node now limits its outstanding writes (`write_limit.rs`). It starts when even the fastest write
+of three consecutive 100 ms windows has queued for 45 ms, and aims for 25 ms. Starting at 25 ms was
+rejected on paper: a busy disk would then shed writes that still meet the 50 ms target. A byte floor of
+a few MiB for each node was rejected too, since 12 of them are several hundred milliseconds of queue.
+If shedding down to 32 writes does not help, the latency is inherent and becomes the new base.
+
+| Offered, one run of an unoptimized build | Committed | p50 | p99, onset included |
+|---|---|---|---|
+| 30,000/s | 29,700/s | 16 ms | 30 ms |
+| 150,000/s | 136,000/s | 38 ms | 223 ms |
+| 250,000/s | 149,000/s | 37 ms | 428 ms |
+
+The throughput figures above predate this limit.
+
 ## Failover
 
 A follower campaigns 600 to 800 ms after the last heartbeat. With 5 of 12 replicas cut off, the leader

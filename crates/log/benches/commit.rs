@@ -234,7 +234,8 @@ fn send_to_node(
     let window = WINDOW_COMPONENTS / table.dimension / log.get_status().members.len();
     let started_at = Instant::now();
     let mut sent_count = 0;
-    while (latencies.len() as u64) < writes {
+    let mut refused_count = 0;
+    while latencies.len() as u64 + refused_count < writes {
         let now = Instant::now();
         let due_count = match rate {
             Some(rate) => ((now - started_at).as_secs_f64() * rate) as u64,
@@ -251,8 +252,9 @@ fn send_to_node(
         {
             match result {
                 Ok(_) => latencies.push(sent_at.elapsed()),
-                // The loop sends a replacement.
-                Err(error) if error.code.is_retryable() => sent_count -= 1,
+                // A closed loop sends a replacement; an open loop drops the write.
+                Err(error) if error.code.is_retryable() && rate.is_none() => sent_count -= 1,
+                Err(error) if error.code.is_retryable() => refused_count += 1,
                 Err(error) => panic!("{error}"),
             }
             pending.pop_front();

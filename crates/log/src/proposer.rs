@@ -114,6 +114,7 @@ async fn send_batch(context: &Arc<Context>, leader: ReplicaId, mut items: Vec<Pe
     };
     match outcome {
         Outcome::Applied(results) => {
+            context.queue.record_applied(&items);
             let mut results = results.into_iter();
             items
                 .into_iter()

@@ -3,7 +3,8 @@
 //! A command that expires here was certainly not applied.
 
 use std::collections::VecDeque;
-use std::time::Instant;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -11,8 +12,10 @@ use tidegate_core::{Error, Result, Timestamp};
 use tokio::sync::{Notify, oneshot};
 
 use crate::batch::{BatchPart, CommandBatch};
+use crate::host::read_boot_time;
 use crate::raft_types::CommandResults;
 use crate::transport::RequestError;
+use crate::write_limit::WriteLimit;
 
 /// A 32 MiB JSON request of one-digit components encodes to twice its size.
 pub(crate) const MAX_COMMAND_BYTES: usize = 96 << 20;
@@ -40,6 +43,14 @@ pub(crate) struct Pending {
     pub(crate) deadline: Instant,
     /// `None` once the waiter has been answered.
     pub(crate) waiter: Option<Waiter>,
+    /// Present for a caller on this node.
+    admission: Option<Admission>,
+}
+
+/// Counts a command as outstanding until it is dropped.
+struct Admission {
+    admitted_at: Duration,
+    _reference: Arc<()>,
 }
 
 impl Pending {
@@ -89,12 +100,31 @@ struct State {
     /// The proposer is woken when `part_bytes` reaches this.
     wakeup_bytes: Option<usize>,
     is_closed: bool,
+    write_limit: WriteLimit,
+    /// Each [`Admission`] holds a reference.
+    outstanding: Arc<()>,
 }
 
 impl State {
     fn retain(&mut self, is_retained: impl FnMut(&mut Pending) -> bool) {
         self.items.retain_mut(is_retained);
         self.part_bytes = self.items.iter().map(|item| item.part.get_size()).sum();
+    }
+
+    fn count_outstanding(&self) -> usize {
+        Arc::strong_count(&self.outstanding) - 1
+    }
+
+    fn admit_command(&mut self) -> Result<Admission> {
+        let (now, outstanding_count) = (read_boot_time(), self.count_outstanding());
+        if !self.write_limit.admit(now, outstanding_count) {
+            let message = "writes arrive faster than the log commits them";
+            return Err(Error::overloaded(message, RETRY_AFTER_MS));
+        }
+        Ok(Admission {
+            admitted_at: now,
+            _reference: self.outstanding.clone(),
+        })
     }
 
     fn get_size(&self) -> usize {
@@ -145,8 +175,13 @@ impl CommandQueue {
             let message = format!("the write queue is full ({MAX_QUEUE_BYTES} bytes)");
             return Err(Error::overloaded(message, RETRY_AFTER_MS));
         }
+        let admission = match waiter {
+            Waiter::Local(_) => Some(state.admit_command()?),
+            Waiter::Remote(_) => None,
+        };
         state.part_bytes += part.get_size();
         state.items.push_back(Pending {
+            admission,
             part,
             deadline,
             waiter: Some(waiter),
@@ -193,6 +228,18 @@ impl CommandQueue {
         drop(state);
         items.retain_mut(|item| item.expire_unsent(now) && (is_leader || item.refuse_if_remote()));
         items
+    }
+
+    /// Tells the write limit that `items` have just been applied.
+    pub(crate) fn record_applied(&self, items: &[Pending]) {
+        let admissions = items.iter().filter_map(|item| item.admission.as_ref());
+        if let Some(newest) = admissions.clone().map(|a| a.admitted_at).max() {
+            let (now, command_count) = (read_boot_time(), admissions.count());
+            let mut state = self.state.lock();
+            let outstanding_count = state.count_outstanding();
+            let latency = now.saturating_sub(newest);
+            (state.write_limit).record_results(now, command_count, latency, outstanding_count);
+        }
     }
 
     /// Fails the commands whose deadline has passed.
