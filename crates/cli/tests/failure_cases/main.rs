@@ -5,5 +5,6 @@ mod deletes;
 mod fixture;
 mod freshness;
 mod guards;
+mod liveness;
 mod restarts;
 mod vectors;
