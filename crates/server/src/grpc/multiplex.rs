@@ -22,6 +22,7 @@ use tidegate_core::limits::MAX_REQUEST_BYTES;
 use tidegate_core::{Error, Result};
 use tidegate_proto::{Request, RequestFrame, Response, ResponseFrame, response};
 use tokio::sync::OwnedSemaphorePermit;
+use tokio::task::coop::unconstrained;
 
 use super::create_trailers;
 use super::decode::decode_message;
@@ -181,7 +182,11 @@ impl MultiplexStream {
     }
 
     fn collect_responses(&mut self, context: &mut Context) {
-        while let Poll::Ready(Some(completion)) = self.pending.poll_next_unpin(context) {
+        // Under tokio's cooperative budget, one poll would collect at most 128 responses while it
+        // starts any number of requests. The in-flight limit bounds this loop instead.
+        while let Poll::Ready(Some(completion)) =
+            unconstrained(self.pending.next()).poll_unpin(context)
+        {
             self.record_completion(completion);
         }
     }
