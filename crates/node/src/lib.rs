@@ -13,6 +13,7 @@ pub mod gate;
 mod monitor;
 mod node;
 mod reads;
+mod replay;
 mod replica;
 mod status;
 mod writes;

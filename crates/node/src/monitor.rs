@@ -8,6 +8,7 @@ use tidegate_core::Timestamp;
 use tidegate_log::NodeReport;
 
 use crate::Node;
+use crate::replay::ReplayProgress;
 
 const INTERVAL: Duration = Duration::from_millis(100);
 /// Time constant of the smoothed read rate.
@@ -43,9 +44,17 @@ pub(crate) async fn run(node: Weak<Node>) {
         if watermark.covers(marker.0) {
             marker = (replica.store.get_applied_timestamp(), now);
         }
+        let is_ready = replica.is_ready();
+        let backlog = if is_ready {
+            0
+        } else {
+            replica.log.get_status().unapplied_entry_count
+        };
+        let replay = ReplayProgress::update(*node.replay.lock(), backlog, now);
+        *node.replay.lock() = replay;
         replica.log.set_local_report(NodeReport {
             watermark,
-            is_ready: replica.is_ready(),
+            is_ready,
             is_index_behind: now - marker.1 > MAX_INDEX_DELAY
                 && replica.engine.get_status().backlog_rows >= MIN_BACKLOG_ROWS,
             lag_ms: replica.get_lag_ms(),

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tidegate_core::{Error, Result, SessionToken, Timestamp};
 use tidegate_log::{LogFaults, Member, ReplicatedLog, format_node_id};
 use tidegate_proto::{Operation, request, response};
@@ -16,6 +17,7 @@ use crate::executor::Executor;
 use crate::forwarding::Forwarder;
 use crate::gate::Gate;
 use crate::reads::LocalRead;
+use crate::replay::ReplayProgress;
 use crate::replica::Replica;
 use crate::writes::{LogWrite, MAX_THROTTLED_WRITES};
 use crate::{NodeConfig, monitor};
@@ -32,6 +34,7 @@ pub struct Node {
     pub(crate) dump_permits: Arc<Semaphore>,
     pub(crate) shed_reads: Counter,
     pub(crate) reads_per_second: AtomicU32,
+    pub(crate) replay: Mutex<Option<ReplayProgress>>,
 }
 
 impl Node {
@@ -48,6 +51,7 @@ impl Node {
                 dump_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_DUMPS)),
                 shed_reads: Counter::default(),
                 reads_per_second: AtomicU32::new(0),
+                replay: Mutex::default(),
                 member: config.member,
                 replica,
             }))

@@ -7,6 +7,7 @@ use tidegate_index::CatchUpProgress;
 use tidegate_log::{LogStatus, Member, PeerReport, format_node_id};
 use tidegate_proto::{IndexStatus, MemberStatus, NodeState, Progress, StatusResponse};
 
+use crate::replay::ReplayProgress;
 use crate::{Node, NodeMetrics};
 
 /// Forwarded reads that each other node may have in flight here. At a round trip of 10 ms this
@@ -96,7 +97,7 @@ impl Node {
             watermark,
             index_inserted_rows: engine_status.inserted_rows,
             recovery_cause: log_status.recovery_cause.as_ref().map(ToString::to_string),
-            catch_up: describe_catch_up(&log_status, engine_status.catch_up, is_ready),
+            catch_up: describe_catch_up(&log_status, *self.replay.lock(), engine_status.catch_up),
         }
     }
 }
@@ -104,8 +105,8 @@ impl Node {
 /// Returns the earliest unfinished phase of catch-up.
 fn describe_catch_up(
     log: &LogStatus,
+    replay: Option<ReplayProgress>,
     indexing: Option<CatchUpProgress>,
-    is_ready: bool,
 ) -> Option<Progress> {
     let build = |phase: &str, completed, total, remaining: Option<Duration>| Progress {
         phase: phase.to_owned(),
@@ -121,8 +122,13 @@ fn describe_catch_up(
             transfer.remaining_time,
         ));
     }
-    if !is_ready && log.unapplied_entry_count > 0 {
-        return Some(build("replay", 0, log.unapplied_entry_count, None));
+    if let Some(replay) = replay {
+        return Some(build(
+            "replay",
+            replay.completed_entries,
+            replay.total_entries,
+            replay.remaining,
+        ));
     }
     indexing.map(|progress| {
         build(
