@@ -32,7 +32,7 @@ selection, and mispredicted loop exits.
 
 ## Maintenance
 
-A full list splits by 2-means, and a list below an eighth of its capacity is dissolved. A list whose
+A full list splits by 2-means, and a list below a third of its capacity is dissolved. A list whose
 rows have mostly been replaced gets a new centroid. After any of these, rows that ended up farther
 from their centroid look for better lists (*departures*), and the new centroid is used as a query to
 find rows that it suits better (*arrivals*).
@@ -61,6 +61,24 @@ The clear gain was to stop reassigning rows that had barely moved: departures fe
 for each insert. We guessed that more frequent centroids would be cheap. They are not: a rebuild
 costs about 1 µs for each entry, spread over many small steps, of which fetching float32 vectors
 (11%) is the largest.
+
+## Drifting topics
+
+After ten turnovers of 3M rows, with each topic replaced every three turnovers, recall matched a fresh
+build but memory was 108 bytes a row against 83. The lists of fading topics lingered until they were
+an eighth full. On 400,000 rows after seven turnovers, where a fresh build has 83 bytes a row and
+needs about 12,300 entries:
+
+| Merge a list below | Bytes a row | Entries | Lists scanned |
+|---|---|---|---|
+| 12.5% | 103 | 11,000 | 87 |
+| 12.5%, and rebuild lists with many vacancies | 103 | 10,700 | 86 |
+| 25% | 94 | 10,900 | 78 |
+| 35% | 91 | 10,800 | 76 |
+| 42% | 92 | 11,400 | 79 |
+
+We merge at a third, and a split leaves at least 38% on each side. We had expected vacancies to be
+the cost; compacting them gained nothing measurable, so it was dropped.
 
 ## Two entries for each row
 

@@ -42,7 +42,8 @@ exactly if its estimate is within 1.6 standard errors of the current k-th hit.
 
 Two bits read the fewest lines. The error falls with the dimension, so from 256 dimensions one bit
 is enough: about 42 float32 reads at 768. With two bits for centroids instead of four, a search needed
-17% more entries and read the same number of lines.
+17% more entries and read the same number of lines. From 384 dimensions, one bit for centroids instead of
+two saves 8% of the lines on MiniLM and 3% at 768 dimensions.
 
 One bit with a second, finer code for its 420 candidates was estimated but not built. It would save
 about 15% of a search and add 30 bytes a row.
@@ -101,8 +102,23 @@ ordinary queries. The better signal is a result that is worse than the best drop
 
 Such a query now scans about 3,600 lists.
 
+## What is still missed
+
+At 384 and 768 dimensions the index costs more than half of Faiss's fast scan; see docs/benchmarks.md.
+A search at 768 reads about 13,000 lines, of which 60% are row entries and 16% float32 vectors, so its
+floor is about 45 µs. The second entry of each row, which halves the work on MiniLM, gains nothing on
+the synthetic data there, and makes each insert dearer. Besides the attempts above we tried lists of
+160 instead of 256 entries (6% fewer lines), a lower margin (12% fewer float32 reads, no fewer lines)
+and a lower minimum of lists (nothing). The next step would be to scan only part of the dimensions first.
+
 ## Instruction sets
 
 The block kernels are written once against a 16-lane trait with AVX-512, AVX2, NEON and scalar
 implementations. AVX2 has no byte dot product, so it sums 32 dimensions in 16 bits before widening.
+That kept AVX2 within about 35% of AVX-512 at 64 dimensions, but at 768 a search took 210 µs against 67:
+one-bit codes need 68 instructions a line, so the scan was compute-bound. Looking up two bits at a time
+with a byte shuffle needs 36. On MiniLM it cut the scan by 27% and the search by 16%, measured as shares
+of the profile. Its first version rounded ties upwards, which biased estimates by half a standard
+error and added a third to the exact scores; the test against the scalar kernel caught it.
+
 The NEON kernels pass their tests under QEMU and have not been timed.

@@ -1,7 +1,5 @@
 //! Rows quantized to one signed byte a dimension, with a scale for each row.
 
-use std::io::{self, Read, Write};
-
 use bytemuck::{Pod, Zeroable};
 use tidegate_core::Metric;
 
@@ -109,13 +107,6 @@ impl QuantizedRows {
         self.codes.get_memory_bytes() + self.factors.get_memory_bytes()
     }
 
-    /// Quantizes `vector` into row `index`.
-    pub fn set_row(&self, index: usize, vector: &[f32]) {
-        let mut encoded = QuantizedQuery::default();
-        self.encode_query(vector, &mut encoded);
-        self.store_query(index, &encoded);
-    }
-
     /// Copies the already quantized `query` into row `index`.
     pub fn store_query(&self, index: usize, query: &QuantizedQuery) {
         // SAFETY: references to rows never leave this type, every bit pattern is a valid code or
@@ -173,37 +164,11 @@ impl QuantizedRows {
         self.factors.get_row(index)[0].squared_norm
     }
 
-    /// Writes row `index` in the form that [`Self::import_row`] reads.
-    pub fn export_row(&self, index: usize, writer: &mut dyn Write) -> io::Result<()> {
-        writer.write_all(bytemuck::cast_slice(self.factors.get_row(index)))?;
-        writer.write_all(&bytemuck::cast_slice(self.codes.get_row(index))[..self.dimension])
-    }
-
-    /// Reads row `index` from the output of [`Self::export_row`].
-    pub fn import_row(&self, index: usize, reader: &mut dyn Read) -> io::Result<()> {
-        let mut query = QuantizedQuery::default();
-        query
-            .lines
-            .resize(self.codes.get_row_length(), CodeLine::zeroed());
-        reader.read_exact(bytemuck::bytes_of_mut(&mut query.factors))?;
-        reader.read_exact(&mut bytemuck::cast_slice_mut(&mut query.lines)[..self.dimension])?;
-        self.store_query(index, &query);
-        Ok(())
-    }
-
     /// Starts loading row `index` into the cache.
     #[inline]
     pub fn prefetch_row(&self, index: usize) {
         self.codes.prefetch_row(index);
         self.factors.prefetch_row(index);
-    }
-
-    /// Estimates the distance from `query` to row `index`.
-    #[inline]
-    pub fn estimate_distance(&self, query: &QuantizedQuery, index: usize) -> f32 {
-        let mut distance = [0.0];
-        self.estimate_distances(query, &[index as u32], &mut distance);
-        distance[0]
     }
 
     /// Estimates the distance from `query` to each of the rows `indexes`. It does not prefetch.
@@ -224,45 +189,6 @@ impl QuantizedRows {
             InstructionSet::get_active(),
             compute_int8_dots(&query.lines, rows, emit)
         );
-    }
-
-    /// Estimates the distances from `query` to the rows `start..start + distances.len()`.
-    pub fn estimate_range(
-        &self,
-        query: &QuantizedQuery,
-        mut start: usize,
-        mut distances: &mut [f32],
-    ) {
-        let line_count = self.codes.get_row_length();
-        while !distances.is_empty() {
-            let factors = self.factors.get_contiguous_rows(start, distances.len());
-            let codes = self.codes.get_contiguous_rows(start, factors.len());
-            let rows = codes.chunks_exact(line_count);
-            let row_count = rows.len();
-            let emit = |position: usize, dot| {
-                distances[position] = self.convert_dot(dot, query.factors, factors[position]);
-            };
-            dispatch!(
-                InstructionSet::get_active(),
-                compute_int8_dots(&query.lines, rows, emit)
-            );
-            start += row_count;
-            distances = &mut distances[row_count..];
-        }
-    }
-
-    /// Returns an upper bound on the error of the estimated distance from `query` to row `index`.
-    #[inline]
-    pub fn get_error_bound(&self, query: &QuantizedQuery, index: usize) -> f32 {
-        let (a, b) = (query.factors, self.factors.get_row(index)[0]);
-        // Rounding moves each value by at most half a step; Cauchy-Schwarz bounds the products.
-        let half_diagonal = 0.5 * (self.dimension as f32).sqrt();
-        let (a_error, b_error) = (a.scale * half_diagonal, b.scale * half_diagonal);
-        let (a_norm, b_norm) = (a.squared_norm.sqrt(), b.squared_norm.sqrt());
-        match self.metric {
-            Metric::L2 => (a_error + b_error) * (2.0 * (a_norm + b_norm) + a_error + b_error),
-            Metric::Cosine | Metric::Dot => a_error * b_norm + b_error * a_norm + a_error * b_error,
-        }
     }
 
     #[inline(always)]
@@ -304,20 +230,18 @@ mod tests {
         fn estimates_lie_within_the_error_bound((a, b) in generate_vector_pair(), index in 0usize..200) {
             for metric in [Metric::Cosine, Metric::Dot, Metric::L2] {
                 let rows = QuantizedRows::new(metric, a.len());
-                rows.reserve_rows(202);
-                rows.set_row(index, &b);
-                rows.set_row(201, &a);
-                let mut exported = Vec::new();
-                rows.export_row(201, &mut exported).unwrap();
-                rows.import_row(200, &mut exported.as_slice()).unwrap();
-                let mut query = QuantizedQuery::default();
-                rows.load_query(200, &mut query);
-                let estimate = rows.estimate_distance(&query, index);
+                rows.reserve_rows(200);
+                let (mut query, mut row) = (QuantizedQuery::default(), QuantizedQuery::default());
+                rows.encode_query(&a, &mut query);
+                rows.encode_query(&b, &mut row);
+                rows.store_query(index, &row);
+                let mut estimate = [0.0];
+                rows.estimate_distances(&query, &[index as u32], &mut estimate);
+                // Rounding moves each value by at most half a step.
+                let error = 0.5 * (a.len() as f32).sqrt() * (query.get_step() + rows.get_step(index));
+                let norm_sum = query.get_squared_norm().sqrt() + rows.get_squared_norm(index).sqrt();
                 let exact = ExactQuery::new(metric, &a).compute_distance(&b);
-                prop_assert!((estimate - exact).abs() <= rows.get_error_bound(&query, index));
-                let mut range = [0.0; 200];
-                rows.estimate_range(&query, 0, &mut range);
-                prop_assert_eq!(range[index], estimate);
+                prop_assert!((estimate[0] - exact).abs() <= error * (2.0 * norm_sum + error));
             }
         }
     }

@@ -74,7 +74,15 @@ fn create_beams(level: usize, entry_count: usize, scale: usize) -> [Beam; LEVEL_
 
 impl Writer<'_> {
     /// Plans giving each of `items` its entries in the best lists of the whole layer.
-    pub fn plan_best_lists(&self, level: usize, items: &[u32]) -> Plan {
+    pub fn plan_best_lists_in_parallel(&self, level: usize, items: &[u32]) -> Vec<Plan> {
+        // Centroids come in small batches, which would otherwise leave most threads idle.
+        let chunk_length = (items.len() / 64).clamp(4, 64);
+        self.map_chunks(items, chunk_length, |items| {
+            self.plan_best_lists(level, items)
+        })
+    }
+
+    fn plan_best_lists(&self, level: usize, items: &[u32]) -> Plan {
         let (mut plan, mut descent) = (Plan::default(), Descent::default());
         // An item is planned after the next one's descent, by when its centroids are in the cache.
         let (mut previous_item, mut previous_descent) = (None, Descent::default());

@@ -174,9 +174,7 @@ impl Writer<'_> {
         }
         displaced_items.sort_unstable();
         displaced_items.dedup();
-        let mut plans = self.map_chunks(&displaced_items, 32, |items| {
-            self.plan_best_lists(level, items)
-        });
+        let mut plans = self.plan_best_lists_in_parallel(level, &displaced_items);
         plans.extend(self.map_chunks(&new_lists, 1, |lists| self.plan_arrivals(level, lists)));
         for plan in plans {
             // Every item already has an entry, so one that does not fit can stay where it is.

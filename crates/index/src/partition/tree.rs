@@ -15,9 +15,11 @@ use crate::slot_set::SlotSet;
 /// Rows are in level 0. The top layer has no parent and is scanned whole.
 pub(super) const LEVEL_COUNT: usize = 4;
 
+/// Shorter lists need fewer entries for a search, but more centroids for a search and an insert.
 const ROW_LIST_CAPACITY: usize = 192;
 const CENTROID_LIST_CAPACITY: usize = 128;
 
+/// How far beyond the typical number of lists a hard query can go.
 const ENTRIES_PER_TYPICAL_LIST: f32 = 3.0;
 
 /// The part of the index that searches share with the writer.
@@ -68,7 +70,8 @@ impl Tree {
         let (row_width, centroid_width) = match dimension {
             ..64 => (CodeWidth::Four, CodeWidth::Four),
             64..256 => (CodeWidth::Two, CodeWidth::Four),
-            256.. => (CodeWidth::One, CodeWidth::Two),
+            256..384 => (CodeWidth::One, CodeWidth::Two),
+            384.. => (CodeWidth::One, CodeWidth::One),
         };
         let create_layer = |level| match level {
             0 => Layer::new(dimension, row_width, ROW_LIST_CAPACITY),

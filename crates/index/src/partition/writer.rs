@@ -197,7 +197,7 @@ impl Writer<'_> {
             let batch_length = (self.state.layers[level].entry_count / 32).max(32);
             let batch;
             (batch, items) = items.split_at(batch_length.min(items.len()));
-            let plans = self.map_chunks(batch, 64, |items| self.plan_best_lists(level, items));
+            let plans = self.plan_best_lists_in_parallel(level, batch);
             let overflow = plans
                 .iter()
                 .flat_map(|plan| self.apply_plan(level, plan, true))

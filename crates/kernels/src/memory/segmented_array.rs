@@ -87,16 +87,6 @@ impl<T: Zeroable> SegmentedArray<T> {
         unsafe { std::slice::from_raw_parts(self.get_row_pointer(index), self.row_length) }
     }
 
-    /// Returns as many of the rows `start..start + max_row_count` as are adjacent in memory.
-    #[inline]
-    pub fn get_contiguous_rows(&self, start: usize, max_row_count: usize) -> &[T] {
-        let (segment, offset) = locate_row(start);
-        let pointer = self.get_row_pointer(start);
-        let row_count = max_row_count.min(get_segment_row_count(segment) - offset);
-        // SAFETY: as in `get_row`, and `row_count` stops at the end of the segment.
-        unsafe { std::slice::from_raw_parts(pointer, row_count * self.row_length) }
-    }
-
     /// Starts loading row `index` into the cache.
     #[inline]
     pub fn prefetch_row(&self, index: usize) {
@@ -146,13 +136,9 @@ mod tests {
             array.reserve_rows(index + 1);
             array.get_row(index)[2].store(index, Ordering::Relaxed);
         }
-        let mut index = 0;
-        while index < 50_000 {
-            for row in array.get_contiguous_rows(index, 50_000 - index).chunks(3) {
-                assert_eq!(row[0].load(Ordering::Relaxed), 0);
-                assert_eq!(row[2].load(Ordering::Relaxed), index);
-                index += 1;
-            }
+        for index in 0..50_000 {
+            assert_eq!(array.get_row(index)[0].load(Ordering::Relaxed), 0);
+            assert_eq!(array.get_row(index)[2].load(Ordering::Relaxed), index);
         }
     }
 
