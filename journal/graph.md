@@ -89,5 +89,5 @@ its scale: 54 µs. It measured 88 to 99. An insert measured 105 to 126.
 | Loading with degree counters instead of list scans; 3M rows, one core, 3 runs | 8.0 to 9.3 s | 10.5 to 12.9 s |
 
 None was kept. Storing the scale inside the code's cache line would halve the lines read. It was not
-tried, because even at the roofline the graph's inserts alone would cost more than the whole
-partitioned index does ([index-comparison.md](index-comparison.md)).
+tried, because a factor of 2 would not close the gap of 5 to 6 to the partitioned index
+([index-comparison.md](index-comparison.md)).
