@@ -19,6 +19,11 @@ lines of centroids and writes 18 lines from DRAM, at 4 to 7 ns each: 0.3 µs. So
 difference is per-list work that does not vectorize: preparing the query against each centroid,
 selection, and mispredicted loop exits.
 
+In a steady state an insert takes 10 to 11 µs, so a write of the reference mix takes about 8 and misses
+its budget of 6. Routing is 49% of the profile (centroid scans 20%), choosing the two lists 16%, fetching
+and rotating vectors 10%, and rebuilding and writing lists the rest. The settings below that reach the
+budget make searches dearer by about as much, so we kept the lower search time.
+
 ## Structure
 
 | Question | Options | Choice |
@@ -135,4 +140,5 @@ for each band.
 The contract asks for 99.99%. The tree alone missed 5 of 50,000 rows, and 3 of 5,000 beside a mass of
 identical vectors, whose lists crowd the beam. More effort for every search would be costly and
 would still guarantee nothing. A hash table from vector to slot, of about 10 bytes a row, now covers
-these cases. It may drop about 1% of rows, since both methods must fail for a row to be missed.
+these cases. It may drop about 1% of rows, since both methods must fail for a row to be missed. With it,
+none of 300,000 rows was missed at half the normal effort.

@@ -104,6 +104,9 @@ Such a query now scans about 3,600 lists.
 
 ## What is still missed
 
+At 64 dimensions a search takes 38 to 59 µs, depending on the memory traffic of other tenants, so it
+meets the budget of 40 only in the best runs.
+
 At 384 and 768 dimensions the index costs more than half of Faiss's fast scan; see docs/benchmarks.md.
 A search at 768 reads about 13,000 lines, of which 60% are row entries and 16% float32 vectors, so its
 floor is about 45 µs. The second entry of each row, which halves the work on MiniLM, gains nothing on
