@@ -37,10 +37,7 @@ impl Router {
         request: Request,
         refusal: Option<Error>,
     ) -> impl Future<Output = Response> + Send + use<> {
-        let is_grpc = request
-            .headers()
-            .get(CONTENT_TYPE)
-            .is_some_and(|value| value.as_bytes().starts_with(b"application/grpc"));
+        let is_grpc = is_grpc_request(&request);
         let refusal = refusal.or_else(|| {
             self.origin_policy
                 .check_request(request.uri(), request.headers())
@@ -57,4 +54,12 @@ impl Router {
         };
         Either::Right(response)
     }
+}
+
+/// Returns whether `request` is a gRPC call.
+pub(crate) fn is_grpc_request<B>(request: &axum::http::Request<B>) -> bool {
+    request
+        .headers()
+        .get(CONTENT_TYPE)
+        .is_some_and(|value| value.as_bytes().starts_with(b"application/grpc"))
 }

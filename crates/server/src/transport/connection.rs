@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use axum::body::Body;
-use axum::http::{Request, Version};
+use axum::http::Request;
 use futures::FutureExt;
 use hyper::body::Incoming;
 use hyper::service::service_fn;
@@ -25,7 +25,7 @@ use tokio_util::task::TaskTracker;
 use super::executor::InlineExecutor;
 use super::linger::LingeringBody;
 use super::socket::MigratingSocket;
-use crate::router::Router;
+use crate::router::{Router, is_grpc_request};
 use crate::service::Service;
 
 /// The content type of the record that starts a TLS handshake.
@@ -131,9 +131,10 @@ impl Acceptor {
         let has_request = AtomicBool::new(false);
         let handler = service_fn(|request: Request<Incoming>| {
             has_request.store(true, Ordering::Relaxed);
-            let request = match request.version() {
-                Version::HTTP_2 => request.map(Body::new),
-                _ => request.map(|body| Body::new(LingeringBody::new(body))),
+            let request = if is_grpc_request(&request) {
+                request.map(Body::new)
+            } else {
+                request.map(|body| Body::new(LingeringBody::new(body)))
             };
             let response = self.router.route(request, refusal.clone());
             response.map(Ok::<_, Infallible>)

@@ -1,7 +1,7 @@
-//! Lets an HTTP/1.1 client read a refusal that was sent before its request body ended.
+//! Lets an HTTP client read a refusal that was sent before its request body ended.
 //!
-//! Closing a socket with unread input resets the connection, and most clients then report a write
-//! error in place of the response.
+//! Unread input resets the HTTP/1.1 connection or the HTTP/2 stream, and many clients then report
+//! that error in place of the response.
 
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
