@@ -53,6 +53,7 @@ pub(crate) struct EngineContext {
     pub checkpointer_signal: Signal,
     watermark_sender: watch::Sender<()>,
     indexing_delay_micros: AtomicU64,
+    is_paused: AtomicBool,
     is_stopping: AtomicBool,
 }
 
@@ -74,6 +75,7 @@ impl EngineContext {
             checkpointer_signal: Signal::default(),
             watermark_sender: watch::Sender::new(()),
             indexing_delay_micros: AtomicU64::new(0),
+            is_paused: AtomicBool::new(false),
             is_stopping: AtomicBool::new(false),
         }
     }
@@ -108,6 +110,16 @@ impl EngineContext {
         self.indexing_delay_micros
             .store(delay_micros, Ordering::Relaxed);
         self.indexer_signal.wake();
+    }
+
+    pub fn is_paused(&self) -> bool {
+        self.is_paused.load(Ordering::Relaxed)
+    }
+
+    pub fn set_paused(&self, is_paused: bool) {
+        if self.is_paused.swap(is_paused, Ordering::Relaxed) != is_paused {
+            self.indexer_signal.wake();
+        }
     }
 
     pub fn is_stopping(&self) -> bool {

@@ -111,6 +111,12 @@ impl IndexEngine {
         status::get_status(&self.state)
     }
 
+    /// Stops or resumes insertion. During a long log replay, most inserted rows would be
+    /// superseded before any search could use them. Expired rows are still reclaimed.
+    pub fn set_paused(&self, is_paused: bool) {
+        self.state.context.set_paused(is_paused);
+    }
+
     /// Injects a fault: indexes cover each change only `delay` after the store applied it.
     pub fn set_indexing_delay(&self, delay: Duration) {
         self.state.context.set_indexing_delay(delay);

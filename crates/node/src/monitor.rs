@@ -52,6 +52,9 @@ pub(crate) async fn run(node: Weak<Node>) {
         };
         let replay = ReplayProgress::update(*node.replay.lock(), backlog, now);
         *node.replay.lock() = replay;
+        replica
+            .engine
+            .set_paused(replay.is_some_and(ReplayProgress::is_long));
         replica.log.set_local_report(NodeReport {
             watermark,
             is_ready,

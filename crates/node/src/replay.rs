@@ -2,6 +2,11 @@
 
 use std::time::{Duration, Instant};
 
+/// Indexing starts this long before replay is expected to end, so that the two overlap.
+const INDEXING_LEAD_TIME: Duration = Duration::from_secs(15);
+/// A smaller backlog may be only the entries in flight, whose number says nothing about a rate.
+const MIN_LONG_BACKLOG: u64 = 500;
+
 /// Follows the number of unapplied log entries while a node catches up.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct ReplayProgress {
@@ -16,6 +21,14 @@ pub(crate) struct ReplayProgress {
 }
 
 impl ReplayProgress {
+    /// Returns whether so much replay remains that indexing should wait.
+    pub(crate) fn is_long(self) -> bool {
+        self.total_entries - self.completed_entries >= MIN_LONG_BACKLOG
+            && self
+                .remaining
+                .is_some_and(|remaining| remaining > INDEXING_LEAD_TIME)
+    }
+
     /// Returns the progress after a sample of `backlog` entries, or `None` if there are none.
     pub(crate) fn update(previous: Option<Self>, backlog: u64, now: Instant) -> Option<Self> {
         let (peak_at, total_entries) = match previous {
@@ -55,5 +68,19 @@ mod tests {
         );
         assert_eq!(progress.remaining, Some(Duration::from_secs(15)));
         assert!(update(Some(progress), 0, 7).is_none());
+    }
+
+    #[test]
+    fn only_a_large_and_slow_backlog_is_long() {
+        let start = Instant::now();
+        let is_long = |peak, backlog, seconds| {
+            let previous = ReplayProgress::update(None, peak, start);
+            ReplayProgress::update(previous, backlog, start + Duration::from_secs(seconds))
+                .unwrap()
+                .is_long()
+        };
+        assert!(is_long(20_000, 19_000, 2));
+        assert!(!is_long(20_000, 2_000, 40));
+        assert!(!is_long(3, 2, 600));
     }
 }

@@ -65,6 +65,10 @@ fn run_step(
     };
     let mut workload = Workload::Idle;
     for (&id, indexes) in collections.iter() {
+        if engine.context.is_paused() {
+            workload = Workload::Deferred;
+            break;
+        }
         let Some(table) = snapshot.get_table(id) else {
             continue;
         };

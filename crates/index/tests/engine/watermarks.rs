@@ -169,3 +169,20 @@ fn a_replacement_takes_over_without_an_outage(kind: IndexKind) {
     fixture.assert_rows_are_found(&rows);
     assert_eq!(search_numbers(&old_view, &build_query(&old_vector, 1)), [0]);
 }
+
+#[test]
+fn a_paused_engine_inserts_nothing_until_it_resumes() {
+    let mut fixture = Fixture::new(IndexKind::default(), Metric::Cosine);
+    fixture.wait_until_indexed();
+    fixture.engine.set_paused(true);
+    let rows = generate_rows(0..3_000);
+    for _ in 0..5 {
+        fixture.write(&rows, &[]);
+    }
+    assert_eq!(fixture.engine.get_status().inserted_rows, 0);
+
+    fixture.engine.set_paused(false);
+    fixture.wait_until_indexed();
+    let query = build_query(&rows[7].vector, 1);
+    assert_eq!(search_numbers(&fixture.open_view(), &query), [7]);
+}
