@@ -31,3 +31,25 @@ about three requests per frame.
 1 ms saved 4 to 9 µs in each round; 2 ms was not reliably better. Tokio's timers round up to the next
 millisecond, so the real interval is between 1 and 2 ms. Sequential searches take 0.25 ms through the
 client and 0.28 ms as unary calls, so the trial does not slow them measurably.
+
+## A window of searches
+
+A node sheds reads by their delay in its own queue. Far beyond its capacity, its I/O thread is saturated
+by decoding and refusing alone, the queue moves into the HTTP/2 buffers, and every answer arrives after
+its timeout. Writes on the same stream wait too. We expected the node's shedding to be enough; it was
+not.
+
+The connection now keeps at most 256 searches in flight beyond those that the node reports as pending,
+sends other requests first, and sends the newest search first while the window is full. Refusing the
+excess in the client would be simpler, but would fail a burst of 5,000 searches that the node can
+answer well within their timeout.
+
+One replica on 2 cores, which carries about 15,000 searches/s here, was offered 80,000 with 2,000
+writes/s. Runs alternated, on shared cores.
+
+| | Searches answered per second | Of those, within 50 ms | Write p99, ms |
+|---|---|---|---|
+| No window | 293; 934; 338 | 44; 61; 53 | 4,260; 4,456; 4,620 |
+| Window | 4,807; 12,988; 9,619 | 367; 9,459; 6,339 | 569; 162; 142 |
+
+The Python client has no window, because one process cannot saturate a node.

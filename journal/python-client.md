@@ -13,8 +13,9 @@ build time also means that the messages cannot go stale. A row with two or three
 to 4.7 µs of client CPU, and the servers limit the rate.
 
 The price is latency. A request passes from the caller to gRPC's sending thread, and its response
-through a polling thread and a reader thread. A sequential call takes 0.5 to 0.7 ms longer than from
-Rust; of 790 µs of CPU for a `get`, 190 µs were on the calling thread. 64 asyncio tasks reached 2,700
+through a polling thread and a reader thread. A sequential call took 0.5 to 0.7 ms longer than from
+Rust in the quietest run, and 1 to 3 ms longer on a saturated machine, where each hand-over is slow.
+Of 790 µs of CPU for a `get`, 190 µs were on the calling thread. 64 asyncio tasks reached 2,700
 to 4,700 searches/s. `search_batch` avoids most of this.
 
 ## Synchronous and asyncio without duplication

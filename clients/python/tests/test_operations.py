@@ -162,6 +162,7 @@ def test_bulk_load_names_the_failed_batch(session: Session, collection: str) -> 
         (lambda s, c: s.upsert(c, ["a"], VECTORS[:1], [{"tags": {1}}]), "attributes"),
         (lambda s, c: s.upsert(c, ["a"], np.ones((1, 9 << 20))), "limit"),
         (lambda s, c: s.bulk_load(c, ["a", "a"], VECTORS[:2]), "repeats 'a'"),
+        (lambda s, c: s.search(c, VECTORS[0], node_id="r9", timeout_ms=60_000), "node_id .* 'r9'"),
         (lambda s, c: s.search(c, VECTORS[0], -1), "k .* got -1"),
         (lambda s, c: s.search(c, VECTORS[0], on_lag="never"), "on_lag .* 'never'"),
     ],

@@ -4,7 +4,7 @@
 //! request was certainly not sent and `OUTCOME_UNKNOWN` otherwise. The stream is opened on demand
 //! and reopened by the next request or ping, so an idle connection does no work.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::HashMap;
 use std::marker::PhantomData;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -16,8 +16,7 @@ use tidegate_core::limits::MAX_REQUEST_BYTES;
 use tidegate_core::{Error, ErrorCode, Result};
 use tidegate_proto::tidegate_client::TidegateClient;
 use tidegate_proto::{
-    NodeState, Operation, Request, RequestFrame, ResponseFrame, convert_status_to_error, request,
-    response,
+    NodeState, Operation, Request, RequestFrame, ResponseFrame, convert_status_to_error, response,
 };
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::AbortHandle;
@@ -28,15 +27,10 @@ use tonic::transport::Endpoint;
 
 use crate::endpoint::{ConnectionOptions, build_endpoint, describe_root_cause};
 use crate::pacer::Pacer;
+use crate::queue::{Queue, QueuedRequest, Responder};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const RECONNECT_DELAY: Duration = Duration::from_millis(20);
-/// A frame is closed at this size. A larger request is sent in a frame of its own.
-const MAX_FRAME_BYTES: usize = 256 << 10;
-const MAX_QUEUED_REQUESTS: usize = 1 << 16;
-const QUEUE_FULL_RETRY_AFTER_MS: u32 = 50;
-
-type Responder = oneshot::Sender<Result<response::Body>>;
 
 /// What a connection knows about its node.
 #[derive(Clone, Debug, Default)]
@@ -46,24 +40,6 @@ pub struct NodeHealth {
     pub report: Option<(Arc<NodeState>, Instant)>,
     /// When the first frame after the node's last one was sent. A paused node stays in this state.
     pub unanswered_since: Option<Instant>,
-}
-
-struct QueuedRequest {
-    body: request::Body,
-    byte_count: usize,
-    responder: Responder,
-}
-
-#[derive(Default)]
-struct Queue {
-    requests: VecDeque<QueuedRequest>,
-    is_ping_requested: bool,
-}
-
-impl Queue {
-    fn has_work(&self) -> bool {
-        self.is_ping_requested || !self.requests.is_empty()
-    }
 }
 
 struct Shared {
@@ -145,13 +121,17 @@ impl Connection {
     pub fn call<O: Operation>(&self, request: O) -> PendingResponse<O> {
         let (responder, receiver) = oneshot::channel();
         let body = request.into_body();
-        let request = QueuedRequest {
-            byte_count: body.encoded_len(),
-            body,
-            responder,
-        };
-        if let Some((error, refused)) = self.enqueue(request) {
-            let _ = refused.send(Err(error));
+        let byte_count = body.encoded_len();
+        if byte_count > MAX_REQUEST_BYTES {
+            let message =
+                format!("request has {byte_count} bytes, the limit is {MAX_REQUEST_BYTES}");
+            let _ = responder.send(Err(Error::invalid_argument(message)));
+        } else {
+            self.enqueue_request(QueuedRequest {
+                body,
+                byte_count,
+                responder,
+            });
         }
         PendingResponse {
             receiver,
@@ -159,37 +139,14 @@ impl Connection {
         }
     }
 
-    /// Adds `request` to the queue, or returns the reason for its refusal and its responder.
-    fn enqueue(&self, request: QueuedRequest) -> Option<(Error, Responder)> {
-        if request.byte_count > MAX_REQUEST_BYTES {
-            let message = format!(
-                "request has {} bytes, the limit is {MAX_REQUEST_BYTES}",
-                request.byte_count
-            );
-            return Some((Error::invalid_argument(message), request.responder));
-        }
+    fn enqueue_request(&self, request: QueuedRequest) {
         let mut queue = self.shared.queue.lock();
-        // While the node accepts no data, expired requests collect at the front.
-        while queue
-            .requests
-            .pop_front_if(|oldest| oldest.responder.is_closed())
-            .is_some()
-        {}
-        if queue.requests.len() >= MAX_QUEUED_REQUESTS {
-            let message = format!(
-                "{MAX_QUEUED_REQUESTS} requests are queued for {}",
-                self.shared.url
-            );
-            let error = Error::overloaded(message, QUEUE_FULL_RETRY_AFTER_MS);
-            return Some((error, request.responder));
-        }
-        queue.requests.push_back(request);
-        let was_empty = queue.requests.len() == 1;
-        drop(queue);
-        if was_empty {
+        let had_work = queue.has_work();
+        queue.push_request(request);
+        if !had_work && queue.has_work() {
+            drop(queue);
             self.shared.work_available.notify_one();
         }
-        None
     }
 }
 
@@ -217,7 +174,8 @@ struct Driver {
     endpoint: Endpoint,
     authorization: Option<AsciiMetadataValue>,
     pacer: Pacer,
-    in_flight: HashMap<u64, Responder>,
+    /// The responder of each sent request, and whether the request is a search.
+    in_flight: HashMap<u64, (Responder, bool)>,
     next_request_id: u64,
 }
 
@@ -235,10 +193,7 @@ impl Driver {
                 Ok(Err(error)) => error,
                 Err(_) => self.create_connect_error(&format!("timeout of {CONNECT_TIMEOUT:?}")),
             };
-            let queue = std::mem::take(&mut *self.shared.queue.lock());
-            for request in queue.requests {
-                let _ = request.responder.send(Err(connect_error.clone()));
-            }
+            self.shared.queue.lock().fail_requests(&connect_error);
             tokio::time::sleep(RECONNECT_DELAY).await;
         }
     }
@@ -274,7 +229,15 @@ impl Driver {
     }
 
     fn create_connect_error(&self, cause: &str) -> Error {
-        Error::unavailable(format!("cannot connect to {}: {cause}", self.shared.url))
+        let hint = if cause.contains("UnknownIssuer") {
+            "; set TIDEGATE_TLS_CA or --tls-ca to the PEM file of the cluster's certificate authority"
+        } else {
+            ""
+        };
+        Error::unavailable(format!(
+            "cannot connect to {}: {cause}{hint}",
+            self.shared.url
+        ))
     }
 
     /// Sends and receives frames until the stream fails, and returns the cause.
@@ -317,35 +280,38 @@ impl Driver {
     /// Moves queued requests into a frame. Also returns whether some did not fit.
     fn take_frame(&mut self) -> (RequestFrame, bool) {
         let mut queue = self.shared.queue.lock();
-        queue.is_ping_requested = false;
-        let mut requests = Vec::with_capacity(queue.requests.len().min(1024));
-        let mut byte_count = 0;
-        while let Some(queued) = queue.requests.pop_front_if(|next| {
-            requests.is_empty() || byte_count + next.byte_count <= MAX_FRAME_BYTES
-        }) {
-            if queued.responder.is_closed() {
-                continue;
-            }
-            byte_count += queued.byte_count;
+        let (taken, is_full) = (queue.take_frame(), queue.has_sendable_request());
+        drop(queue);
+        let requests = taken.into_iter().map(|queued| {
             self.next_request_id += 1;
+            let is_search = queued.is_search();
             self.in_flight
-                .insert(self.next_request_id, queued.responder);
-            requests.push(Request {
+                .insert(self.next_request_id, (queued.responder, is_search));
+            Request {
                 id: self.next_request_id,
                 body: Some(queued.body),
-            });
-        }
-        (RequestFrame { requests }, !queue.requests.is_empty())
+            }
+        });
+        (
+            RequestFrame {
+                requests: requests.collect(),
+            },
+            is_full,
+        )
     }
 
     fn dispatch_frame(&mut self, frame: ResponseFrame) {
+        let pending_reads = frame.state.as_ref().map_or(0, |state| state.pending_reads);
         self.record_state(frame.state);
+        let mut search_count = 0;
         for response in frame.responses {
-            if let Some(responder) = self.in_flight.remove(&response.id) {
+            if let Some((responder, is_search)) = self.in_flight.remove(&response.id) {
+                search_count += usize::from(is_search);
                 let missing_body = || Error::outcome_unknown("the response has no known body");
                 let _ = responder.send(response.body.ok_or_else(missing_body));
             }
         }
+        (self.shared.queue.lock()).record_responses(search_count, pending_reads as usize);
     }
 
     fn record_state(&self, state: Option<NodeState>) {
@@ -360,7 +326,8 @@ impl Driver {
     fn fail_in_flight_requests(&mut self, cause: &str) {
         *self.shared.health.lock() = NodeHealth::default();
         let message = format!("lost the connection to {}: {cause}", self.shared.url);
-        for (_, responder) in self.in_flight.drain() {
+        self.shared.queue.lock().reset_window();
+        for (responder, _) in std::mem::take(&mut self.in_flight).into_values() {
             let _ = responder.send(Err(Error::outcome_unknown(message.clone())));
         }
     }

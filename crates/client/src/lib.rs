@@ -31,6 +31,7 @@ mod cluster;
 mod connection;
 mod endpoint;
 mod pacer;
+mod queue;
 mod router;
 mod session;
 

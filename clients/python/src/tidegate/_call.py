@@ -148,7 +148,12 @@ class Call(Generic[T]):
         return _FAILOVER_CHECK_INTERVAL_SECONDS
 
     def _send_attempt(self, context: Context, now: float) -> None:
-        if member := self._select_member(context, now):
+        try:
+            member = self._select_member(context, now)
+        except TidegateError as error:
+            # The pinned node has left the cluster, perhaps after it received the write.
+            raise self._convert_final_error(error, is_node_local=True) from None
+        if member is not None:
             id = self._frame.requests[0].id = next(context.cluster.request_ids)
             self._options.timeout_ms = max(round((self._deadline - now) * 1000), 1)
             frame = self.encode_frame()
@@ -205,12 +210,15 @@ class Call(Generic[T]):
         message = f"no response from {urls} within timeout_ms {self._timeout_ms}"
         return TidegateError(ErrorCode.OUTCOME_UNKNOWN, message)
 
-    def _convert_final_error(self, error: TidegateError) -> TidegateError:
+    def _convert_final_error(
+        self, error: TidegateError, *, is_node_local: bool = False
+    ) -> TidegateError:
         is_unknown = error.code == ErrorCode.OUTCOME_UNKNOWN
         if isinstance(self._options, messages.ReadOptions):
             return TidegateError(ErrorCode.UNAVAILABLE, error.message) if is_unknown else error
         may_have_applied = self._has_uncertain_attempt or bool(self._attempts)
-        if may_have_applied and error.code in _NODE_LOCAL_CODES and not is_unknown:
+        is_node_local |= error.code in _NODE_LOCAL_CODES
+        if may_have_applied and is_node_local and not is_unknown:
             message = f"an earlier copy of the write may have applied; the last copy got {error}"
             error = TidegateError(ErrorCode.OUTCOME_UNKNOWN, message)
         error.request_id = self._options.request_id

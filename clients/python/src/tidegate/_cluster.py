@@ -40,6 +40,7 @@ class Cluster:
         self._process_id = os.getpid()
         self._lock = threading.Lock()
         self._is_closed = False
+        self._has_discovered_members = False
         self._request_count = 0
         self._maintained_at = 0.0
         self._next_discovery_time = 0.0
@@ -84,6 +85,10 @@ class Cluster:
     ) -> Member | None:
         """Select the member for a read at `minimum`, or for a write if that is `None`."""
         self.maintain_members(now)
+        if node_id is not None and self._has_discovered_members:
+            node_ids = sorted({member.node_id for member in self.members})
+            if node_id not in node_ids:
+                raise create_argument_error(f"node_id must be one of {node_ids}, got {node_id!r}")
         allowed = [m for m in self.members if m not in excluded and node_id in (None, m.node_id)]
         if not allowed:
             return None
@@ -161,7 +166,7 @@ class Cluster:
                     members += matches
                 for member in matches:
                     member.node_id, member.zone = status.node_id, status.zone
-            self.members = members
+            self.members, self._has_discovered_members = members, True
         for removed in others.values():
             removed.connection.close()
 

@@ -155,6 +155,8 @@ class Connection:
                 self._dispatch_frame(frame)
         except grpc.RpcError as error:
             cause = error.details() or cause
+            if "CERTIFICATE_VERIFY_FAILED" in cause:
+                cause += "; set tls_ca or TIDEGATE_TLS_CA to the cluster's certificate authority"
             for key, value in error.trailing_metadata() or ():  # type: ignore[misc]
                 if key == _ERROR_METADATA_KEY:  # type: ignore[has-type]
                     refusal = messages.Error.FromString(value)  # type: ignore[has-type]
