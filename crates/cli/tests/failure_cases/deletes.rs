@@ -2,9 +2,10 @@
 
 use std::cell::Cell;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use tidegate_check::rows::{Metric, generate_vector, get_score_tolerance, identify_attributes};
 use tidegate_check::transport::{Method, Reply};
+use tidegate_check::wait::{PROGRESS_TIMEOUT, wait_until};
 
 use crate::fixture::*;
 
@@ -58,8 +59,23 @@ async fn delete_survives_state_transfer_to_a_replica_that_missed_it() -> Result<
     fixture.cluster.nodes[follower].terminate().await?;
 
     let deleted = fixture.clients[leader].delete_rows(0..1000).await?;
-    churn_rows(&fixture.clients[leader]).await?;
-    churn_rows(&fixture.clients[leader]).await?;
+    // The others keep extra log for a member that they heard from recently.
+    let mut written_bytes = 0;
+    wait_until("the logs to be truncated past the delete", async || {
+        churn_rows(&fixture.clients[leader]).await?;
+        written_bytes += 3 * CHURN_ROW_COUNT * 4 * DIMENSION as u64;
+        for index in [leader, 3 - leader - follower] {
+            let log_bytes = fixture.clients[index]
+                .get_metric("tidegate_log_size_bytes")
+                .await?;
+            ensure!(
+                log_bytes < written_bytes as f64 / 2.0,
+                "{log_bytes} bytes of log remain"
+            );
+        }
+        Ok(())
+    })
+    .await?;
     fixture.recover().await?;
     let log = fixture.cluster.nodes[follower].read_log();
     assert!(
@@ -90,7 +106,7 @@ async fn deleted_rows_do_not_leak_while_a_replica_starts() -> Result<()> {
     )?;
     fixture.cluster.nodes[follower].restart()?;
 
-    let deadline = tokio::time::Instant::now() + tidegate_check::wait::PROGRESS_TIMEOUT;
+    let deadline = tokio::time::Instant::now() + PROGRESS_TIMEOUT;
     let (mut key, mut answer_count) = (0, 0);
     while answer_count < 200 {
         assert!(

@@ -180,6 +180,15 @@ impl Client {
         Ok(rows)
     }
 
+    /// Returns the value of the metric `name`, which has no labels.
+    pub async fn get_metric(&self, name: &str) -> Result<f64> {
+        let (_, metrics) = self.0.get_text("/metrics").await?;
+        let value = metrics
+            .lines()
+            .find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok());
+        value.with_context(|| format!("metric {name} is missing"))
+    }
+
     /// Rebuilds the index as `kind`, and waits until searches use it instead of an exact scan.
     pub async fn switch_index(&self, kind: &str) -> Result<()> {
         self.call_until_success(Method::POST, "/rebuild", json!({"index": kind}))

@@ -183,15 +183,9 @@ async fn check_restart_loads_saved_index(row_count: u64) -> Result<()> {
             fixture.clients[follower].read_locally("/search", build_search(key, 1), &backlog.token);
         assert_eq!(list_hit_keys(&response.await?), [key]);
     }
-    let (_, metrics) = fixture.clients[follower].0.get_text("/metrics").await?;
-    let inserted_row_count: f64 = metrics
-        .lines()
-        .find_map(|line| {
-            line.strip_prefix("tidegate_index_inserted_rows_total ")?
-                .parse()
-                .ok()
-        })
-        .context("the metric of inserted rows is missing")?;
+    let inserted_row_count = fixture.clients[follower]
+        .get_metric("tidegate_index_inserted_rows_total")
+        .await?;
     // The rows that were in the tail at shutdown may be inserted again.
     assert!(
         inserted_row_count < 10_000.0,
