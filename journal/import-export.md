@@ -45,3 +45,6 @@ Lines file, found:
 Comments, trailing commas, NaN, numbers as text and bare CR line ends are refused with the line
 number. A `.npy` metadata file is counted before any row is sent, because one missing line would give
 every later vector the wrong id.
+
+A seeded test mutates small files of each format, and requires valid rows or an error. 40,000
+mutations of each format caused no panic. It is not coverage-guided.

@@ -59,6 +59,11 @@ had 5% of the profile. Batches of 1 cost 2,047 ns a write, and batches of 512 co
 Those memory figures include about 24 bytes of the benchmark's own. The last two changes were not
 timed apart; the denser table saves 11 bytes a row at 3M by arithmetic.
 
+The whole process, at 3M × 64 after 140 to 150 s of 30,000 writes/s, went from 618 to 603 bytes a row
+(one run each, with other changes to the indexes in between), against a target of 600. With huge pages
+off in the allocator (`MIMALLOC_ALLOW_THP=0`) it took 574, but 1.89 instead of 1.52 cores in the same
+noisy run, so they stay on.
+
 ## Wrong guesses
 
 - With 1,000 collections a write cost 4 µs, and the loop over all tables looked guilty. Removing it

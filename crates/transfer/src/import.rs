@@ -200,8 +200,15 @@ pub fn run_import(args: ImportArgs) -> Result<()> {
                 .map_or(Ok(()), |(_, uploader)| uploader.finish())
                 .map(|()| invalid_row)
         })
-        .with_context(|| {
-            format!("stopped after reading {row_count} rows; repeating the import is safe")
+        .map_err(|error| {
+            let cause = error.downcast_ref::<tidegate_core::Error>();
+            let is_retryable = cause.is_some_and(|cause| cause.code.is_retryable());
+            let hint = if is_retryable {
+                "; repeating the import is safe"
+            } else {
+                ""
+            };
+            error.context(format!("stopped after reading {row_count} rows{hint}"))
         })?;
     if let Some(description) = invalid_row {
         bail!(
