@@ -121,8 +121,8 @@ impl FaultInjector {
 
     /// Occasionally asks for the addition of a removable replica that does not vote.
     pub fn restore_members(&self, nodes: &Nodes) {
-        if let Some(member) =
-            nodes.choose_replica().checked_rem(self.removable_count) && !nodes.is_voting_member(member)
+        if let Some(member) = nodes.choose_replica().checked_rem(self.removable_count)
+            && !nodes.is_voting_member(member)
             && rand::random_bool(0.1)
         {
             change_membership(nodes, member, true);
