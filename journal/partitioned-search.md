@@ -104,8 +104,8 @@ Such a query now scans about 3,600 lists.
 
 ## What is still missed
 
-At 64 dimensions a search takes 38 to 59 µs, depending on the memory traffic of other tenants, so it
-meets the budget of 40 only in the best runs.
+At 64 dimensions a search takes 50 to 61 µs in most runs and took 38 in the best, depending on the
+memory traffic of other tenants. So it misses the budget of 40.
 
 At 384 and 768 dimensions the index costs more than half of Faiss's fast scan; see docs/benchmarks.md.
 A search at 768 reads about 13,000 lines, of which 60% are row entries and 16% float32 vectors, so its
