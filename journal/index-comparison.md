@@ -36,6 +36,22 @@ At 768 dimensions the recall of hnswlib and Qdrant (degree 16, build width 100) 
 so the script gave up on them. A higher degree was not tried; it would raise their insert cost, which
 is already their largest.
 
+## Repeats with AVX-512, on a busy machine
+
+Other work shared the caches and memory, and the data had been used for tuning. Faiss's cost varied
+by 1.5× between runs, and its noisy timings also misled the choice of its rerank factor. These figures
+therefore do not replace the ones above.
+
+| Data | Commit | Partitioned, cores | Faiss, cores | Ratio of medians |
+|---|---|---|---|---|
+| MiniLM, 300,000 × 384 | 617de6e | 1.98 to 2.62 | 3.49 to 5.22 | 0.51 |
+| MiniLM, 300,000 × 384 | 906bce0 | 1.70 to 1.89 | 4.45 to 5.11 | 0.41 |
+| 3M × 64 | 906bce0 | 0.99 to 1.18 | 4.01 to 4.22, with 4,096 lists only | |
+| 1M × 768, two runs | 906bce0 | 2.28 to 2.92 | not finished | |
+
+Earlier runs of Faiss alone on this machine gave 3.1 to 3.5 cores on MiniLM and 2.6 to 2.7 at 64
+dimensions. Against those, the ratios would be about 0.55 and 0.4.
+
 ## Tuning Faiss
 
 Each row is the best `nprobe` and rerank factor for that structure, from runs made while the other

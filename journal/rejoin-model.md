@@ -66,7 +66,7 @@ The model has no timeouts, membership changes, state transfer or openraft. A sim
 
 The simulation has found no broken promise in 1,140 runs of 30 simulated seconds at commit 604cf77:
 500 with 3 replicas, 300 with 5, 40 with 12, and with membership changes 200 with 5 and 100 with 7.
-It found one wrong status: a replica that was removed
+Another 100 with membership changes passed at 617de6e. It found one wrong status: a replica that was removed
 while cut off went on reporting itself as a voter. To see whether it can fail, each safeguard was
 removed in turn (3 replicas, 30 simulated seconds):
 
