@@ -46,3 +46,14 @@ No run on unmodified code broke a promise. All findings were about recovery or p
 | `peer-delay` of 512 ms on the leader | No write committed for 90 s. The leader's lease kept lapsing, so it refused writes, while its heartbeats kept the followers from electing another. | Such a leader hands over after about 2 s. |
 
 The damage faults first chose a file uniformly, and mostly hit the many small deduplication files. They now choose the kind of file first.
+
+## Totals
+
+| Code | Runs | Operations | Faults | Violations | Runs that stalled |
+|---|---|---|---|---|---|
+| All versions during development | 47 | 7,759,955 | 2,842 | 0 | 6, from the defects above |
+| Of these, commit `2fa057b` | 7 | 1,571,333 | 656 | 0 | 0 |
+
+The runs had 1 to 12 replicas, 16 to 384 dimensions, and 4,000 to 120,000 rows in each collection. Recall@10 over 638,995 sampled searches was 0.999, and all 228,874 searches by a row's own vector found it. That says little about the indexes: this data is easy, and a small collection is scanned exactly until it is calibrated. The 12-replica runs missed no neighbor at all, so they probably exercised only the exact scan.
+
+On 2 cores, `faults_quick` took 103 s and `failure_cases` 50 s.
