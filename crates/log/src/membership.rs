@@ -23,6 +23,8 @@ use crate::transport::{Lane, MembershipChange, Peer, PeerError, Request, Request
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(24 * 60 * 60);
 /// A new member that answers no heartbeat for this long is given up.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(15);
+/// A member that the previous change added reports itself as a voter within this time.
+const LIVENESS_TIMEOUT: Duration = Duration::from_secs(5);
 /// A new member that is at most this many entries behind has caught up.
 const MAX_ENTRY_LAG: u64 = 100;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -67,15 +69,7 @@ pub(crate) async fn change_membership(
     let removed_learner = removed.filter(|replica| !voters.remove(replica) && added != removed);
     voters.extend(added);
 
-    let mut live: BTreeSet<_> = context.gossip.list_live_voters().into_iter().collect();
-    live.extend(added.into_iter().chain([context.get_replica()]));
-    let live_count = voters.intersection(&live).count();
-    if live_count * 2 <= voters.len() {
-        return Err(make_precondition_error(format!(
-            "the change would leave {} voters, of which {live_count} are up: not a quorum",
-            voters.len()
-        )));
-    }
+    wait_for_live_quorum(&context, &voters, added).await?;
     // The precondition fails if another change has been made since `membership` was read.
     let unchanged = [openraft::Precondition::LastMembershipLogId {
         last_membership_log_id: *membership.log_id(),
@@ -95,6 +89,35 @@ pub(crate) async fn change_membership(
     changed.map_err(make_interrupted_error)?;
     tracing::info!(?added, ?removed, "changed the membership");
     Ok(())
+}
+
+/// Fails unless a quorum of `voters` is up within [`LIVENESS_TIMEOUT`].
+async fn wait_for_live_quorum(
+    context: &Context,
+    voters: &BTreeSet<ReplicaId>,
+    added: Option<ReplicaId>,
+) -> Result<()> {
+    for _ in 0..LIVENESS_TIMEOUT.div_duration_f64(POLL_INTERVAL) as u32 {
+        if count_live_voters(context, voters, added) * 2 > voters.len() {
+            return Ok(());
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    Err(make_precondition_error(format!(
+        "the change would leave {} voters, of which {} are up: not a quorum",
+        voters.len(),
+        count_live_voters(context, voters, added)
+    )))
+}
+
+fn count_live_voters(
+    context: &Context,
+    voters: &BTreeSet<ReplicaId>,
+    added: Option<ReplicaId>,
+) -> usize {
+    let mut live: BTreeSet<_> = context.gossip.list_live_voters().into_iter().collect();
+    live.extend(added.into_iter().chain([context.get_replica()]));
+    voters.intersection(&live).count()
 }
 
 /// Makes the node at `url` receive the log, and returns its replica once it has caught up.
