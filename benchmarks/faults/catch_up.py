@@ -1,4 +1,4 @@
-"""A killed replica returns, on 4 cores, to a short or a long backlog while the others carry the load.
+"""A killed replica returns, on 4 cores, to a short or long backlog while the others are loaded.
 
 Targets: serving_s <= 5 with a short backlog and <= 60 with 20M writes, by log replay and by state
 transfer, while the search p99 stays <= 50 ms. `serving_s` runs from the start of the process until

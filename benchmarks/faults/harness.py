@@ -233,7 +233,7 @@ class Bench:
         self.wait_for_line("measurement started")
 
     def sample_until_finished(self, take_sample: Callable[[], float]) -> list[float]:
-        """Return the results of `take_sample()`, called four times a second during the measurement."""
+        """Return the results of `take_sample()`, called four times a second while measuring."""
         waiter = threading.Thread(target=self.wait_for_line, args=["measurement finished"])
         waiter.start()
         samples = []
