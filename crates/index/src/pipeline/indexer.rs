@@ -57,6 +57,9 @@ fn run_step(
     let start_time = Instant::now();
     engine.catch_up.set_ready(pipeline.is_ready());
     feed.free_retired_collections();
+    if engine.context.is_paused() && reclaimer.can_wait(pipeline) {
+        return Workload::Deferred;
+    }
     let available_timestamp = feed.get_available_timestamp();
     let collections = feed.collections.load_full();
     let Some(snapshot) = pipeline.subscription.pin_retained() else {

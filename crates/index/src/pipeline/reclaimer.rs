@@ -31,6 +31,13 @@ impl Reclaimer {
         }
     }
 
+    /// Returns whether the next round can be put off. A round makes a pass over every backlog, and
+    /// blocks the store meanwhile, so rounds must be rare while the backlogs are long.
+    pub fn can_wait(&self, pipeline: &Pipeline) -> bool {
+        self.collections.is_empty()
+            && pipeline.feed.get_expired_row_count() <= self.min_retained_rows
+    }
+
     /// Reclaims rows until `deadline`. `snapshot` holds every unreleased slot committed through
     /// `available`.
     pub fn reclaim(
