@@ -45,9 +45,11 @@ seconds of one compute thread (7.6 s at a load average of 116), because serde es
 
 - Closing an HTTP/1.1 socket with unread input resets it, so a client that is still uploading would
   see a write error in place of the 413. The unread body is discarded for up to 5 s after the reply.
-- Responses are limited one by one (256 MiB), not in total. `TCP_USER_TIMEOUT` frees those that a
-  client stops reading at the TCP level. A client that withholds HTTP/2 window but answers pings can
-  still hold the responses of its requests in flight.
+- Responses were first limited one by one (256 MiB), so a few small requests from a client that does
+  not read could exhaust memory. Those of 64 KiB or more now count against 1 GiB from when they are
+  built until they are written. Not counted: the one that each thread is building, and those that a
+  stalled stream has collected but not encoded. A client that withholds HTTP/2 window but answers
+  pings can hold the whole limit; `TCP_USER_TIMEOUT` frees only those stalled at the TCP level.
 - schemathesis found that `8227498.0` is an integer in JSON Schema but not to serde, that the
   generated query parameters had lost their maxima, and that the schema forbade an empty batch which
   the server accepts. Two of its default checks cannot hold: opaque tokens, vector dimensions and the

@@ -15,6 +15,7 @@ mod node;
 mod reads;
 mod replay;
 mod replica;
+mod response_memory;
 mod status;
 mod writes;
 
@@ -22,3 +23,4 @@ pub use config::NodeConfig;
 pub use counters::NodeMetrics;
 pub use dump::Dump;
 pub use node::Node;
+pub use response_memory::ResponseCharge;

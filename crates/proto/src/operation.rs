@@ -5,7 +5,7 @@ use crate::{ReadOptions, ReadReceipt, WriteOptions, WriteResponse, request, resp
 /// A request message.
 pub trait Operation: Clone + Send + Sync + 'static {
     /// The message that answers the request.
-    type Response: Send + 'static;
+    type Response: prost::Message + 'static;
 
     /// Wraps the request for a multiplexed stream.
     fn into_body(self) -> request::Body;

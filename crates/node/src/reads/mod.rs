@@ -6,6 +6,7 @@ mod search;
 
 use std::time::Duration;
 
+use prost::Message;
 use smallvec::SmallVec;
 use tidegate_core::limits::MAX_RESPONSE_BYTES;
 use tidegate_core::{Error, ErrorCode, Result, RowKey, SessionToken, Watermark};
@@ -14,8 +15,8 @@ use tidegate_index::{ReadTarget, ReadView};
 use tidegate_proto::{ReadOperation, ReadReceipt};
 
 pub(crate) use self::rows::copy_row;
-use crate::Node;
 use crate::gate::{Admission, Demand};
+use crate::{Node, ResponseCharge};
 
 const SHED_RETRY_AFTER_MS: std::ops::Range<u32> = 20..100;
 
@@ -75,7 +76,9 @@ impl Node {
             .await?
         {
             Admission::Local(view, watermark) => (view, watermark),
-            Admission::Forwarded(response) => return Ok(response),
+            Admission::Forwarded(response) => {
+                return ResponseCharge::admit(response.encoded_len()).map(|_| response);
+            }
         };
 
         let own_rows: SmallVec<[RowKey; 16]> = demand
@@ -84,7 +87,12 @@ impl Node {
             .flat_map(SessionToken::iter_own_rows)
             .collect();
         let is_expensive = request.is_expensive(&parsed, &view);
-        let execute = move || request.execute(&parsed, &view, &own_rows);
+        let execute = move || {
+            let response = request.execute(&parsed, &view, &own_rows)?;
+            // The charge covers the response until the caller polls for it, which a stalled stream may never do.
+            let charge = ResponseCharge::admit(response.encoded_len())?;
+            Ok::<_, Error>((response, charge))
+        };
         let Ok(result) = self
             .executor
             .run(is_expensive, demand.get_deadline().into_std(), execute)
@@ -102,7 +110,7 @@ impl Node {
 
         let token = self.issue_read_token(demand.token, watermark)?;
         match result {
-            Ok(mut response) => {
+            Ok((mut response, _charge)) => {
                 *R::get_receipt_mut(&mut response) = ReadReceipt {
                     watermark: watermark.to_u64(),
                     token,
@@ -110,6 +118,7 @@ impl Node {
                 };
                 Ok(response)
             }
+            Err(error) if error.code.is_retryable() => Err(error),
             // Such an error is an answer from the snapshot too, so the session must cover it.
             Err(error) => Err(Error {
                 token: Some(token),

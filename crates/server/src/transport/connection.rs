@@ -25,6 +25,7 @@ use tokio_util::task::TaskTracker;
 use super::executor::InlineExecutor;
 use super::linger::LingeringBody;
 use super::socket::MigratingSocket;
+use super::unsent::ChargedBody;
 use crate::router::{Router, is_grpc_request};
 use crate::service::Service;
 
@@ -137,7 +138,7 @@ impl Acceptor {
                 request.map(|body| Body::new(LingeringBody::new(body)))
             };
             let response = self.router.route(request, refusal.clone());
-            response.map(Ok::<_, Infallible>)
+            response.map(|response| Ok::<_, Infallible>(response.map(ChargedBody::new)))
         });
         let executor = InlineExecutor::default();
         let builder = create_builder(executor.clone());

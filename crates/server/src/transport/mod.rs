@@ -6,6 +6,7 @@ mod linger;
 mod pacer;
 mod pool;
 mod socket;
+mod unsent;
 
 pub(crate) use connection::Acceptor;
 pub(crate) use pool::{ThreadPool, ThreadPoolGuard};
