@@ -1,0 +1,53 @@
+# Journal
+
+One entry for each design decision: the problem, the options with their numbers, and what failed.
+Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
+
+## The system as a whole
+
+- [The baseline](baseline.md)
+- [Runs on separate machines](cluster-runs.md)
+
+## Log
+
+- [The replicated log](log.md)
+- [Commit timestamps and freshness](timestamps.md)
+- [The rejoin rule](rejoin.md)
+- [Checking the rejoin rule](rejoin-model.md)
+
+## Rows
+
+- [The row store](row-store.md)
+- [Checkpoints, and vectors on disk](checkpoints.md)
+- [Import, export, backup and restore](import-export.md)
+
+## Indexes
+
+- [The index pipeline: tail, watermarks and catch-up](index-pipeline.md)
+- [The graph index](graph.md)
+- [The partitioned index](partitioned-index.md)
+- [Searching the partitioned index](partitioned-search.md)
+- [Choosing the default index, and comparing it with other libraries](index-comparison.md)
+- [Recall calibration](recall-calibration.md)
+- [Filters](filters.md)
+
+## Serving
+
+- [The gate](gate.md)
+- [Lagging replicas: waiting, rerouting, or both](lag-handling.md)
+- [Overload: keeping the queue where it can be seen](overload.md)
+- [The CPU cost of a request](request-cost.md)
+- [Bounding what a request can cost](request-limits.md)
+- [Security defaults](security.md)
+
+## Clients
+
+- [Routing reads in the client](client-routing.md)
+- [Coalescing requests into frames](client-coalescing.md)
+- [The Python client](python-client.md)
+
+## Verification
+
+- [The load generator](load-generator.md)
+- [The history checker](history-checker.md)
+- [Fault testing](fault-testing.md)
