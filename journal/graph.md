@@ -76,7 +76,7 @@ was 0.940 against 0.950, a search at equal recall took 90 µs against 85, and a 
 
 ## Roofline, and what did not help
 
-This machine takes 200 to 315 ns for a dependent cache miss, and 14 ns a line with misses fully
+The test VM takes 200 to 315 ns for a dependent cache miss, and 14 ns a line with misses fully
 overlapped. A search of 3M rows computes 1,932 distances and reads two lines for each, the code and
 its scale: 54 µs. It measured 88 to 99. An insert measured 105 to 126.
 

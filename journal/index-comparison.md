@@ -49,7 +49,7 @@ therefore do not replace the ones above.
 | 3M × 64 | 906bce0 | 0.99 to 1.18 | 4.01 to 4.22, with 4,096 lists only | |
 | 1M × 768, two runs | 906bce0 | 2.28 to 2.92 | not finished | |
 
-Earlier runs of Faiss alone on this machine gave 3.1 to 3.5 cores on MiniLM and 2.6 to 2.7 at 64
+Earlier runs of Faiss alone on the shared VM gave 3.1 to 3.5 cores on MiniLM and 2.6 to 2.7 at 64
 dimensions. Against those, the ratios would be about 0.55 and 0.4.
 
 ## Tuning Faiss

@@ -53,7 +53,7 @@ on 3 replicas at 30,000 writes/s (log thread, mean of the replicas):
 | All three | 2.61–2.99 | 15.7–16.7 |
 
 Each alone is within the noise; together they save 17%. A follower then used 2.1–2.4 in the log thread
-and 1.3–1.4 in the writer, the leader 3.6–4.1 and 1.5–1.7. A later session of runs gave 2.9–3.2 and
+and 1.3–1.4 in the writer, the leader 3.6–4.1 and 1.5–1.7. A later series of runs gave 2.9–3.2 and
 1.6–1.7 for a follower. The profile is flat: 44% kernel, and no function of ours above 1%.
 
 Applying entries on the log's thread would save two more wake-ups. It was not built, because a small
