@@ -57,3 +57,27 @@ The damage faults first chose a file uniformly, and mostly hit the many small de
 The runs had 1 to 12 replicas, 16 to 384 dimensions, and 4,000 to 120,000 rows in each collection. Recall@10 over 638,995 sampled searches was 0.999, and all 228,874 searches by a row's own vector found it. That says little about the indexes: this data is easy, and a small collection is scanned exactly until it is calibrated. The 12-replica runs missed no neighbor at all, so they probably exercised only the exact scan.
 
 On 2 cores, `faults_quick` took 103 s and `failure_cases` 50 s.
+
+## Review of the state-transfer scenario
+
+Commit `dada5e3` replaced a fixed amount of writes with a wait for log truncation. By a reading of the code, the scenario is as strict about deletes as before. Its final assertions are unchanged, so it still fails unless the replica downloads a checkpoint, every node lacks the 1,000 deleted rows, and every node has the other 1,000. The old setup had become wrong, because peers keep extra log for 2 s after a member's last report.
+
+Two things are looser. The wait can end after one round of writes instead of two, and it retries a failed write for up to 90 s where the old setup failed at once. In return it checks that both peers truncate their logs.
+
+## Review of the security, limits and rejoin pages
+
+| Promises | Evidence |
+|---|---|
+| Key roles, TLS, origins and hosts | `every_documented_operation_requires_its_role`, `tls_carries_http_and_grpc_and_plain_text_is_refused`, `web_pages_of_other_origins_cannot_write`, `refuses_rebound_domains_unless_keys_are_required` |
+| Cluster secret, no stored secrets, no public address without a key | `only_nodes_with_the_cluster_secret_get_the_log`, `secured_cluster_forwards_reads_and_stores_no_secret`, `bad_settings_are_named` |
+| The secured example, key lists, minimum key length, content security policy | Tried once |
+| Dimension, `k`, ids, attributes, filter depth, body size, large requests in progress | The server's limit tests |
+| Components, names, batch and page sizes, `timeout_ms`, response size, the 30 s and 120 s timeouts | Tried once |
+| Waiting reads | `wait_queue_is_bounded_and_drains`, `a_full_queue_and_an_expired_timeout_shed_the_job` |
+| The rejoin rule | `Durability` under `stale-quorum`, `refuses_everything_until_all_voters_have_reported_twice`, the model checker |
+| Unaided recovery | `a_full_restart_recovers_unaided_even_with_a_minority_of_bad_disks`, `a_node_recovers_from_damage_to_its_log_or_the_loss_of_either_directory`, `state_transfer_comes_from_a_follower_resumes_and_keeps_deletes` |
+| Proceeding without a member | `proceeding_without_a_member_starts_an_epoch_that_refuses_lost_tokens`, `cluster_waits_for_a_missing_member_until_the_operator_proceeds` |
+
+Three statements were false at `e2a81e3`. A filter may have 1,024 conditions, not 20,000; the page is corrected. A request head of 100,000 bytes is accepted despite the limit of 64 KiB, and one of 125,000 gets status 431. A token of 513 bytes gets `INVALID_TOKEN`, not `INVALID_ARGUMENT` with the limit.
+
+The review neither tried nor identified a test for rolling key rotation, peer encryption on the wire, the limits of 50,000 connections, 1,024 streams, `Multiplex` requests in flight and 64 MiB of waiting writes, or the choice of a checkpoint source in the same zone.
