@@ -121,9 +121,9 @@ impl Iterator for Dump {
             {
                 size_bytes += ROW_OVERHEAD_BYTES
                     + row.id.len()
-                    + size_of_val(row.vector)
+                    + row.vector.get_size_bytes()
                     + row.attributes.len();
-                message.rows.push(copy_row(row));
+                message.rows.push(copy_row(row, true));
                 if size_bytes >= MESSAGE_BYTES {
                     self.next_slot = slot + 1;
                     return Some(message);

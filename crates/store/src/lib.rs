@@ -39,5 +39,5 @@ pub use deduplication::DEDUPLICATION_WINDOW;
 pub use error::StoreError;
 pub use snapshot::{Snapshot, TableView};
 pub use store::{Store, StoreOptions};
-pub use table::{Lifetime, Row};
+pub use table::{Lifetime, Row, StoredVector};
 pub use writer::StoreWriter;

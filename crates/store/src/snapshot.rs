@@ -220,7 +220,7 @@ impl<'a> TableView<'a> {
             [
                 row.id.as_bytes(),
                 row.attributes.as_bytes(),
-                bytemuck::cast_slice(row.vector),
+                bytemuck::cast_slice(row.vector.read()),
             ]
             .into_iter()
             .fold(u128::from(seed), |hash, field| {

@@ -214,7 +214,7 @@ fn prepare_update<'a>(
     )?;
     Ok(UpdatedRow {
         id: update.id,
-        vector: row.vector.to_vec(),
+        vector: row.vector.read().to_vec(),
         attributes,
     })
 }

@@ -119,7 +119,7 @@ fn fill_page<'a>(rows: impl Iterator<Item = (u64, Row<'a>)>, limit: usize) -> Sc
             page.next_cursor = Some(ScanCursor(key));
             break;
         }
-        page_bytes += row.id.len() + row.attributes.len() + size_of_val(row.vector);
+        page_bytes += row.id.len() + row.attributes.len() + row.vector.get_size_bytes();
         last_key = Some(key);
         page.rows.push(row);
     }

@@ -233,7 +233,7 @@ fn a_recreated_collection_shares_nothing_with_its_predecessor() {
     assert_eq!(search_numbers(&fixture.open_view(), &query), [5]);
     assert_eq!(search_numbers(&old_view, &query), [0]);
     assert_eq!(
-        old_view.get_row("0").unwrap().unwrap().vector,
+        old_view.get_row("0").unwrap().unwrap().vector.read(),
         rows[0].vector
     );
     wait_until("the old index file is removed", || {

@@ -19,15 +19,20 @@ fn build_row(
     include_vector: bool,
     size: &mut ResponseSize,
 ) -> Result<Row> {
-    let vector = if include_vector { row.vector } else { &[] };
-    size.add(row.id.len() + size_of_val(vector) + row.attributes.len())?;
-    Ok(copy_row(tidegate_store::Row { vector, ..row }))
+    let row = copy_row(row, include_vector);
+    size.add(row.id.len() + size_of_val(&row.vector[..]) + row.attributes.len())?;
+    Ok(row)
 }
 
-pub(crate) fn copy_row(row: tidegate_store::Row<'_>) -> Row {
+pub(crate) fn copy_row(row: tidegate_store::Row<'_>, include_vector: bool) -> Row {
+    let vector = if include_vector {
+        row.vector.read()
+    } else {
+        &[]
+    };
     Row {
         id: row.id.to_owned(),
-        vector: row.vector.to_vec(),
+        vector: vector.to_vec(),
         attributes: row.attributes.to_owned(),
         commit_timestamp: row.commit_timestamp.0,
     }

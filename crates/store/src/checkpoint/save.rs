@@ -204,7 +204,7 @@ fn collect_live_rows(
     slots: &mut BTreeMap<CollectionId, Vec<u32>>,
 ) -> Result<(), StoreError> {
     if segment.is_mapped && segment.estimate_live_bytes() > 0 {
-        // These vectors are copied from the file, so damage would get a valid checksum.
+        // This fails the checkpoint with the name of a damaged file before its vectors are copied.
         let path = segment.file.id.get_path(FileKind::Rows, directory);
         read_frames(&path, SEGMENT_FORMAT, segment.file.summary, true, |_, _| {
             Some(())

@@ -177,7 +177,7 @@ impl<'a> SegmentWriter<'a> {
         for (slot, row) in table.read_rows_with_vectors(slots.iter().copied()) {
             self.slots.push(slot);
             self.vectors
-                .extend_from_slice(bytemuck::cast_slice(row.vector));
+                .extend_from_slice(bytemuck::cast_slice(row.vector.read()));
             self.records.extend(row.commit_timestamp.0.to_le_bytes());
             self.records.extend((row.id.len() as u32).to_le_bytes());
             self.records

@@ -5,6 +5,7 @@
 
 mod id_index;
 mod slots;
+mod stored_vector;
 mod writer;
 
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use id_index::IdIndex;
 pub(crate) use id_index::Tag;
 pub(crate) use slots::{MappedFile, MappedVector, SlotLoader, Slots, has_external_vectors};
+pub use stored_vector::StoredVector;
 use tidegate_core::{RowKey, Timestamp};
 pub(crate) use writer::{PREFETCH_GROUP_SIZE, TableWriter, prefetch_rows};
 
@@ -23,8 +25,8 @@ use crate::pins::Pin;
 pub struct Row<'a> {
     /// The row id.
     pub id: &'a str,
-    /// The vector as it was written.
-    pub vector: &'a [f32],
+    /// The vector.
+    pub vector: StoredVector<'a>,
     /// A compact JSON object.
     pub attributes: &'a str,
     /// The timestamp of the write that created this version.

@@ -287,6 +287,38 @@ fn compaction_does_not_copy_a_damaged_vector() {
     );
 }
 
+#[test]
+fn vector_damaged_after_loading_is_never_returned() {
+    use std::os::unix::fs::FileExt;
+    use std::panic::{AssertUnwindSafe, catch_unwind};
+    let directory = tempfile::tempdir().unwrap();
+    let (writer, checkpoint) = create_saved_store(directory.path(), 100, DIMENSIONS[1]);
+    let path = checkpoint.files[0].path.clone();
+    drop((writer, checkpoint));
+    let (store, _writer) = open_store(directory.path());
+    let snapshot = store.pin_latest();
+    let table = snapshot.list_tables().next().unwrap();
+    let read_vectors = || -> Vec<_> {
+        let read_vector = |slot| {
+            let by_slot = catch_unwind(AssertUnwindSafe(|| {
+                table.get_vector(slot).unwrap().to_vec()
+            }));
+            let row = table.get_row(slot).unwrap();
+            let by_row = catch_unwind(|| row.vector.read().to_vec());
+            assert_eq!(by_slot.as_ref().ok(), by_row.as_ref().ok());
+            by_row.ok()
+        };
+        table.scan_slots().map(read_vector).collect()
+    };
+    let mut expected = read_vectors();
+    assert!(expected.iter().all(Option::is_some));
+
+    let file = fs::File::options().write(true).open(path).unwrap();
+    file.write_all_at(&[0x55], 100).unwrap();
+    expected[0] = None;
+    assert_eq!(read_vectors(), expected);
+}
+
 /// The files in `tests/fixtures/version-1` came from this function. They are never regenerated.
 fn apply_fixture_commands(writer: &mut StoreWriter) {
     let refused = add_request_id(&encode_delete("1"), create_request_id(START_MS, 0));

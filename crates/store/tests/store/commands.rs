@@ -154,7 +154,7 @@ fn update_keeps_exact_numbers_and_respects_the_size_limit() {
     let table = snapshot.find_table(COLLECTION).unwrap();
     let row = table.get_row(table.find_by_id("a").unwrap()).unwrap();
     assert_eq!(
-        (row.vector, row.attributes),
+        (row.vector.read(), row.attributes),
         (&[1.0; 2][..], r#"{"big":18446744073709551615,"value":1}"#)
     );
 }

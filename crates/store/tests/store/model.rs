@@ -265,7 +265,7 @@ fn check_snapshot(snapshot: &Snapshot, expected: &Tables) {
         let (mut rows, mut slots) = (BTreeMap::new(), BTreeMap::new());
         for (slot, row) in table.read_rows(table.scan_slots()) {
             let (vector, attributes) = (
-                row.vector.to_vec(),
+                row.vector.read().to_vec(),
                 serde_json::from_str(row.attributes).unwrap(),
             );
             rows.insert(

@@ -92,9 +92,14 @@ pub fn upsert_rows(
 pub fn find_value(snapshot: &Snapshot, id: &str) -> Option<u32> {
     let table = snapshot.find_table(COLLECTION)?;
     let row = table.get_row(table.find_by_id(id)?).unwrap();
-    let value = row.vector[0];
+    let value = row.vector.read()[0];
     assert_eq!(row.id, id);
-    assert!(row.vector.iter().all(|&component| component == value));
+    assert!(
+        row.vector
+            .read()
+            .iter()
+            .all(|&component| component == value)
+    );
     assert_eq!(row.attributes, format!(r#"{{"value":{value}}}"#));
     Some(value as u32)
 }

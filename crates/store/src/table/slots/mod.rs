@@ -35,7 +35,8 @@ use tidegate_core::Timestamp;
 use tidegate_core::command::Upsert;
 use tidegate_kernels::{SegmentedArray, prefetch, prefetch_address};
 
-use super::{Lifetime, Row};
+use super::stored_vector::compute_checksum;
+use super::{Lifetime, Row, StoredVector};
 use crate::pins::{Holder, Pin, PinRegistry, Protection};
 
 /// Vectors up to this dimension stay in memory, addressed by slot. Longer ones are read from
@@ -97,10 +98,17 @@ impl Version {
     }
 }
 
+#[derive(Zeroable)]
+struct ExternalVector {
+    address: AtomicPtr<f32>,
+    /// The kernel can read a mapped page again at any time, so every use verifies the vector.
+    checksum: AtomicU32,
+}
+
 enum Vectors {
     Inline(SegmentedArray<u8>),
     /// A vector is on the heap until a checkpoint has written it.
-    External(SegmentedArray<AtomicPtr<f32>>),
+    External(SegmentedArray<ExternalVector>),
 }
 
 struct SlotMemory {
@@ -168,9 +176,13 @@ impl SlotMemory {
             // SAFETY: no pin covers a vacant slot, and no other thread writes it.
             Vectors::Inline(vectors) => unsafe { vectors.write_row(slot as usize, vector) },
             Vectors::External(vectors) => {
-                let vector = mapped_vector
+                let address = mapped_vector
                     .unwrap_or_else(|| Allocation::new(vector.len()).fill([vector]).cast());
-                vectors.get_row(slot as usize)[0].store(vector, Ordering::Release);
+                let external = &vectors.get_row(slot as usize)[0];
+                external
+                    .checksum
+                    .store(compute_checksum(vector), Ordering::Relaxed);
+                external.address.store(address, Ordering::Release);
             }
         }
         version
@@ -181,14 +193,26 @@ impl SlotMemory {
             .store(Timestamp::MAX.0, Ordering::Release);
     }
 
+    /// # Safety
+    ///
+    /// `slot` must hold a version whose memory stays allocated and unchanged for `'a`.
     #[inline]
-    fn get_vector_address(&self, slot: u32) -> *const f32 {
-        match &self.vectors {
-            Vectors::Inline(vectors) => vectors.get_row_pointer(slot as usize).cast(),
-            Vectors::External(vectors) => vectors.get_row(slot as usize)[0]
-                .load(Ordering::Acquire)
-                .map_addr(|address| address & !MAPPED_FLAG),
-        }
+    unsafe fn get_vector<'a>(&self, slot: u32) -> StoredVector<'a> {
+        let (address, checksum): (*const f32, _) = match &self.vectors {
+            Vectors::Inline(vectors) => (vectors.get_row_pointer(slot as usize).cast(), None),
+            Vectors::External(vectors) => {
+                let external = &vectors.get_row(slot as usize)[0];
+                let address = external.address.load(Ordering::Acquire);
+                let is_mapped = address.addr() & MAPPED_FLAG != 0;
+                (
+                    address.map_addr(|address| address & !MAPPED_FLAG),
+                    is_mapped.then(|| external.checksum.load(Ordering::Relaxed)),
+                )
+            }
+        };
+        // SAFETY: guaranteed by the caller.
+        let components = unsafe { slice::from_raw_parts(address, self.dimension) };
+        StoredVector::new(components, checksum)
     }
 
     /// # Safety
@@ -200,7 +224,7 @@ impl SlotMemory {
         let ((id, attributes), vector) = unsafe {
             (
                 read_text(version.text.load(Ordering::Acquire)),
-                slice::from_raw_parts(self.get_vector_address(slot), self.dimension),
+                self.get_vector(slot),
             )
         };
         let commit_timestamp = Timestamp(version.commit_timestamp.load(Ordering::Relaxed));
@@ -236,8 +260,9 @@ impl SlotMemory {
         let mapped_vector = match &self.vectors {
             Vectors::Inline(_) => None,
             Vectors::External(vectors) => {
-                let vector =
-                    vectors.get_row(slot as usize)[0].swap(ptr::null_mut(), Ordering::AcqRel);
+                let vector = vectors.get_row(slot as usize)[0]
+                    .address
+                    .swap(ptr::null_mut(), Ordering::AcqRel);
                 // SAFETY: the slot was the only owner.
                 unsafe { self.take_heap_vector(vector) }
                     .is_none()
@@ -294,9 +319,7 @@ impl Slots {
     pub fn get_vector<'a>(&'a self, slot: u32, pin: &'a Pin) -> Option<&'a [f32]> {
         self.find_covered_version(slot, pin)?;
         // SAFETY: `pin` covers the version for `'a`.
-        Some(unsafe {
-            slice::from_raw_parts(self.memory.get_vector_address(slot), self.memory.dimension)
-        })
+        Some(unsafe { self.memory.get_vector(slot) }.read())
     }
 
     #[inline]
@@ -324,7 +347,9 @@ impl Slots {
                 prefetch_address(vectors.get_row_pointer(slot as usize), size_bytes)
             }
             Vectors::External(vectors) => {
-                let address = vectors.get_row(slot as usize)[0].load(Ordering::Relaxed);
+                let address = vectors.get_row(slot as usize)[0]
+                    .address
+                    .load(Ordering::Relaxed);
                 if address.addr() & MAPPED_FLAG != 0 {
                     read_ahead::request_pages(address.cast(), size_bytes);
                 }
@@ -492,7 +517,7 @@ impl SlotWriter {
         let (mut vectors, mut files, mut min_commit_timestamp) =
             (Vec::new(), Vec::new(), Timestamp::MAX);
         for (slot, MappedVector { file, offset }) in moves {
-            let address = &addresses.get_row(slot as usize)[0];
+            let address = &addresses.get_row(slot as usize)[0].address;
             let commit_timestamp = self.slots.get_lifetime(slot).commit_timestamp;
             if commit_timestamp > timestamp || address.load(Ordering::Relaxed).is_null() {
                 continue;
