@@ -1,2 +1,15 @@
 //! One replica on many machines. Log nodes order and store the rows; index nodes host shards of
 //! the vector index, as the shard map in the log assigns them.
+
+mod layout;
+mod map;
+mod placement;
+mod probing;
+
+pub use layout::{Layout, LayoutId, ShardKey};
+pub use map::{
+    CopyState, IndexNode, LayoutSummary, MAX_COPY_COUNT, MAX_SHARD_COUNT, PlacementPolicy,
+    ShardCopy, ShardMap, ShardSettings, TrainedCollection,
+};
+pub use placement::Placement;
+pub use probing::{Probe, ProbeQuery, Prober, ShardList};

@@ -1,0 +1,86 @@
+//! The function from rows to shards.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tidegate_core::{CollectionId, Error, Result};
+
+use crate::Placement;
+
+/// Identifies a layout: the timestamp of the rows from which it was planned. A counter would
+/// repeat after a forced recovery, and name two different layouts.
+pub type LayoutId = u64;
+
+/// One shard of one layout.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ShardKey {
+    /// The layout that defines the shard's rows.
+    pub layout: LayoutId,
+    /// Below the layout's shard count.
+    pub shard: u32,
+}
+
+/// Assigns every row to one shard. It never changes, and gives the same result on every CPU.
+///
+/// The encoding is part of the stored format.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Layout {
+    id: LayoutId,
+    shard_count: u32,
+    /// Other collections are placed by hash.
+    placements: BTreeMap<CollectionId, Placement>,
+}
+
+impl Layout {
+    /// Creates a layout that places every collection by hash.
+    pub fn new(id: LayoutId, shard_count: u32) -> Self {
+        assert!(shard_count > 0, "shard_count must be at least 1");
+        Self {
+            id,
+            shard_count,
+            placements: BTreeMap::new(),
+        }
+    }
+
+    /// Returns the key of the log's metadata entry that holds the layout `id`.
+    pub fn format_metadata_key(id: LayoutId) -> String {
+        format!("layout/{id}")
+    }
+
+    /// Returns the layout's id.
+    pub fn get_id(&self) -> LayoutId {
+        self.id
+    }
+
+    /// Returns the number of shards.
+    pub fn get_shard_count(&self) -> u32 {
+        self.shard_count
+    }
+
+    /// Returns the placement of `collection`.
+    pub fn get_placement(&self, collection: CollectionId) -> &Placement {
+        self.placements.get(&collection).unwrap_or(&Placement::Hash)
+    }
+
+    /// Returns the shard of a row. It calls `read_vector` only if the placement needs the vector.
+    pub fn assign_row<'a>(
+        &self,
+        collection: CollectionId,
+        id: &str,
+        read_vector: impl FnOnce() -> &'a [f32],
+    ) -> u32 {
+        self.get_placement(collection)
+            .assign_row(self.shard_count, id, read_vector)
+    }
+
+    /// Returns the stored representation.
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("every sequence in a layout has a known length")
+    }
+
+    /// Parses the stored representation.
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        postcard::from_bytes(bytes)
+            .map_err(|error| Error::invalid_argument(format!("layout is malformed: {error}")))
+    }
+}

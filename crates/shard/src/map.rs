@@ -1,0 +1,170 @@
+//! Which index nodes exist, and which shards each of them hosts.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tidegate_core::{CollectionId, Error, Result};
+
+use crate::{LayoutId, ShardKey};
+
+/// The most shards of a layout.
+pub const MAX_SHARD_COUNT: u32 = 1024;
+/// The most copies of a shard that an operator can require in each replica.
+pub const MAX_COPY_COUNT: u32 = 1024;
+
+/// How new layouts place rows. The variant order is part of the stored format.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum PlacementPolicy {
+    /// By neighborhood for each collection whose searches it makes cheaper.
+    #[default]
+    Auto,
+    /// By hash of the id.
+    Hash,
+    /// By neighborhood for each collection that has enough rows to train on.
+    Neighborhood,
+}
+
+/// What the operator has asked for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardSettings {
+    /// The number of shards. `None` follows the number of index nodes.
+    pub shard_count: Option<u32>,
+    /// The least copies of each shard in each replica; further nodes are spares. `None` uses every
+    /// node, with at least one copy.
+    pub copy_count: Option<u32>,
+    /// How new layouts place rows.
+    pub placement: PlacementPolicy,
+}
+
+/// A layout, and what it was planned for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LayoutSummary {
+    /// The layout's id.
+    pub id: LayoutId,
+    /// The number of shards.
+    pub shard_count: u32,
+    /// The policy under which it was planned.
+    pub placement: PlacementPolicy,
+    /// The value of [`ShardMap::rebalance_count`] when it was planned.
+    pub rebalance_count: u32,
+    /// The collections that had enough rows to train on.
+    pub trained_collections: BTreeMap<CollectionId, TrainedCollection>,
+}
+
+/// The outcome of training on one collection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TrainedCollection {
+    /// The rows that the collection had.
+    pub row_count: u64,
+    /// Whether it is placed by neighborhood.
+    pub is_neighborhood: bool,
+}
+
+/// The stage of a copy. The variant order is part of the stored format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum CopyState {
+    /// It has not reported ready since it was assigned or its node restarted.
+    Building,
+    /// It receives searches.
+    Serving,
+    /// It is about to be removed, and receives searches only as a last resort.
+    Draining,
+}
+
+/// A shard that a node must host, whatever its state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardCopy {
+    /// The shard.
+    pub key: ShardKey,
+    /// The stage of this copy.
+    pub state: CopyState,
+}
+
+/// A node that hosts shards.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IndexNode {
+    /// Unique in the cluster, and the same after a restart.
+    pub id: String,
+    /// The advertised URL.
+    pub url: String,
+    /// The failure domain.
+    pub zone: String,
+    /// The replica whose log node feeds it, while that one works.
+    pub replica: u32,
+    /// Whether its heartbeats have stopped. It is a hint for routing, a few seconds late.
+    pub is_down: bool,
+    /// Whether an operator has removed it. It keeps each copy until that is replaced.
+    pub is_leaving: bool,
+    /// The shards that it must host.
+    pub copies: Vec<ShardCopy>,
+}
+
+/// The assignment of shards to index nodes. Its encoding is part of the stored format.
+///
+/// Any complete layout gives a right answer, so an outdated map costs only a retry.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardMap {
+    /// What the operator has asked for.
+    pub settings: ShardSettings,
+    /// How many times an operator has asked for a new layout.
+    pub rebalance_count: u32,
+    /// The layout that searches use. Until there is one, log nodes keep their vector indexes and
+    /// answer searches themselves.
+    pub active: Option<LayoutSummary>,
+    /// The layout that is being built.
+    pub next: Option<LayoutSummary>,
+    /// The previous active layout, kept until every node has had time to see this map.
+    pub retired: Option<LayoutSummary>,
+    /// Ordered by id.
+    pub nodes: Vec<IndexNode>,
+}
+
+impl ShardMap {
+    /// The key of the log's metadata entry that holds the map.
+    pub const METADATA_KEY: &str = "shard-map";
+
+    /// Returns the layouts whose shards index nodes may host.
+    pub fn list_layouts(&self) -> impl Iterator<Item = &LayoutSummary> {
+        [&self.active, &self.next, &self.retired]
+            .into_iter()
+            .flatten()
+    }
+
+    /// Returns the node `id`.
+    pub fn find_node(&self, id: &str) -> Option<&IndexNode> {
+        Some(&self.nodes[self.search_node(id).ok()?])
+    }
+
+    /// Returns the position of the node `id` in `nodes`, or else where it belongs.
+    pub(crate) fn search_node(&self, id: &str) -> Result<usize, usize> {
+        self.nodes.binary_search_by(|node| node.id.as_str().cmp(id))
+    }
+
+    /// Returns the copies of each shard of `layout`, as positions in `nodes` with their states.
+    pub fn group_copies(&self, layout: &LayoutSummary) -> Vec<Vec<(usize, CopyState)>> {
+        let mut groups = vec![Vec::new(); layout.shard_count as usize];
+        for (node_index, node) in self.nodes.iter().enumerate() {
+            for copy in node
+                .copies
+                .iter()
+                .filter(|copy| copy.key.layout == layout.id)
+            {
+                groups[copy.key.shard as usize].push((node_index, copy.state));
+            }
+        }
+        groups
+    }
+
+    /// Returns the stored representation.
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("every sequence in a map has a known length")
+    }
+
+    /// Parses the stored representation.
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        postcard::from_bytes(bytes)
+            .map_err(|error| Error::invalid_argument(format!("shard map is malformed: {error}")))
+    }
+}
