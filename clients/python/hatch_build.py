@@ -12,8 +12,10 @@ PROTO_PATH = "../../crates/proto/proto/tidegate/v1/tidegate.proto"
 
 # Each replacement leaves the wire format unchanged. With `bytes`, NumPy and orjson buffers are
 # copied once instead of being converted element by element. The private package name avoids a
-# conflict with code that an application generates from the same file.
+# conflict with code that an application generates from the same file. The requests between
+# nodes, and the files that define them, are left out.
 REPLACEMENTS = {
+    r'\bimport "[^"]*";|// Internal:[^}]*': "",
     r"\brepeated float\b": "bytes",
     r"\bstring (attributes|filter|delete_filter)\b": r"bytes \1",
     r"\bpackage tidegate\.v1;": "package tidegate.python;",

@@ -5,9 +5,24 @@ use std::path::PathBuf;
 use tidegate_client::ConnectionOptions;
 use tidegate_log::{ClusterSecret, LogConfig, Member};
 
+/// What a node holds.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum NodeRole {
+    /// The log and the rows, and also the indexes unless the cluster is sharded.
+    #[default]
+    Log,
+    /// The shards that the shard map assigns to the node. It joins through `seed_urls`.
+    Index {
+        /// Unique in the cluster. The node's id is `i` followed by this number.
+        number: u32,
+    },
+}
+
 /// Settings of a [`Node`](crate::Node).
 #[derive(Clone, Debug)]
 pub struct NodeConfig {
+    /// What the node holds.
+    pub role: NodeRole,
     /// Holds the subdirectories `log`, `rows` and `indexes`.
     pub data_directory: PathBuf,
     /// This node's replica number, advertised URL and zone.
@@ -22,6 +37,8 @@ pub struct NodeConfig {
     pub log_retention_bytes: u64,
     /// The API key and certificate authority with which reads are forwarded to other members.
     pub forwarding: ConnectionOptions,
+    /// The API key for requests between the nodes of a sharded cluster, which need the admin role.
+    pub shard_api_key: Option<String>,
 }
 
 impl NodeConfig {

@@ -19,7 +19,7 @@ mod response_memory;
 mod status;
 mod writes;
 
-pub use config::NodeConfig;
+pub use config::{NodeConfig, NodeRole};
 pub use counters::NodeMetrics;
 pub use dump::Dump;
 pub use node::Node;

@@ -77,6 +77,7 @@ impl Node {
             Body::DeleteCollection(request) => self.execute_write(request).await,
             Body::RebuildIndex(request) => self.execute_write(request).await,
             Body::Status(_) => response::Body::Status(self.get_status()),
+            _ => response::Body::Error(Error::unavailable("the cluster is not sharded").into()),
         }
     }
 

@@ -98,6 +98,7 @@ impl Node {
             index_inserted_rows: engine_status.inserted_rows,
             recovery_cause: log_status.recovery_cause.as_ref().map(ToString::to_string),
             catch_up: describe_catch_up(&log_status, *self.replay.lock(), engine_status.catch_up),
+            ..StatusResponse::default()
         }
     }
 }

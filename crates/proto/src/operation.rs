@@ -88,6 +88,11 @@ macro_rules! implement_write_operation {
 }
 
 implement_operation!(StatusRequest as Status => StatusResponse as Status);
+implement_operation!(ShardSearchRequest as ShardSearch => PartialResult as PartialResult);
+implement_operation!(ScoreRowsRequest as ScoreRows => PartialResult as PartialResult);
+implement_operation!(HeartbeatRequest as Heartbeat => HeartbeatResponse as Heartbeat);
+implement_operation!(GetLayoutRequest as GetLayout => GetLayoutResponse as GetLayout);
+implement_operation!(ExchangeReportsRequest as ExchangeReports => ExchangeReportsResponse as ExchangeReports);
 implement_read_operation!(Search: SearchRequest => SearchResponse);
 implement_read_operation!(BatchSearch: BatchSearchRequest => BatchSearchResponse);
 implement_read_operation!(Count: CountRequest => CountResponse);

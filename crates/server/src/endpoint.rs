@@ -89,6 +89,11 @@ define_operations! {
     CreateCollection(CreateCollectionRequest) requires Write;
     DeleteCollection(DeleteCollectionRequest) requires Write;
     RebuildIndex(RebuildIndexRequest) requires Admin;
+    ShardSearch(ShardSearchRequest) requires Admin;
+    ScoreRows(ScoreRowsRequest) requires Admin;
+    Heartbeat(HeartbeatRequest) requires Admin;
+    GetLayout(GetLayoutRequest) requires Admin;
+    ExchangeReports(ExchangeReportsRequest) requires Admin;
 }
 
 #[cfg(test)]

@@ -10,7 +10,7 @@ use anyhow::{Context, bail, ensure};
 use clap::Args;
 use tidegate_client::ConnectionOptions;
 use tidegate_log::{LogConfig, Member, format_node_id};
-use tidegate_node::NodeConfig;
+use tidegate_node::{NodeConfig, NodeRole};
 use tidegate_server::{Server, ServerConfig};
 use tracing_subscriber::EnvFilter;
 
@@ -67,6 +67,8 @@ pub async fn run(args: ServeArgs) -> anyhow::Result<()> {
     let config = ServerConfig {
         tls: settings.get_tls_files()?,
         node: NodeConfig {
+            role: NodeRole::Log,
+            shard_api_key: None,
             data_directory,
             member: member.clone(),
             thread_count: thread_count.map_or(1, NonZeroUsize::get),

@@ -10,6 +10,7 @@ use tidegate_node::NodeConfig;
 use super::{ApiKeys, Secret};
 
 const FORWARDING_KEY_CONTEXT: &[u8] = b"tidegate forwarding key v1";
+const SHARD_KEY_CONTEXT: &[u8] = b"tidegate shard key v1";
 
 /// The secrets of a node.
 #[derive(Clone, Debug, Default)]
@@ -35,6 +36,7 @@ impl Credentials {
     ///
     /// The peer protocol can read and write everything, so a node with API keys never accepts
     /// unauthenticated peers. Members forward reads with a read key derived from the cluster secret.
+    /// The nodes of a sharded cluster also use a derived admin key; others never send it.
     pub(crate) fn apply_to(self, node: &mut NodeConfig) -> anyhow::Result<ApiKeys> {
         let mut api_keys = self.api_keys;
         let cluster_secret = match self.cluster_secret {
@@ -49,10 +51,13 @@ impl Credentials {
             }
         };
         let hmac_key = hmac::Key::new(hmac::HMAC_SHA256, cluster_secret.as_bytes());
-        let forwarding_key = encode_hex(hmac::sign(&hmac_key, FORWARDING_KEY_CONTEXT).as_ref());
+        let [forwarding_key, shard_key] = [FORWARDING_KEY_CONTEXT, SHARD_KEY_CONTEXT]
+            .map(|context| encode_hex(hmac::sign(&hmac_key, context).as_ref()));
         if !api_keys.is_empty() {
             api_keys.read.push(forwarding_key.parse()?);
+            api_keys.admin.push(shard_key.parse()?);
         }
+        node.shard_api_key = Some(shard_key);
         node.forwarding.api_key = Some(forwarding_key);
         node.cluster_secret = Some(ClusterSecret::new(cluster_secret)?);
         Ok(api_keys)

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 use tidegate_client::{Connection, ConnectionOptions, open_channel};
 use tidegate_log::{LogConfig, Member};
-use tidegate_node::NodeConfig;
+use tidegate_node::{NodeConfig, NodeRole};
 use tidegate_proto::tidegate_client::TidegateClient;
 use tidegate_server::{Server, ServerConfig};
 use tonic::transport::Channel;
@@ -95,6 +95,8 @@ pub fn create_config(listener: &TcpListener, directory: &TempDir) -> ServerConfi
     let url = format!("http://127.0.0.1:{}", listener.local_addr().unwrap().port());
     ServerConfig {
         node: NodeConfig {
+            role: NodeRole::Log,
+            shard_api_key: None,
             data_directory: directory.path().to_owned(),
             member: Member {
                 replica: 0,
