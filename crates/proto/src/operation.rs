@@ -19,6 +19,9 @@ pub trait Operation: Clone + Send + Sync + 'static {
 
 /// A request that passes through the gate.
 pub trait ReadOperation: Operation {
+    /// Whether the request uses a vector index, which in a sharded cluster is on the index nodes.
+    const IS_SEARCH: bool;
+
     /// Returns the read options, inserting the defaults if they are absent.
     fn get_options_mut(&mut self) -> &mut ReadOptions;
 
@@ -61,9 +64,14 @@ macro_rules! implement_operation {
 
 macro_rules! implement_read_operation {
     ($variant:ident: $request:ident => $response:ident) => {
+        implement_read_operation!($variant: $request => $response, is_search: false);
+    };
+    ($variant:ident: $request:ident => $response:ident, is_search: $is_search:literal) => {
         implement_operation!($request as $variant => $response as $variant);
 
         impl ReadOperation for crate::$request {
+            const IS_SEARCH: bool = $is_search;
+
             fn get_options_mut(&mut self) -> &mut ReadOptions {
                 self.options.get_or_insert_default()
             }
@@ -93,8 +101,8 @@ implement_operation!(ScoreRowsRequest as ScoreRows => PartialResult as PartialRe
 implement_operation!(HeartbeatRequest as Heartbeat => HeartbeatResponse as Heartbeat);
 implement_operation!(GetLayoutRequest as GetLayout => GetLayoutResponse as GetLayout);
 implement_operation!(ExchangeReportsRequest as ExchangeReports => ExchangeReportsResponse as ExchangeReports);
-implement_read_operation!(Search: SearchRequest => SearchResponse);
-implement_read_operation!(BatchSearch: BatchSearchRequest => BatchSearchResponse);
+implement_read_operation!(Search: SearchRequest => SearchResponse, is_search: true);
+implement_read_operation!(BatchSearch: BatchSearchRequest => BatchSearchResponse, is_search: true);
 implement_read_operation!(Count: CountRequest => CountResponse);
 implement_read_operation!(Scan: ScanRequest => ScanResponse);
 implement_read_operation!(Get: GetRequest => GetResponse);
