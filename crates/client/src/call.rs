@@ -5,7 +5,7 @@
 //! | Connection lost or refused | Another node | Another node | No |
 //! | No answer | Hedge on another node | Copy to a new leader | Reads only |
 //! | `NOT_READY` | Another node | | Yes |
-//! | `OVERLOADED` | Retry after the hint | Retry after the hint | Yes |
+//! | `OVERLOADED` | Another node, then after the hint | Retry after the hint | Yes |
 //! | `UNAVAILABLE`, `OUTCOME_UNKNOWN` | Another node | Retry after a backoff | Reads only |
 //!
 //! All copies of a write carry one `request_id`, so at most one applies. Once a copy may have
@@ -102,7 +102,7 @@ impl<'a, O: Operation> Call<'a, O> {
             let next_time = match event {
                 Some((_, Ok(response))) => {
                     if self.is_read() {
-                        (self.cluster.lock()).record_read_latency(now - self.started_at);
+                        (self.cluster.lock().hedge_delay).record_latency(now - self.started_at);
                     }
                     return Ok(response);
                 }
@@ -150,7 +150,7 @@ impl<'a, O: Operation> Call<'a, O> {
 
     fn get_check_delay(&self, cluster: &Cluster) -> Duration {
         if self.is_read() {
-            cluster.get_hedge_delay() * self.attempts.len().max(1) as u32
+            cluster.hedge_delay.get_delay() * self.attempts.len().max(1) as u32
         } else {
             FAILOVER_CHECK_INTERVAL
         }
@@ -181,11 +181,8 @@ impl<'a, O: Operation> Call<'a, O> {
                     cluster.statistics.requests += 1;
                 }
                 let node = self.select_node(&mut cluster, now);
-                (
-                    node,
-                    self.get_check_delay(&cluster),
-                    cluster.is_resuming(now),
-                )
+                let is_resuming = node.is_none() && cluster.is_resuming(now);
+                (node, self.get_check_delay(&cluster), is_resuming)
             };
             if let Some(node) = node {
                 self.send_to(node, self.request.clone());
@@ -268,7 +265,7 @@ impl<'a, O: Operation> Call<'a, O> {
         let is_first_failure = self.backoff == INITIAL_BACKOFF;
         let can_switch_node = !matches!(self.settings.route, Route::Only(_))
             && (self.is_read() || is_disconnected)
-            && code != ErrorCode::Overloaded;
+            && (code != ErrorCode::Overloaded || cluster.has_untried_node(&self.tried_nodes));
         let delay = if is_first_failure && can_switch_node {
             Duration::ZERO
         } else {

@@ -13,6 +13,7 @@ use tidegate_core::{Result, Timestamp};
 use tidegate_proto::MemberStatus;
 
 use crate::budget::RetryBudget;
+use crate::hedge::HedgeDelay;
 use crate::router::{Report, Router};
 use crate::{ClientOptions, ClientStatistics, Connection, NodeHealth, Route};
 
@@ -21,14 +22,9 @@ const ROUTER_UPDATE_INTERVAL: Duration = Duration::from_millis(1);
 /// pings remain a small fraction of the requests.
 const PING_INTERVALS: (Duration, Duration) = (Duration::from_millis(20), Duration::from_secs(1));
 const REQUESTS_PER_PING: u64 = 8;
-const MIN_HEDGE_DELAY: Duration = Duration::from_millis(25);
-/// A read is hedged when it has taken this multiple of the mean latency.
-const HEDGE_LATENCY_FACTOR: u32 = 4;
-/// Inverse weight of the newest sample in the mean latency.
-const LATENCY_SMOOTHING: u32 = 64;
 
-/// Time in which connections open and pings are answered after an idle period.
-const RESUMPTION_TIME: Duration = Duration::from_millis(50);
+/// The longest time in which connections open and pings are answered after an idle period.
+const MAX_RESUMPTION_TIME: Duration = Duration::from_millis(300);
 
 /// Determines which nodes suit a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,7 +63,7 @@ pub(crate) struct Cluster {
     router: Router,
     router_updated_at: Option<Instant>,
     rng: SmallRng,
-    mean_read_latency: Duration,
+    pub hedge_delay: HedgeDelay,
     pub budget: RetryBudget,
     pub statistics: ClientStatistics,
     pub next_discovery_time: Instant,
@@ -84,7 +80,7 @@ impl Cluster {
             router: Router::new(std::iter::empty(), now),
             router_updated_at: None,
             rng: SmallRng::from_rng(&mut rand::rng()),
-            mean_read_latency: Duration::ZERO,
+            hedge_delay: HedgeDelay::default(),
             budget: RetryBudget::new(now),
             statistics: ClientStatistics::default(),
             next_discovery_time: now,
@@ -233,6 +229,7 @@ impl Cluster {
                 is_ready: state.is_ready,
                 watermark: Timestamp(state.watermark),
                 reads_per_second: state.reads_per_second,
+                pending_reads: state.pending_reads,
                 queue_length: state.pending_reads.max(reads_in_flight),
                 leader: (state.leader_id.as_ref())
                     .and_then(|id| members.iter().position(|member| member.node_id == *id)),
@@ -295,9 +292,15 @@ impl Cluster {
         Some(Arc::clone(&self.members[index?].node))
     }
 
-    /// Returns whether the client was idle until recently, so that reports may still be arriving.
+    /// Returns whether the cluster has more members than `tried_nodes`.
+    pub fn has_untried_node(&self, tried_nodes: &[Arc<Node>]) -> bool {
+        self.members.len() > tried_nodes.len()
+    }
+
+    /// Returns whether the client was idle until recently, and most members have yet to report.
     pub fn is_resuming(&self, now: Instant) -> bool {
-        now - self.resumed_at < RESUMPTION_TIME
+        now - self.resumed_at < MAX_RESUMPTION_TIME
+            && 2 * self.router.count_reports_since(self.resumed_at) <= self.members.len()
     }
 
     /// Returns whether a write that is pending on `nodes` should also be sent elsewhere: either
@@ -311,16 +314,5 @@ impl Cluster {
             None => !(0..self.members.len())
                 .any(|index| is_pending(index) && self.router.is_reachable(index)),
         }
-    }
-
-    pub fn record_read_latency(&mut self, latency: Duration) {
-        self.mean_read_latency =
-            (self.mean_read_latency * (LATENCY_SMOOTHING - 1) + latency) / LATENCY_SMOOTHING;
-    }
-
-    /// Returns the time after which an unanswered read is also sent to another node. It grows
-    /// with the mean latency, so expensive queries and overload do not cause hedges.
-    pub fn get_hedge_delay(&self) -> Duration {
-        MIN_HEDGE_DELAY.max(self.mean_read_latency * HEDGE_LATENCY_FACTOR)
     }
 }

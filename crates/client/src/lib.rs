@@ -30,6 +30,7 @@ mod client;
 mod cluster;
 mod connection;
 mod endpoint;
+mod hedge;
 mod pacer;
 mod queue;
 mod router;

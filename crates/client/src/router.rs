@@ -21,8 +21,14 @@ const STALL_LIMIT: Duration = Duration::from_millis(20);
 const MAX_LAG_MS: i64 = 1000;
 /// A queue counts as longer than another if it exceeds twice its length by this many reads.
 const QUEUE_MARGIN: u32 = 64;
-/// Time constant of the decay of [`Node::recent_reads`].
-const RECENT_READS_DECAY: Duration = Duration::from_millis(200);
+/// Time constant of the decay of [`Node::recent_cost`].
+const RECENT_COST_DECAY: Duration = Duration::from_millis(200);
+/// Time constant of [`Node::mean_pending_reads`].
+const PENDING_READS_SMOOTHING: Duration = Duration::from_millis(100);
+/// A node with this many pending reads on average gets half the reads of a node with none.
+const HALF_SHARE_PENDING_READS: f64 = 16.0;
+/// What a write costs the node that receives it beyond what it costs every node, in reads.
+const WRITE_COST: f64 = 0.3;
 /// Reads leave the client's zone while its nodes exceed the mean load by this factor.
 const ZONE_LOAD_TOLERANCE: f64 = 1.05;
 /// Below this rate per node, balance is not worth cross-zone traffic.
@@ -39,7 +45,9 @@ pub(crate) struct Report {
     pub is_ready: bool,
     pub watermark: Timestamp,
     pub reads_per_second: u32,
-    /// Reads pending on the node or in flight from this client, whichever is larger.
+    /// Reads of all clients that wait on the node for a worker or for the watermark.
+    pub pending_reads: u32,
+    /// `pending_reads` or the reads in flight from this client, whichever is larger.
     pub queue_length: u32,
     /// Index of the node that this one believes to be the leader.
     pub leader: Option<usize>,
@@ -54,8 +62,10 @@ struct Node {
     lag_ms: i64,
     /// A watermark of another node that this one has yet to reach, and when it was first seen.
     target: Option<(Timestamp, Instant)>,
-    /// Exponentially decayed count of the reads that this client assigned.
-    recent_reads: f64,
+    /// Exponentially decayed cost of the requests that this client assigned. The router keeps it
+    /// equal on all nodes, so a node's share of the reads is inverse to its cost for one.
+    recent_cost: f64,
+    mean_pending_reads: f64,
 }
 
 impl Node {
@@ -72,6 +82,12 @@ impl Node {
             (self.lag_ms <= CURRENT_LAG_MS && !is_stalled)
                 || (self.lag_ms <= MAX_LAG_MS && report.watermark >= minimum)
         })
+    }
+
+    /// Adds a request that costs as much as `read_count` reads. Requests cost more on a node that
+    /// queues, which moves load from slow machines before they have to shed it.
+    fn add_cost(&mut self, read_count: f64) {
+        self.recent_cost += read_count * (1.0 + self.mean_pending_reads / HALF_SHARE_PENDING_READS);
     }
 
     fn has_longer_queue(&self, other: &Self) -> bool {
@@ -110,10 +126,14 @@ impl Router {
     pub fn update(&mut self, reports: impl Iterator<Item = Option<Report>>, now: Instant) {
         let elapsed = now - self.updated_at;
         self.updated_at = now;
-        let decay = (-elapsed.div_duration_f64(RECENT_READS_DECAY)).exp();
+        let [cost_decay, pending_decay] = [RECENT_COST_DECAY, PENDING_READS_SMOOTHING]
+            .map(|time_constant| (-elapsed.div_duration_f64(time_constant)).exp());
         for (node, report) in self.nodes.iter_mut().zip(reports) {
             node.report = report;
-            node.recent_reads *= decay;
+            node.recent_cost *= cost_decay;
+            let pending_reads = report.map_or(0.0, |report| report.pending_reads.into());
+            node.mean_pending_reads =
+                pending_reads + (node.mean_pending_reads - pending_reads) * pending_decay;
         }
 
         // Reports differ in age, so each watermark is extrapolated to now before the comparison.
@@ -186,8 +206,7 @@ impl Router {
         } else {
             self.select_among(&eligible, rng)
         };
-        let node = &mut self.nodes[selected];
-        node.recent_reads += 1.0;
+        self.nodes[selected].add_cost(1.0);
         Some(selected)
     }
 
@@ -217,7 +236,7 @@ impl Router {
         let (first_node, second_node) = (&self.nodes[first], &self.nodes[second]);
         let is_second_better = first_node.has_longer_queue(second_node)
             || (!second_node.has_longer_queue(first_node)
-                && second_node.recent_reads < first_node.recent_reads);
+                && second_node.recent_cost < first_node.recent_cost);
         if is_second_better { second } else { first }
     }
 
@@ -242,6 +261,12 @@ impl Router {
         self.nodes[index].is_eligible(minimum)
     }
 
+    /// Returns the number of nodes whose report arrived at `time` or later.
+    pub fn count_reports_since(&self, time: Instant) -> usize {
+        let reports = self.nodes.iter().filter_map(|node| node.report);
+        reports.filter(|report| report.received_at >= time).count()
+    }
+
     /// Returns whether the node is connected and has answered recently enough to get writes.
     pub fn is_reachable(&self, index: usize) -> bool {
         (self.nodes[index].report).is_some_and(|report| report.silence < WRITE_SILENCE_LIMIT)
@@ -254,13 +279,15 @@ impl Router {
 
     /// Returns the leader or, failing that, an allowed node that can forward a write.
     pub fn select_for_write(
-        &self,
+        &mut self,
         is_allowed: impl Fn(usize) -> bool,
         rng: &mut impl Rng,
     ) -> Option<usize> {
         let allowed = (0..self.nodes.len()).filter(|&index| is_allowed(index));
-        (self.get_leader().filter(|&index| is_allowed(index)))
-            .or_else(|| self.select_fallback(allowed, rng))
+        let selected = (self.get_leader().filter(|&index| is_allowed(index)))
+            .or_else(|| self.select_fallback(allowed, rng))?;
+        self.nodes[selected].add_cost(WRITE_COST);
+        Some(selected)
     }
 }
 
@@ -281,6 +308,7 @@ mod tests {
             is_ready: true,
             watermark: Timestamp::from_unix_millis(NOW_MS - lag_ms),
             reads_per_second: 0,
+            pending_reads: 0,
             queue_length: 0,
             leader: Some(0),
         }
@@ -293,7 +321,7 @@ mod tests {
     }
 
     fn count_reads(router: &mut Router, minimum: Timestamp, read_count: usize) -> Vec<usize> {
-        let mut rng = SmallRng::seed_from_u64(router.nodes[0].recent_reads.to_bits());
+        let mut rng = SmallRng::seed_from_u64(router.nodes[0].recent_cost.to_bits());
         let mut counts = vec![0; router.nodes.len()];
         for _ in 0..read_count {
             counts[router.select_for_read(minimum, |_| true, &mut rng).unwrap()] += 1;
@@ -314,6 +342,44 @@ mod tests {
         let counts = count_reads(&mut create_router(&reports, now), NEWEST, 7000);
         assert_eq!(counts[..5], [0; 5]);
         assert!(counts[5..].iter().all(|count| count.abs_diff(1000) < 10));
+    }
+
+    #[test]
+    fn leader_gets_fewer_reads_in_proportion_to_its_writes() {
+        let now = Instant::now();
+        let mut router = create_router(&[Some(create_report(now, 0)); 3], now);
+        for _ in 0..1000 {
+            router.select_for_write(|_| true, &mut SmallRng::seed_from_u64(1));
+        }
+        let counts = count_reads(&mut router, NEWEST, 3000);
+        let deviations = counts.iter().zip([800, 1100, 1100]);
+        assert!(
+            (deviations.map(|(count, expected)| count.abs_diff(expected))).max() < Some(5),
+            "{counts:?}"
+        );
+    }
+
+    /// Node 0 has half the capacity that an even share needs, and the others have room for its excess.
+    #[test]
+    fn slow_node_keeps_a_short_queue() {
+        const READS_PER_STEP: usize = 144;
+        let mut now = Instant::now();
+        let mut router = Router::new([false; 12].into_iter(), now);
+        let mut queues = [0_u32; 12];
+        for step in 0..3000 {
+            now += Duration::from_millis(1);
+            let reports = queues.map(|pending_reads| Report {
+                pending_reads,
+                ..create_report(now, 0)
+            });
+            router.update(reports.into_iter().map(Some), now);
+            let counts = count_reads(&mut router, NEWEST, READS_PER_STEP);
+            for (index, count) in counts.into_iter().enumerate() {
+                let capacity = if index == 0 { 6 } else { 15 };
+                queues[index] = (queues[index] + count as u32).saturating_sub(capacity);
+            }
+            assert!(step < 1000 || queues.iter().all(|&length| length < 60));
+        }
     }
 
     #[test]
@@ -355,7 +421,7 @@ mod tests {
         reports[1].leader = Some(2);
         assert_eq!(create_router(&reports.map(Some), now).get_leader(), Some(2));
         reports[2].silence = WRITE_SILENCE_LIMIT;
-        let router = create_router(&reports.map(Some), now);
+        let mut router = create_router(&reports.map(Some), now);
         let target = router.select_for_write(|_| true, &mut SmallRng::seed_from_u64(1));
         assert!(matches!(target, Some(0 | 1)));
     }
