@@ -218,16 +218,21 @@ impl Collection {
     }
 }
 
+/// Waits for the node, and for the index nodes that it reports as ready.
 async fn wait_for_watermark(connection: &Connection, timestamp: u64) -> Result<()> {
     let (mut watermark, mut advanced_at) = (0, Instant::now());
     loop {
         let response = tokio::time::timeout(STATUS_TIMEOUT, connection.call(StatusRequest {}));
         let status = response.await.context("no status")??;
-        if status.watermark >= timestamp && status.is_ready {
+        let index_nodes = status.index_nodes.iter().filter(|node| node.is_ready);
+        let lowest = index_nodes
+            .map(|node| node.watermark)
+            .fold(status.watermark, u64::min);
+        if lowest >= timestamp && status.is_ready {
             return Ok(());
         }
-        if status.watermark.min(timestamp) > watermark {
-            (watermark, advanced_at) = (status.watermark, Instant::now());
+        if lowest.min(timestamp) > watermark {
+            (watermark, advanced_at) = (lowest, Instant::now());
         }
         ensure!(
             advanced_at.elapsed() < STALL_TIMEOUT,

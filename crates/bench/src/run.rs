@@ -7,7 +7,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
-use tidegate_client::{Client, ClientOptions, ConnectionOptions};
+use tidegate_client::{Client, ClientOptions, ConnectionOptions, FleetPosition};
 use tidegate_core::SessionToken;
 use tokio::runtime::Runtime;
 use tokio::sync::mpsc;
@@ -110,6 +110,7 @@ fn run_against_cluster(args: &BenchArgs) -> Result<Option<Report>> {
         connection,
         zone: args.zone.clone(),
         discover_members: !args.no_discovery,
+        fleet_position: None,
     };
     let runtime = Runtime::new()?;
     let collection = Collection {
@@ -232,7 +233,11 @@ fn run_workload(
     let (worker_count, mut options) = (select_worker_count(args, part)?, options.clone());
     // Together the workers then send a node as many frames as one shared client would.
     options.connection.linger *= worker_count.min(MAX_LINGER_FACTOR) as u32;
-    for _ in 0..worker_count {
+    for worker_index in 0..worker_count as u32 {
+        options.fleet_position = Some(FleetPosition {
+            index: part.index * worker_count as u32 + worker_index,
+            count: part.count * worker_count as u32,
+        });
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
             .build()?;

@@ -29,8 +29,14 @@ impl Transport {
         let transport = match args.protocol {
             Protocol::Grpc => Self::Grpc(client.clone()),
             Protocol::Http => {
-                let members = client.list_members();
-                let urls: Vec<_> = members.iter().map(|(_, node)| node.get_url()).collect();
+                let (members, status) =
+                    (client.list_members(), client.get_status(&Route::Any).await?);
+                let index_nodes = (status.index_nodes.iter())
+                    .filter(|node| node.is_ready && options.discover_members);
+                let mut urls: Vec<_> = index_nodes.map(|node| node.url.as_str()).collect();
+                if urls.is_empty() {
+                    urls.extend(members.iter().map(|(_, node)| node.get_url()));
+                }
                 Self::Http(HttpBalancer::new(
                     &urls,
                     &args.collection,

@@ -1,6 +1,6 @@
 //! The cluster-wide client: member discovery, routing and retries, without session state.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use futures::future::select_ok;
@@ -15,7 +15,8 @@ use uuid::Uuid;
 
 use crate::call::{Call, CallSettings};
 use crate::cluster::{Cluster, RequestKind};
-use crate::{Connection, ConnectionOptions, Session};
+use crate::subset::RingArc;
+use crate::{Connection, ConnectionOptions, FleetPosition, Session};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(4);
 const DISCOVERY_RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -30,6 +31,8 @@ pub struct ClientOptions {
     pub zone: Option<String>,
     /// Whether to use every member of the cluster (the default) or only the given URLs.
     pub discover_members: bool,
+    /// Spreads the clients of a sharded cluster evenly over its index nodes, instead of at random.
+    pub fleet_position: Option<FleetPosition>,
 }
 
 impl Default for ClientOptions {
@@ -38,6 +41,7 @@ impl Default for ClientOptions {
             connection: ConnectionOptions::default(),
             zone: None,
             discover_members: true,
+            fleet_position: None,
         }
     }
 }
@@ -52,6 +56,16 @@ pub enum Route {
     Only(String),
     /// Not the node with this id, unless no other node is reachable.
     Avoid(String),
+}
+
+impl Route {
+    pub(crate) fn permits(&self, node_id: &str) -> bool {
+        match self {
+            Self::Any => true,
+            Self::Only(selected) => selected == node_id,
+            Self::Avoid(avoided) => avoided != node_id,
+        }
+    }
 }
 
 /// Counters since the client was created.
@@ -69,6 +83,16 @@ pub struct ClientStatistics {
 #[derive(Clone)]
 pub struct Client {
     cluster: Arc<Mutex<Cluster>>,
+    index_nodes: Arc<IndexNodes>,
+}
+
+/// The index nodes that receive this client's searches if the cluster is sharded.
+///
+/// They have a router of their own, because their watermarks always trail those of the log nodes.
+struct IndexNodes {
+    options: ClientOptions,
+    arc: RingArc,
+    subset: OnceLock<Mutex<Cluster>>,
 }
 
 impl Client {
@@ -85,8 +109,14 @@ impl Client {
         if urls.is_empty() {
             return Err(Error::invalid_argument("urls must not be empty"));
         }
-        let cluster = Cluster::new(&urls, options, Instant::now())?;
+        let cluster = Cluster::new(&urls, options.clone(), Instant::now())?;
+        let random_arc = RingArc::Random(rand::random());
         Ok(Self {
+            index_nodes: Arc::new(IndexNodes {
+                arc: options.fleet_position.map_or(random_arc, RingArc::Fleet),
+                options,
+                subset: OnceLock::new(),
+            }),
             cluster: Arc::new(Mutex::new(cluster)),
         })
     }
@@ -107,7 +137,7 @@ impl Client {
             .iter()
             .map(|node| Box::pin(fetch_status(&node.connection)));
         let (status, _) = select_ok(calls).await?;
-        client.set_members(&status.members);
+        client.apply_status(status)?;
         Ok(client)
     }
 
@@ -130,6 +160,27 @@ impl Client {
         }
     }
 
+    fn apply_status(&self, status: StatusResponse) -> Result<()> {
+        self.set_members(&status.members);
+        let index_nodes = &*self.index_nodes;
+        let selected = index_nodes.arc.select_nodes(status.index_nodes);
+        if index_nodes.options.discover_members && !selected.is_empty() {
+            let now = Instant::now();
+            let empty = Cluster::new(&[], index_nodes.options.clone(), now)?;
+            let subset = index_nodes.subset.get_or_init(|| Mutex::new(empty));
+            subset.lock().set_members(&selected, now);
+        }
+        Ok(())
+    }
+
+    /// Returns the index nodes if one of them can take a search on `route`, and otherwise the log
+    /// nodes, which coordinate searches too.
+    fn select_search_nodes(&self, route: &Route) -> &Mutex<Cluster> {
+        (self.index_nodes.subset.get())
+            .filter(|subset| subset.lock().has_reachable_node(route, Instant::now()))
+            .unwrap_or(&self.cluster)
+    }
+
     /// Replaces the set of nodes to which nothing is sent. A node that forwards blocks itself.
     pub fn set_blocked_nodes(&self, node_ids: Vec<String>) {
         let mut cluster = self.cluster.lock();
@@ -144,7 +195,14 @@ impl Client {
 
     /// Returns the numbers of requests, retries and hedges.
     pub fn get_statistics(&self) -> ClientStatistics {
-        self.cluster.lock().statistics
+        let mut total = self.cluster.lock().statistics;
+        if let Some(subset) = self.index_nodes.subset.get() {
+            let searches = subset.lock().statistics;
+            total.requests += searches.requests;
+            total.retries += searches.retries;
+            total.hedges += searches.hedges;
+        }
+        total
     }
 
     /// Returns the status of one node that `route` permits.
@@ -180,6 +238,11 @@ impl Client {
         } else {
             options.token.parse::<SessionToken>()?.get_timestamp()
         };
+        let cluster = if O::IS_SEARCH && !options.is_forwarded {
+            self.select_search_nodes(route)
+        } else {
+            &self.cluster
+        };
         let settings = CallSettings::<O> {
             route,
             kind: if options.is_forwarded {
@@ -190,7 +253,7 @@ impl Client {
             timeout_ms: options.timeout_ms.unwrap_or(DEFAULT_READ_TIMEOUT_MS),
             set_timeout_ms: |request, value| request.get_options_mut().timeout_ms = Some(value),
         };
-        Call::new(&self.cluster, request, settings).run().await
+        Call::new(cluster, request, settings).run().await
     }
 
     /// Sends a write, with a new `request_id` unless it has one. `timeout_ms` covers all attempts.
@@ -228,9 +291,8 @@ impl Client {
         let client = self.clone();
         tokio::spawn(async move {
             // After a failure the known members remain in use until the next interval.
-            if let Ok(status) = client.get_status(&Route::Any).await {
-                client.set_members(&status.members);
-            }
+            let status = client.get_status(&Route::Any).await;
+            status.and_then(|status| client.apply_status(status))
         });
     }
 }

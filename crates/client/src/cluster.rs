@@ -244,6 +244,14 @@ impl Cluster {
         Some(self.members[self.router.get_leader()?].node_id.clone())
     }
 
+    /// Returns whether a node that `route` names or does not avoid is reachable.
+    pub fn has_reachable_node(&mut self, route: &Route, now: Instant) -> bool {
+        self.update_router_if_old(now);
+        (self.members.iter().enumerate()).any(|(index, member)| {
+            route.permits(&member.node_id) && self.router.is_reachable(index)
+        })
+    }
+
     /// Selects a node that `route` permits and that is not in `excluded`.
     pub fn select_node(
         &mut self,
@@ -253,20 +261,11 @@ impl Cluster {
         now: Instant,
     ) -> Option<Arc<Node>> {
         self.update_router_if_old(now);
-        let is_any_other_reachable = |node_id: &str| {
-            (self.members.iter().enumerate())
-                .any(|(index, member)| member.node_id != node_id && self.router.is_reachable(index))
-        };
         let route = match route {
-            Route::Avoid(node_id) if !is_any_other_reachable(node_id) => &Route::Any,
+            Route::Avoid(_) if !self.has_reachable_node(route, now) => &Route::Any,
             route => route,
         };
         let is_allowed = |(index, member): (usize, &Member)| {
-            let is_on_route = match route {
-                Route::Any => true,
-                Route::Only(node_id) => member.node_id == *node_id,
-                Route::Avoid(node_id) => member.node_id != *node_id,
-            };
             let accepts_request = match kind {
                 RequestKind::ForwardedRead(minimum) => {
                     self.router.is_eligible(index, minimum)
@@ -275,7 +274,7 @@ impl Cluster {
                 }
                 RequestKind::Read(_) | RequestKind::Write => true,
             };
-            is_on_route
+            route.permits(&member.node_id)
                 && accepts_request
                 && !self.blocked_node_ids.contains(&member.node_id)
                 && !excluded.iter().any(|node| Arc::ptr_eq(node, &member.node))

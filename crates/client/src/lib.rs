@@ -35,10 +35,12 @@ mod pacer;
 mod queue;
 mod router;
 mod session;
+mod subset;
 
 pub use client::{Client, ClientOptions, ClientStatistics, Route};
 pub use connection::{Connection, NodeHealth, PendingResponse};
 pub use endpoint::{ConnectionOptions, CredentialArgs, open_channel};
 pub use session::{Session, TokenCell};
+pub use subset::FleetPosition;
 pub use tidegate_core::{Error, ErrorCode, Metric, Result};
 pub use tidegate_proto as proto;

@@ -233,3 +233,35 @@ async fn oversized_request_and_malformed_url_are_refused_locally() {
         .unwrap();
     assert!(error.message.contains("127.0.0.1:7420"), "{error}");
 }
+
+#[tokio::test]
+async fn only_searches_go_to_a_subset_of_the_index_nodes() {
+    let cluster = MockCluster::start_sharded(3, 30).await;
+    let client = cluster.connect().await;
+    let count_used_index_nodes = || {
+        let counts = cluster.count_received();
+        counts[3..].iter().filter(|&&count| count > 0).count()
+    };
+    for _ in 0..100_000 {
+        if count_used_index_nodes() < 12 {
+            search_for_node_id(&client, &Route::Any).await;
+        }
+    }
+    let before = cluster.count_received();
+    for _ in 0..200 {
+        search_for_node_id(&client, &Route::Any).await;
+    }
+    client
+        .write(create_write(LONG_TIMEOUT_MS), &Route::Any)
+        .await
+        .unwrap();
+    assert_eq!(count_used_index_nodes(), 12);
+    assert_eq!(
+        cluster.count_received()[..3],
+        [before[0] + 1, before[1], before[2]]
+    );
+    assert_eq!(
+        search_for_node_id(&client, &Route::Only("r1".into())).await,
+        "r1"
+    );
+}

@@ -8,8 +8,8 @@ use parking_lot::Mutex;
 use tidegate_client::{Client, ClientOptions};
 use tidegate_core::{ClusterIdentity, Error, SessionToken, Timestamp};
 use tidegate_proto::{
-    MemberStatus, NodeState, ReadReceipt, Request, RequestFrame, Response, ResponseFrame,
-    SearchResponse, StatusRequest, StatusResponse, WriteResponse, request, response,
+    IndexNodeStatus, MemberStatus, NodeState, ReadReceipt, Request, RequestFrame, Response,
+    ResponseFrame, SearchResponse, StatusRequest, StatusResponse, WriteResponse, request, response,
 };
 use tokio::net::TcpListener;
 use tokio_stream::wrappers::TcpListenerStream;
@@ -37,6 +37,8 @@ pub struct NodeScript {
 pub struct MockCluster {
     pub urls: Vec<String>,
     pub nodes: Vec<Mutex<NodeScript>>,
+    /// The nodes from this index on are listed as index nodes.
+    member_count: usize,
 }
 
 pub const WATERMARK: u64 = Timestamp::from_unix_millis(1_000_000).0;
@@ -48,6 +50,11 @@ pub fn create_token(timestamp: u64) -> String {
 impl MockCluster {
     /// Starts nodes r0, r1, ..., of which r0 is the leader.
     pub async fn start(node_count: usize) -> Arc<Self> {
+        Self::start_sharded(node_count, 0).await
+    }
+
+    pub async fn start_sharded(member_count: usize, index_node_count: usize) -> Arc<Self> {
+        let node_count = member_count + index_node_count;
         let mut listeners = Vec::new();
         for _ in 0..node_count {
             listeners.push(TcpListener::bind("127.0.0.1:0").await.unwrap());
@@ -69,6 +76,7 @@ impl MockCluster {
         let cluster = Arc::new(Self {
             urls: listeners.iter().map(get_url).collect(),
             nodes: (0..node_count).map(create_script).map(Mutex::new).collect(),
+            member_count,
         });
         for (index, listener) in listeners.into_iter().enumerate() {
             tokio::spawn(Arc::clone(&cluster).serve_node(index, listener));
@@ -150,15 +158,25 @@ impl MockCluster {
                 url: url.clone(),
                 ..MemberStatus::default()
             });
+        let index_nodes = (members.clone().skip(self.member_count)).map(|member| IndexNodeStatus {
+            node_id: member.node_id,
+            url: member.url,
+            is_ready: true,
+            ..IndexNodeStatus::default()
+        });
         StatusResponse {
-            members: members.collect(),
+            index_nodes: index_nodes.collect(),
+            members: members.take(self.member_count).collect(),
             ..StatusResponse::default()
         }
     }
 
-    /// Connects through the last node and waits until every node has reported its state.
+    /// Connects through the last member and waits until every node has reported its state.
     pub async fn connect(&self) -> Client {
-        let client = Client::connect(self.urls.last(), ClientOptions::default());
+        let client = Client::connect(
+            self.urls[..self.member_count].last(),
+            ClientOptions::default(),
+        );
         let client = client.await.unwrap();
         for (_, connection) in client.list_members() {
             connection.call(StatusRequest {}).await.unwrap();
