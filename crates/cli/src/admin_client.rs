@@ -73,12 +73,16 @@ impl AdminClient {
 
     /// Returns the node's status as `T`: [`NodeStatus`], or [`Value`] to keep unknown fields.
     pub async fn get_status_as<T: DeserializeOwned>(&self) -> anyhow::Result<T> {
-        let request = self.create_request(Method::GET, "/v1/status");
-        self.send(request.timeout(STATUS_TIMEOUT)).await
+        self.get("/v1/status").await
     }
 
     pub async fn get_status(&self) -> anyhow::Result<NodeStatus> {
         self.get_status_as().await
+    }
+
+    pub async fn get<T: DeserializeOwned>(&self, path: &str) -> anyhow::Result<T> {
+        let request = self.create_request(Method::GET, path);
+        self.send(request.timeout(STATUS_TIMEOUT)).await
     }
 
     /// Sends `body`, and waits as long as the node works on it.

@@ -10,7 +10,7 @@ use serde_json::json;
 use tidegate_client::proto::{OnLag, ReadOptions, SearchRequest, SearchResponse, Upsert};
 use tidegate_client::{Client, ClientOptions, Metric, Route, Session};
 
-use crate::cluster::{LocalCluster, NodeSpec};
+use crate::cluster::{LocalCluster, NodePlanner};
 use crate::process::StopSignals;
 
 const REPLICA_COUNT: usize = 3;
@@ -69,12 +69,17 @@ pub async fn run() -> anyhow::Result<()> {
     let directory = tempfile::Builder::new()
         .prefix("tidegate-demo-")
         .tempdir()?;
-    let nodes = NodeSpec::plan_nodes(directory.path(), "http", &find_free_ports()?, &[])?;
+    let planner = NodePlanner {
+        directory: directory.path(),
+        scheme: "http",
+        log_ports: &find_free_ports()?,
+    };
     let settings_variables: Vec<_> = env::vars_os()
         .map(|(name, _)| name)
         .filter(|name| name.as_encoded_bytes().starts_with(b"TIDEGATE_"))
         .collect();
-    let mut cluster = LocalCluster::spawn(nodes, &settings_variables)?;
+    let mut cluster = LocalCluster::default();
+    cluster.spawn_nodes(planner.plan_log_nodes(&[])?, &settings_variables)?;
     let result = tokio::select! {
         result = run_steps(&mut cluster) => result,
         () = tokio::time::sleep(DEMO_TIMEOUT) => Err(anyhow!("the demo exceeded {DEMO_TIMEOUT:?}")),

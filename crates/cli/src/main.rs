@@ -7,6 +7,7 @@ mod member;
 mod process;
 mod rebuild;
 mod serve;
+mod shards;
 mod status;
 
 use std::process::ExitCode;
@@ -36,6 +37,9 @@ enum Command {
     /// Add, remove or replace a replica
     #[command(subcommand)]
     Member(member::MemberCommand),
+    /// Show or change the shards and the index nodes
+    #[command(subcommand)]
+    Shards(shards::ShardsCommand),
     /// Show members, roles, watermarks, lag and catch-up progress
     Status(status::StatusArgs),
     /// Rebuild a collection's vector index online, or change its kind
@@ -61,6 +65,7 @@ fn main() -> ExitCode {
         Command::Serve(args) => run_async(serve::run(args)),
         Command::Cluster(command) => run_async(cluster::run(command)),
         Command::Member(command) => run_async(member::run(command)),
+        Command::Shards(command) => run_async(shards::run(command)),
         Command::Status(args) => run_async(status::run(args)),
         Command::Rebuild(args) => run_async(rebuild::run(args)),
         Command::Import(args) => tidegate_transfer::run_import(args).map(|()| ExitCode::SUCCESS),

@@ -108,7 +108,7 @@ pub async fn run(args: StatusArgs) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn create_table<const N: usize>(header: [&str; N]) -> Table {
+pub fn create_table<const N: usize>(header: [&str; N]) -> Table {
     let mut table = Table::new();
     table.load_style(presets::NOTHING).set_header(header);
     table.column_iter_mut().for_each(|column| {

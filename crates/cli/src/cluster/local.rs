@@ -1,108 +1,29 @@
 //! A cluster of child processes on this machine.
 
 use std::ffi::OsString;
-use std::fs::{self, File};
-use std::net::{Ipv4Addr, TcpListener};
-use std::path::{Path, PathBuf};
+use std::fs::File;
 use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
 
-use anyhow::{Context, anyhow};
+use anyhow::Context;
 use futures::future::{join_all, select_all};
 use rustix::process::{Pid, Signal, kill_process};
-use serde::Serialize;
 use tidegate_client::CredentialArgs;
-use tidegate_log::format_node_id;
 use tokio::process::{Child, Command};
 use tokio::time::Instant;
 
-use super::{POLL_INTERVAL, found_cluster};
+use super::{NodeSpec, POLL_INTERVAL, found_cluster};
 use crate::admin_client::{AdminClient, Unreachable};
+use crate::shards::wait_until_settled;
 
-const ZONES: [&str; 3] = ["a", "b", "c"];
 /// A node saves its indexes when it stops. After this time it is killed, which loses no write.
 const STOP_TIMEOUT: Duration = Duration::from_secs(8);
 /// How long a cluster whose majority is ready waits for the other nodes.
 const MINORITY_TIMEOUT: Duration = Duration::from_secs(15);
-const LOG_TAIL_LINE_COUNT: usize = 5;
-
-/// A node as `cluster.json` describes it.
-#[derive(Serialize)]
-pub struct NodeSpec {
-    pub id: String,
-    replica: u32,
-    zone: &'static str,
-    pub url: String,
-    pub pid: u32,
-    data_dir: PathBuf,
-    command: Vec<String>,
-    log_file: PathBuf,
-}
-
-impl NodeSpec {
-    /// Describes one node for each of `ports`. Each has seeds, so none founds a cluster itself.
-    pub fn plan_nodes(
-        directory: &Path,
-        scheme: &str,
-        ports: &[u16],
-        extra_arguments: &[OsString],
-    ) -> anyhow::Result<Vec<Self>> {
-        let executable = std::env::current_exe()?;
-        let get_url = |port: &u16| format!("{scheme}://127.0.0.1:{port}");
-        let seeds = ports.iter().map(get_url).collect::<Vec<_>>().join(",");
-        let plan_node = |(replica, port): (u32, &u16)| {
-            TcpListener::bind((Ipv4Addr::LOCALHOST, *port))
-                .with_context(|| format!("cannot listen on 127.0.0.1:{port}"))?;
-            let (id, url) = (format_node_id(replica), get_url(port));
-            let zone = ZONES[replica as usize % ZONES.len()];
-            let data_dir = directory.join(&id);
-            let flags: [(&str, OsString); 6] = [
-                ("--data-dir", data_dir.clone().into()),
-                ("--listen", format!("127.0.0.1:{port}").into()),
-                ("--advertise-url", url.clone().into()),
-                ("--replica", replica.to_string().into()),
-                ("--zone", zone.into()),
-                ("--seeds", seeds.clone().into()),
-            ];
-            let command = [executable.clone().into(), "serve".into()]
-                .into_iter()
-                .chain(
-                    flags
-                        .into_iter()
-                        .flat_map(|(flag, value)| [flag.into(), value]),
-                )
-                .chain(extra_arguments.iter().cloned())
-                .map(OsString::into_string)
-                .collect::<Result<_, _>>()
-                .map_err(|argument| anyhow!("path {argument:?} is not valid UTF-8"))?;
-            Ok(Self {
-                log_file: directory.join(format!("{id}.log")),
-                id,
-                replica,
-                zone,
-                url,
-                pid: 0,
-                data_dir,
-                command,
-            })
-        };
-        (0..).zip(ports).map(plan_node).collect()
-    }
-
-    /// Describes how the node ended, with the last lines of its log.
-    fn describe_exit(&self, status: ExitStatus) -> anyhow::Error {
-        let log = fs::read_to_string(&self.log_file).unwrap_or_default();
-        let lines: Vec<_> = log.lines().collect();
-        let tail = lines[lines.len().saturating_sub(LOG_TAIL_LINE_COUNT)..].join("\n");
-        anyhow!(
-            "{} stopped ({status}); {:?} ends with:\n{tail}",
-            self.id,
-            self.log_file
-        )
-    }
-}
+const SHARD_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The processes of a cluster. Dropping it kills them.
+#[derive(Default)]
 pub struct LocalCluster {
     pub nodes: Vec<NodeSpec>,
     children: Vec<Child>,
@@ -110,9 +31,12 @@ pub struct LocalCluster {
 
 impl LocalCluster {
     /// Starts `nodes`, without the environment variables `removed_variables`.
-    pub fn spawn(mut nodes: Vec<NodeSpec>, removed_variables: &[OsString]) -> anyhow::Result<Self> {
-        let mut children = Vec::new();
-        for node in &mut nodes {
+    pub fn spawn_nodes(
+        &mut self,
+        nodes: Vec<NodeSpec>,
+        removed_variables: &[OsString],
+    ) -> anyhow::Result<()> {
+        for mut node in nodes {
             let log = File::options()
                 .create(true)
                 .append(true)
@@ -131,9 +55,10 @@ impl LocalCluster {
                 .spawn()
                 .with_context(|| format!("cannot start {}", node.id))?;
             node.pid = child.id().context("a running child has a process id")?;
-            children.push(child);
+            self.nodes.push(node);
+            self.children.push(child);
         }
-        Ok(Self { nodes, children })
+        Ok(())
     }
 
     pub fn get_urls(&self) -> Vec<String> {
@@ -153,8 +78,36 @@ impl LocalCluster {
             }
             wait_until_ready(&urls, credentials).await
         };
+        self.fail_on_exit(start).await
+    }
+
+    /// Starts the index `nodes`, and waits until their shards serve. Fails if a node stops.
+    pub async fn start_index_nodes(
+        &mut self,
+        nodes: Vec<NodeSpec>,
+        credentials: &CredentialArgs,
+    ) -> anyhow::Result<()> {
+        let (client, node_count) = (
+            AdminClient::new(&self.nodes[0].url, credentials)?,
+            nodes.len(),
+        );
+        self.spawn_nodes(nodes, &[])?;
+        let wait = wait_until_settled(&client, node_count);
+        // Shards that take long to rebuild must not keep `cluster.json` from a restarted cluster.
+        let wait = async {
+            tokio::time::timeout(SHARD_TIMEOUT, wait)
+                .await
+                .unwrap_or(Ok(()))
+        };
+        self.fail_on_exit(wait).await
+    }
+
+    async fn fail_on_exit(
+        &mut self,
+        task: impl Future<Output = anyhow::Result<()>>,
+    ) -> anyhow::Result<()> {
         tokio::select! {
-            result = start => result,
+            result = task => result,
             exit = self.wait_for_exit() => {
                 let (node, status) = exit?;
                 Err(node.describe_exit(status))

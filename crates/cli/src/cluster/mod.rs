@@ -1,6 +1,7 @@
 //! `tidegate cluster`: starting, founding and recovering a cluster.
 
 mod local;
+mod plan;
 mod up;
 
 use std::time::Duration;
@@ -12,7 +13,8 @@ use serde_json::json;
 use tidegate_client::CredentialArgs;
 use tokio::time::Instant;
 
-pub use self::local::{LocalCluster, NodeSpec};
+pub use self::local::LocalCluster;
+pub use self::plan::{NodePlanner, NodeSpec};
 use crate::admin_client::{AdminClient, NodeArgs, Unreachable};
 use crate::member::normalize_node_id;
 

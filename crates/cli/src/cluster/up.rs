@@ -3,6 +3,7 @@
 use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::num::NonZeroUsize;
 use std::path::{self, Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -10,9 +11,11 @@ use clap::{Args, Parser};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use super::{LocalCluster, NodeSpec};
+use super::{LocalCluster, NodePlanner};
+use crate::admin_client::AdminClient;
 use crate::process::{StopSignals, lock_directory};
 use crate::serve::{SECRETS_HELP, Settings, SharedSettings};
+use crate::shards::set_shard_count;
 
 const CLUSTER_FILE_NAME: &str = "cluster.json";
 const LAYOUT_FILE_NAME: &str = "layout.json";
@@ -23,9 +26,12 @@ pub struct UpArgs {
     /// Number of replicas
     #[arg(long, default_value_t = 3, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=99))]
     replicas: u16,
-    /// Number of shards in each replica
-    #[arg(long, default_value_t = 1, value_name = "S", value_parser = clap::value_parser!(u16).range(1..=1))]
+    /// Number of shards. Above 1, each replica is a log node and S x C index nodes
+    #[arg(long, default_value_t = 1, value_name = "S", value_parser = clap::value_parser!(u16).range(1..=1024))]
     shards: u16,
+    /// Index nodes for each shard in each replica [default: 1, or none with one shard]
+    #[arg(long, value_name = "C", value_parser = clap::value_parser!(u16).range(1..=1024))]
+    copies: Option<u16>,
     /// Directory of the nodes' data and logs, and of cluster.json. An existing cluster restarts
     #[arg(long, value_name = "DIR")]
     data_dir: PathBuf,
@@ -51,6 +57,8 @@ struct ServeFlags {
 struct Layout {
     replicas: u16,
     shards: u16,
+    /// Absent if the cluster is not sharded.
+    copies: Option<u16>,
     base_port: u16,
     scheme: String,
 }
@@ -70,33 +78,56 @@ pub async fn run(args: UpArgs) -> anyhow::Result<()> {
     let layout = Layout {
         replicas: args.replicas,
         shards: args.shards,
+        copies: args.copies.or((args.shards > 1).then_some(1)),
         base_port: args.base_port,
         scheme: settings.get_scheme().to_owned(),
     };
-    let last_port = args.base_port.checked_add(args.replicas - 1);
-    let last_port = last_port.context("--base-port leaves too few ports below 65536")?;
-    let ports: Vec<_> = (args.base_port..=last_port).collect();
+    let index_nodes_per_replica = usize::from(args.shards) * layout.copies.map_or(0, usize::from);
+    let node_count = usize::from(args.replicas) * (1 + index_nodes_per_replica);
+    let ports: Vec<_> = (args.base_port..=u16::MAX).take(node_count).collect();
+    ensure!(
+        ports.len() == node_count,
+        "--base-port {} leaves too few ports below 65536 for {node_count} nodes",
+        args.base_port
+    );
+    let (log_ports, index_ports) = ports.split_at(args.replicas.into());
 
     let directory = path::absolute(&args.data_dir)?;
     let _lock = lock_directory(&directory).await?;
     let is_new = !check_existing_layout(&directory, &layout)?;
-    let nodes = NodeSpec::plan_nodes(&directory, &layout.scheme, &ports, &shared.to_arguments()?)?;
+    let planner = NodePlanner {
+        directory: &directory,
+        scheme: &layout.scheme,
+        log_ports,
+    };
+    let log_nodes = planner.plan_log_nodes(&shared.to_arguments()?)?;
+    // Together, the index nodes of a replica get as many threads as an unsharded replica.
+    let core_count = std::thread::available_parallelism()?.get();
+    let thread_count = NonZeroUsize::new(core_count.div_ceil(index_nodes_per_replica.max(1)));
+    shared.threads = settings.shared.threads.or(thread_count);
+    let index_nodes = planner.plan_index_nodes(index_ports, &shared.to_arguments()?)?;
     let cluster_file = directory.join(CLUSTER_FILE_NAME);
     if cluster_file.exists() {
         fs::remove_file(&cluster_file)?;
     }
 
     let mut signals = StopSignals::install()?;
-    let mut cluster = LocalCluster::spawn(nodes, &[])?;
+    let mut cluster = LocalCluster::default();
+    cluster.spawn_nodes(log_nodes, &[])?;
     let supervise = async {
         print_line(format!(
-            "starting {} nodes; logs are in {directory:?}",
-            ports.len()
+            "starting {node_count} nodes; logs are in {directory:?}"
         ));
-        cluster
-            .start(is_new, &settings.get_admin_credentials())
-            .await?;
+        let credentials = settings.get_admin_credentials();
+        cluster.start(is_new, &credentials).await?;
+        if is_new && layout.copies.is_some() {
+            let client = AdminClient::new(&cluster.nodes[0].url, &credentials)?;
+            set_shard_count(&client, layout.shards).await?;
+        }
         write_atomically(&directory.join(LAYOUT_FILE_NAME), &layout)?;
+        if layout.copies.is_some() {
+            cluster.start_index_nodes(index_nodes, &credentials).await?;
+        }
         write_atomically(&cluster_file, &json!({"nodes": cluster.nodes}))?;
         for node in &cluster.nodes {
             print_line(format!("{:<4} {}  pid {}", node.id, node.url, node.pid));
@@ -131,10 +162,11 @@ fn check_existing_layout(directory: &Path, layout: &Layout) -> anyhow::Result<bo
         .with_context(|| format!("cannot parse {path:?}"))?;
     ensure!(
         existing == *layout,
-        "{directory:?} holds a cluster with --replicas {} --shards {} --base-port {} and {}:// URLs; \
+        "{directory:?} holds a cluster with --replicas {} --shards {}{} --base-port {} and {}:// URLs; \
          use those settings or another --data-dir",
         existing.replicas,
         existing.shards,
+        (existing.copies).map_or(String::new(), |count| format!(" --copies {count}")),
         existing.base_port,
         existing.scheme
     );

@@ -64,10 +64,11 @@ pub async fn run(args: ServeArgs) -> anyhow::Result<()> {
         .shared
         .log_retention_mib
         .map(|size| u64::from(size) << 20);
+    let index_node = settings.member.index_node;
     let config = ServerConfig {
         tls: settings.get_tls_files()?,
         node: NodeConfig {
-            role: NodeRole::Log,
+            role: index_node.map_or(NodeRole::Log, |number| NodeRole::Index { number }),
             shard_api_key: None,
             data_directory,
             member: member.clone(),
@@ -89,7 +90,7 @@ pub async fn run(args: ServeArgs) -> anyhow::Result<()> {
         server = Server::start(listener, config) => server?,
         () = signals.receive() => return Ok(()),
     };
-    let node_id = format_node_id(member.replica);
+    let node_id = index_node.map_or(format_node_id(member.replica), format_index_node_id);
     tracing::info!(node_id, url = member.url, zone = member.zone, "listening");
     signals.receive().await;
     tracing::info!("shutting down");
@@ -97,6 +98,10 @@ pub async fn run(args: ServeArgs) -> anyhow::Result<()> {
         () = server.shutdown() => Ok(()),
         () = signals.receive() => bail!("a second signal interrupted the shutdown"),
     }
+}
+
+pub fn format_index_node_id(number: u32) -> String {
+    format!("i{number}")
 }
 
 fn bind_listener(settings: &Settings) -> anyhow::Result<TcpListener> {

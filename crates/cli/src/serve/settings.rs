@@ -38,6 +38,10 @@ pub struct MemberSettings {
     /// Number of this replica, unique in the cluster; the node's id is r<N> [default: 0]
     #[arg(long, env = "TIDEGATE_REPLICA", value_name = "N")]
     pub replica: Option<u32>,
+    /// Host shards as the index node i<N>, with N unique in the cluster. It joins through --seeds
+    /// and takes its changes from the log node of --replica
+    #[arg(long, env = "TIDEGATE_INDEX_NODE", value_name = "N")]
+    pub index_node: Option<u32>,
     /// Failure domain of this node [default: a]
     #[arg(long, env = "TIDEGATE_ZONE")]
     pub zone: Option<String>,
@@ -130,6 +134,10 @@ impl Settings {
         if settings.shared.require_api_key && settings.credentials.api_keys.is_empty() {
             bail!("--require-api-key is set, but there is no API key: set TIDEGATE_ADMIN_KEY");
         }
+        let member = &settings.member;
+        if member.index_node.is_some() && member.seeds.as_ref().is_none_or(Vec::is_empty) {
+            bail!("--index-node needs --seeds, with the URL of at least one log node");
+        }
         Ok(settings)
     }
 
@@ -170,6 +178,7 @@ impl MemberSettings {
             listen: self.listen.or(fallback.listen),
             advertise_url: self.advertise_url.or(fallback.advertise_url),
             replica: self.replica.or(fallback.replica),
+            index_node: self.index_node.or(fallback.index_node),
             zone: self.zone.or(fallback.zone),
             seeds: self.seeds.or(fallback.seeds),
         }
@@ -349,6 +358,7 @@ mod tests {
             ("threads = 0", "threads: "),
             ("enable_fault_injection = true", "unknown setting"),
             ("require_api_key = true", "no API key"),
+            ("index_node = 3", "--index-node needs --seeds"),
         ] {
             let message = load_file(text, Default::default()).err().unwrap();
             assert!(message.contains(expected), "{message}");

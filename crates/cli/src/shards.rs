@@ -1,0 +1,210 @@
+//! `tidegate shards`: the shard map and the index nodes.
+
+use std::io::{self, Write};
+use std::time::Duration;
+
+use anyhow::ensure;
+use clap::{Args, Subcommand};
+use reqwest::Method;
+use serde::Deserialize;
+use serde_json::{Map, Value, json};
+
+use crate::admin_client::{AdminClient, NodeArgs, Unreachable};
+use crate::status::create_table;
+
+const SHARDS_PATH: &str = "/v1/cluster/shards";
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Subcommand)]
+pub enum ShardsCommand {
+    /// Show the rows, load and copies of each shard
+    Status {
+        /// Print the /v1/cluster/shards response
+        #[arg(long)]
+        json: bool,
+        #[command(flatten)]
+        node: NodeArgs,
+    },
+    /// Change the number of shards or copies, or the placement, while searches continue
+    Set {
+        #[command(flatten)]
+        settings: SettingsArgs,
+        #[command(flatten)]
+        change: ChangeArgs,
+    },
+    /// Divide the rows among the shards again, by their present distribution
+    Rebalance(ChangeArgs),
+    /// Move the shards of an index node to others, and then forget the node
+    RemoveNode {
+        /// Id of the index node, such as i4
+        node_id: String,
+        #[command(flatten)]
+        change: ChangeArgs,
+    },
+}
+
+#[derive(Args)]
+#[group(required = true)]
+pub struct SettingsArgs {
+    /// Number of shards, or auto to follow the number of index nodes
+    #[arg(long, value_name = "N|auto", value_parser = parse_count)]
+    shards: Option<Value>,
+    /// Least copies of each shard in each replica, or auto to use every index node
+    #[arg(long, value_name = "N|auto", value_parser = parse_count)]
+    copies: Option<Value>,
+    /// How rows are assigned to shards
+    #[arg(long, value_parser = ["auto", "hash", "neighborhood"])]
+    placement: Option<String>,
+}
+
+#[derive(Args)]
+pub struct ChangeArgs {
+    /// Return only when the change is complete
+    #[arg(long)]
+    wait: bool,
+    #[command(flatten)]
+    node: NodeArgs,
+}
+
+#[derive(Deserialize)]
+struct ShardsStatus {
+    is_settled: bool,
+    activity: Option<String>,
+    active: Option<LayoutStatus>,
+    next: Option<LayoutStatus>,
+    nodes: Vec<IndexNodeStatus>,
+}
+
+#[derive(Deserialize)]
+struct LayoutStatus {
+    shard_count: u32,
+    neighborhood_collections: Vec<String>,
+    shards: Vec<ShardStatus>,
+}
+
+#[derive(Deserialize)]
+struct ShardStatus {
+    shard: u32,
+    row_count: u64,
+    searches_per_second: f64,
+    serving_copies: u32,
+    building_copies: u32,
+}
+
+#[derive(Deserialize)]
+struct IndexNodeStatus {
+    node_id: String,
+    is_ready: bool,
+}
+
+fn parse_count(text: &str) -> Result<Value, String> {
+    match text.parse::<u32>() {
+        Ok(count) => Ok(count.into()),
+        Err(_) if text == "auto" => Ok(Value::Null),
+        Err(_) => Err("expected a number or auto".to_owned()),
+    }
+}
+
+pub async fn run(command: ShardsCommand) -> anyhow::Result<()> {
+    let (change, method, path, body) = match command {
+        ShardsCommand::Status { json, node } => {
+            return print_status(&node.create_client()?, json).await;
+        }
+        ShardsCommand::Set { settings, change } => {
+            let fields = [
+                ("shards", settings.shards),
+                ("copies", settings.copies),
+                ("placement", settings.placement.map(Value::from)),
+            ];
+            let fields = fields.map(|(name, value)| Some((name.to_owned(), value?)));
+            let body = Map::from_iter(fields.into_iter().flatten()).into();
+            (change, Method::PUT, SHARDS_PATH.to_owned(), body)
+        }
+        ShardsCommand::Rebalance(change) => {
+            let path = format!("{SHARDS_PATH}/rebalance");
+            (change, Method::POST, path, json!({}))
+        }
+        ShardsCommand::RemoveNode { node_id, change } => {
+            let path = format!("/v1/cluster/index-nodes/{node_id}");
+            (change, Method::DELETE, path, json!({}))
+        }
+    };
+    let client = change.node.create_client()?;
+    client.call(method, &path, body).await?;
+    if change.wait {
+        wait_until_settled(&client, 0).await?;
+        println!("the change is complete");
+    } else {
+        println!("the change has started; `tidegate shards status` shows the progress");
+    }
+    Ok(())
+}
+
+pub async fn set_shard_count(client: &AdminClient, shard_count: u16) -> anyhow::Result<()> {
+    let body = json!({"shards": shard_count});
+    client.call(Method::PUT, SHARDS_PATH, body).await.map(drop)
+}
+
+/// Waits until no change of the shard map is in progress and `node_count` index nodes are ready.
+pub async fn wait_until_settled(client: &AdminClient, node_count: usize) -> anyhow::Result<()> {
+    loop {
+        match client.get::<ShardsStatus>(SHARDS_PATH).await {
+            Ok(status) => {
+                let ready_count = status.nodes.iter().filter(|node| node.is_ready).count();
+                if status.is_settled && ready_count >= node_count {
+                    return Ok(());
+                }
+            }
+            Err(error) => ensure!(error.is::<Unreachable>(), error),
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+async fn print_status(client: &AdminClient, is_json: bool) -> anyhow::Result<()> {
+    let mut output = io::stdout();
+    if is_json {
+        return Ok(writeln!(
+            output,
+            "{:#}",
+            client.get::<Value>(SHARDS_PATH).await?
+        )?);
+    }
+    let status: ShardsStatus = client.get(SHARDS_PATH).await?;
+    let (ready, unready): (Vec<_>, Vec<_>) = status.nodes.iter().partition(|node| node.is_ready);
+    writeln!(
+        output,
+        "{} of {} index nodes are ready; {}",
+        ready.len(),
+        status.nodes.len(),
+        status
+            .activity
+            .as_deref()
+            .unwrap_or("no change is in progress")
+    )?;
+    if !unready.is_empty() {
+        let node_ids = Vec::from_iter(unready.iter().map(|node| node.node_id.as_str()));
+        writeln!(output, "not ready: {}", node_ids.join(", "))?;
+    }
+    for (name, layout) in [("active", status.active), ("next", status.next)] {
+        let Some(layout) = layout else { continue };
+        let mut table = create_table(["SHARD", "ROWS", "SEARCHES/S", "SERVING", "BUILDING"]);
+        for shard in &layout.shards {
+            table.add_row([
+                shard.shard.to_string(),
+                shard.row_count.to_string(),
+                format!("{:.0}", shard.searches_per_second),
+                shard.serving_copies.to_string(),
+                shard.building_copies.to_string(),
+            ]);
+        }
+        writeln!(
+            output,
+            "\n{name} layout: {} shards; placed by neighborhood: {:?}\n{}",
+            layout.shard_count,
+            layout.neighborhood_collections,
+            table.trim_fmt()
+        )?;
+    }
+    Ok(())
+}
