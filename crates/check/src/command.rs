@@ -40,6 +40,13 @@ struct FaultsArgs {
     /// Number of replicas
     #[arg(long, default_value_t = 5, value_parser = value_parser!(u8).range(1..=24))]
     replicas: u8,
+    /// Number of shards; with it, each replica is a log node and S x C index nodes
+    #[arg(long, value_name = "S", value_parser = value_parser!(u16).range(1..=1024))]
+    shards: Option<u16>,
+    /// Index nodes for each shard in each replica
+    #[arg(long, value_name = "C", default_value_t = 1, requires = "shards",
+          value_parser = value_parser!(u16).range(1..=1024))]
+    copies: u16,
     /// Minimum seconds of faults; every selected fault is injected at least once
     #[arg(long, default_value_t = 60)]
     duration: u64,
@@ -126,8 +133,13 @@ async fn run_local_faults(mut args: FaultsArgs) -> Result<Outcome> {
             .retain(|&fault| fault != Fault::PowerLoss || cfg!(target_os = "linux"));
         args.faults
             .retain(|fault| args.replicas >= 3 || !fault.loses_data());
+        args.faults
+            .retain(|fault| args.shards.is_some() || !fault.changes_shard_map());
     }
     let mut cluster = ClusterOptions::new(std::env::current_exe()?, args.replicas.into());
+    if let Some(shard_count) = args.shards {
+        cluster = cluster.with_shards(shard_count.into(), args.copies.into());
+    }
     if !args.default_log_retention {
         cluster = cluster.with_small_log();
     }

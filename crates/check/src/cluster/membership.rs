@@ -14,21 +14,31 @@ impl LocalCluster {
     pub fn start_spare_node(&self, index: usize) -> Result<Node> {
         let replicas = self.nodes.iter().map(|node| node.description.replica);
         let replica = replicas.max().unwrap_or(0) + 1;
-        let seed_urls = Vec::from_iter(self.nodes.iter().map(|node| node.endpoint.get_url()));
-        let mut ports = self
-            .ports
-            .clone()
-            .cycle()
-            .skip(replica as usize)
-            .take(self.ports.len());
-        let port = ports
-            .find(|port| {
-                seed_urls
-                    .iter()
-                    .all(|url| !url.ends_with(&format!(":{port}")))
-            })
-            .context("the cluster's ports are all in use")?;
-        self.nodes[index].start_successor(replica, port, &seed_urls)
+        let port = self.find_spare_port(replica)?;
+        self.nodes[index].start_successor(replica, port, &self.list_seed_urls())
+    }
+
+    pub(super) fn list_seed_urls(&self) -> Vec<&str> {
+        let log_nodes = self.nodes[..self.replica_count].iter();
+        log_nodes.map(|node| node.endpoint.get_url()).collect()
+    }
+
+    /// Returns an unused port. Rising values of `offset` delay the reuse of a removed node's port.
+    pub(super) fn find_spare_port(&self, offset: u32) -> Result<u16> {
+        let is_unused = |port: &u16| {
+            let suffix = format!(":{port}");
+            (self.nodes.iter()).all(|node| !node.description.url.ends_with(&suffix))
+        };
+        let ports = self.ports.clone().cycle().skip(offset as usize);
+        (ports.take(self.ports.len()).find(is_unused)).context("the cluster's ports are all in use")
+    }
+
+    /// Puts `node` at `index`, and gives the index nodes the present log nodes as seeds.
+    pub fn replace_node(&mut self, index: usize, node: Node) -> Result<()> {
+        self.nodes[index] = node;
+        let seeds = self.list_seed_urls().join(",");
+        (self.nodes[self.replica_count..].iter_mut())
+            .try_for_each(|node| node.description.set_flag("--seeds", seeds.clone()))
     }
 
     /// Makes `node` a voter.
@@ -53,7 +63,6 @@ impl LocalCluster {
         .await
     }
 
-    /// Repeats a request, at one remaining node after another, until it succeeds.
     async fn change_membership(
         &self,
         method: Method,
@@ -64,13 +73,24 @@ impl LocalCluster {
             Some(index) => format!("{MEMBERS_PATH}/{}", self.nodes[index].description.id),
             None => MEMBERS_PATH.to_owned(),
         };
+        self.send_admin_request(method, &path, body, leaving).await
+    }
+
+    /// Repeats a request, at one running node after another, until it succeeds.
+    pub(super) async fn send_admin_request(
+        &self,
+        method: Method,
+        path: &str,
+        body: Value,
+        leaving: Option<usize>,
+    ) -> Result<()> {
         let mut indexes = (0..self.nodes.len())
-            .filter(|&index| Some(index) != leaving)
+            .filter(|&index| Some(index) != leaving && self.nodes[index].is_running())
             .cycle();
         wait_until(&format!("{method} {path}"), async || {
             let endpoint = &self.nodes[indexes.next().context("no node remains")?].endpoint;
             match endpoint
-                .send_json(method.clone(), &path, body.clone(), PROGRESS_TIMEOUT)
+                .send_json(method.clone(), path, body.clone(), PROGRESS_TIMEOUT)
                 .await
             {
                 Ok(Reply::Success(_)) => Ok(()),

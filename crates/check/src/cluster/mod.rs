@@ -2,9 +2,11 @@
 
 mod membership;
 mod node;
+mod shards;
 
 use std::fs::{self, File};
 use std::net::{Ipv4Addr, TcpListener};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
@@ -21,8 +23,9 @@ use crate::transport::Endpoint;
 use crate::wait::wait_until;
 
 /// Ports are taken from below the ephemeral range, so no outgoing connection takes a stopped node's.
-const PORT_RANGE: std::ops::Range<u16> = 20_000..32_000;
-const PORTS_PER_CLUSTER: u16 = 100;
+const PORT_RANGE: Range<u16> = 20_000..32_000;
+/// A cluster takes whole blocks, with at least half a block to spare for new nodes.
+const PORTS_PER_BLOCK: u16 = 100;
 
 /// How to start a [`LocalCluster`].
 #[derive(Clone, Debug)]
@@ -31,6 +34,8 @@ pub struct ClusterOptions {
     pub binary: PathBuf,
     /// The number of replicas.
     pub replica_count: usize,
+    /// The numbers of shards, and of copies in each replica, if the cluster is sharded.
+    pub sharding: Option<(usize, usize)>,
     /// Further arguments of `cluster up`, which passes those it does not know to every node.
     pub arguments: Vec<String>,
     /// Environment variables of every node.
@@ -44,9 +49,16 @@ impl ClusterOptions {
         Self {
             binary: binary.into(),
             replica_count,
+            sharding: None,
             arguments,
             environment: Vec::new(),
         }
+    }
+
+    /// Gives each replica `shard_count` x `copy_count` index nodes.
+    pub fn with_shards(mut self, shard_count: usize, copy_count: usize) -> Self {
+        self.sharding = Some((shard_count, copy_count));
+        self
     }
 
     /// Keeps so little log that a node which is down for seconds needs a state transfer, and
@@ -60,11 +72,13 @@ impl ClusterOptions {
 
 /// A running cluster. Dropping it kills its processes and leaves its directory.
 pub struct LocalCluster {
-    /// The nodes, in the order of `cluster.json`.
+    /// The nodes, in the order of `cluster.json`: the log nodes, and then any index nodes.
     pub nodes: Vec<Node>,
+    /// The number of log nodes.
+    pub replica_count: usize,
     launcher: Child,
-    ports: std::ops::Range<u16>,
-    /// Holding the last port of the block keeps other clusters out of it while nodes are stopped.
+    ports: Range<u16>,
+    /// Holding the first port of a block keeps other clusters out of it while nodes are stopped.
     _port_reservation: TcpListener,
 }
 
@@ -73,27 +87,36 @@ struct ClusterFile {
     nodes: Vec<NodeDescription>,
 }
 
-/// Returns the first port of a free block, and a listener that reserves the block.
-fn reserve_ports() -> Result<(u16, TcpListener)> {
+/// Returns free ports for `node_count` nodes, and a listener that reserves them.
+///
+/// The listener holds the port before them, which is the first of a block. Other clusters probe
+/// their whole block, so they also avoid the further blocks of a large cluster while it runs.
+fn reserve_ports(node_count: usize) -> Result<(Range<u16>, TcpListener)> {
     let bind_port = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port));
-    PORT_RANGE
-        .step_by(PORTS_PER_CLUSTER.into())
-        .find_map(|base_port| {
-            let last_port = base_port + PORTS_PER_CLUSTER - 1;
-            let reservation = bind_port(last_port).ok()?;
-            (base_port..last_port)
-                .all(|port| bind_port(port).is_ok())
-                .then_some((base_port, reservation))
+    let port_count = u16::try_from(node_count)?.saturating_add(PORTS_PER_BLOCK / 2);
+    let port_count = port_count
+        .div_ceil(PORTS_PER_BLOCK)
+        .saturating_mul(PORTS_PER_BLOCK);
+    (PORT_RANGE.start..=PORT_RANGE.end.saturating_sub(port_count))
+        .step_by(PORTS_PER_BLOCK.into())
+        .find_map(|first_port| {
+            let reservation = bind_port(first_port).ok()?;
+            let ports = first_port + 1..first_port + port_count;
+            (ports.clone().all(|port| bind_port(port).is_ok())).then_some((ports, reservation))
         })
-        .with_context(|| {
-            format!("no {PORTS_PER_CLUSTER} consecutive ports in {PORT_RANGE:?} are free")
-        })
+        .with_context(|| format!("no {port_count} consecutive ports in {PORT_RANGE:?} are free"))
 }
 
 impl LocalCluster {
     /// Starts a cluster in `directory` and waits until every node is ready.
     pub async fn start(options: &ClusterOptions, directory: &Path) -> Result<Self> {
-        let (base_port, port_reservation) = reserve_ports()?;
+        let (shard_count, copy_count) = options.sharding.unwrap_or_default();
+        let node_count = options.replica_count * (1 + shard_count * copy_count);
+        let (ports, port_reservation) = reserve_ports(node_count)?;
+        let sharding_arguments = [
+            format!("--shards={shard_count}"),
+            format!("--copies={copy_count}"),
+        ];
         let log_path = directory.join("launcher.log");
         let log = File::create(&log_path).with_context(|| format!("cannot create {log_path:?}"))?;
         let launcher = Command::new(&options.binary)
@@ -103,7 +126,12 @@ impl LocalCluster {
                 "--replicas",
                 &options.replica_count.to_string(),
             ])
-            .args(["--base-port", &base_port.to_string(), "--data-dir"])
+            .args(
+                sharding_arguments
+                    .iter()
+                    .filter(|_| options.sharding.is_some()),
+            )
+            .args(["--base-port", &ports.start.to_string(), "--data-dir"])
             .arg(directory)
             .args(&options.arguments)
             .envs(options.environment.iter().cloned())
@@ -115,7 +143,8 @@ impl LocalCluster {
         let mut cluster = Self {
             nodes: Vec::new(),
             launcher,
-            ports: base_port..base_port + PORTS_PER_CLUSTER - 1,
+            replica_count: options.replica_count,
+            ports,
             _port_reservation: port_reservation,
         };
 
@@ -169,14 +198,16 @@ impl LocalCluster {
 
     /// Returns the index of a running node that reports itself as the leader, if there is one.
     pub async fn find_leader(&self) -> Option<usize> {
-        let claims = self.nodes.iter().map(|node| async move {
-            node.is_running()
-                && node
-                    .endpoint
-                    .get_status()
-                    .await
-                    .is_ok_and(|status| status["leader_id"] == node.description.id)
-        });
+        let claims = self.nodes[..self.replica_count]
+            .iter()
+            .map(|node| async move {
+                node.is_running()
+                    && node
+                        .endpoint
+                        .get_status()
+                        .await
+                        .is_ok_and(|status| status["leader_id"] == node.description.id)
+            });
         join_all(claims)
             .await
             .into_iter()
@@ -191,14 +222,15 @@ impl LocalCluster {
         .await
     }
 
-    /// Waits until every running node votes, is ready, and has answered a strong read itself.
+    /// Waits until every running node is ready and has answered a strong read itself, and every
+    /// running log node votes.
     pub async fn wait_until_healthy(&mut self) -> Result<()> {
         wait_until("every node to be a ready voter", async || {
             if let Err(crash) = self.check_processes() {
                 return Ok(Err(crash));
             }
             let running = self.nodes.iter().filter(|node| node.is_running());
-            try_join_all(running.map(|node| check_health(&node.endpoint))).await?;
+            try_join_all(running.map(check_health)).await?;
             Ok(Ok(()))
         })
         .await?
@@ -256,10 +288,12 @@ impl LocalCluster {
     }
 }
 
-async fn check_health(endpoint: &Endpoint) -> Result<()> {
+async fn check_health(node: &Node) -> Result<()> {
+    let endpoint = &node.endpoint;
     let status = endpoint.get_status().await?;
     ensure!(
-        status["is_voter"] == true && status["is_ready"] == true,
+        (status["is_voter"] == true || node.description.is_index_node())
+            && status["is_ready"] == true,
         "the status is {status}"
     );
     let options = json!({"consistency": "strong", "on_lag": "wait"});

@@ -15,6 +15,7 @@ use crate::transport::{Credentials, Endpoint, Method};
 use crate::wait::wait_until;
 
 const LOG_TAIL_LINES: usize = 15;
+const INDEX_NODE_FLAG: &str = "--index-node";
 
 /// An entry of `cluster.json`.
 #[derive(Clone, Debug, Deserialize)]
@@ -33,6 +34,22 @@ pub struct NodeDescription {
     pub data_dir: PathBuf,
     /// The command line that restarts the node.
     pub command: Vec<String>,
+}
+
+impl NodeDescription {
+    /// Returns whether the node hosts shards instead of the log.
+    pub fn is_index_node(&self) -> bool {
+        self.command
+            .iter()
+            .any(|argument| argument == INDEX_NODE_FLAG)
+    }
+
+    /// Replaces the value of `flag` in the command.
+    pub(super) fn set_flag(&mut self, flag: &str, value: String) -> Result<()> {
+        let position = self.command.iter().position(|argument| argument == flag);
+        self.command[position.with_context(|| format!("the command lacks {flag}"))? + 1] = value;
+        Ok(())
+    }
 }
 
 enum Process {
@@ -72,31 +89,32 @@ impl Node {
         })
     }
 
-    /// Starts a node that belongs to no cluster yet, with this node's settings and zone.
+    /// Starts a node that belongs to no cluster yet, with this node's role, settings and zone.
+    /// `number` is its replica or its index node number.
     pub(super) fn start_successor(
         &self,
-        replica: u32,
+        number: u32,
         port: u16,
         seed_urls: &[&str],
     ) -> Result<Self> {
         let mut description = self.description.clone();
-        description.id = format!("r{replica}");
-        description.replica = replica;
+        let (id_prefix, number_flag) = if description.is_index_node() {
+            ("i", INDEX_NODE_FLAG)
+        } else {
+            description.replica = number;
+            ("r", "--replica")
+        };
+        description.id = format!("{id_prefix}{number}");
         description.url = format!("http://127.0.0.1:{port}");
         description.data_dir.set_file_name(&description.id);
         for (flag, value) in [
             ("--data-dir", description.data_dir.display().to_string()),
             ("--listen", format!("127.0.0.1:{port}")),
             ("--advertise-url", description.url.clone()),
-            ("--replica", replica.to_string()),
+            (number_flag, number.to_string()),
             ("--seeds", seed_urls.join(",")),
         ] {
-            let position = description
-                .command
-                .iter()
-                .position(|argument| argument == flag);
-            description.command
-                [position.with_context(|| format!("the command lacks {flag}"))? + 1] = value;
+            description.set_flag(flag, value)?;
         }
         let directory = self.log_path.parent().context("the log has no directory")?;
         let mut node = Self::adopt(description, directory, self.environment.clone())?;

@@ -12,6 +12,7 @@ use tokio::time::sleep;
 
 use super::disk::{self, FileDamage};
 use super::runner::Runner;
+use crate::cluster::Node;
 
 /// A kind of fault. Each lasts until the runner heals the cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, clap::ValueEnum)]
@@ -57,6 +58,10 @@ pub enum Fault {
     StaleQuorum,
     /// A new replica is added and a victim removed, in either order or in one step
     MembershipChange,
+    /// The rows are divided among another number of shards, or by another placement
+    Reshard,
+    /// An index node is added and another removed
+    IndexNodeChange,
 }
 
 impl Fault {
@@ -74,6 +79,17 @@ impl Fault {
                 | StaleQuorum
                 | MembershipChange
         )
+    }
+
+    /// Returns whether the fault is a change of the shard map, which needs a sharded cluster.
+    pub(crate) fn changes_shard_map(self) -> bool {
+        matches!(self, Fault::Reshard | Fault::IndexNodeChange)
+    }
+
+    /// Returns whether the fault can start only while every node is healthy.
+    pub(super) fn needs_healthy_cluster(self) -> bool {
+        // A disk that was damaged counts toward the minority until its node has recovered.
+        self.loses_data() || self.changes_shard_map()
     }
 
     /// Returns whether the cluster must keep working if the only victims are a minority.
@@ -159,6 +175,11 @@ impl Runner {
             }
             Fault::StaleQuorum => self.form_stale_quorum().await,
             Fault::MembershipChange => self.exchange_member(victims[0]).await,
+            Fault::Reshard => {
+                self.start_resharding().await?;
+                self.wait_until_settled().await
+            }
+            Fault::IndexNodeChange => self.exchange_index_node().await,
         }
     }
 
@@ -268,10 +289,7 @@ impl Runner {
             self.cluster.nodes[index].kill().await?;
         }
         let successor = self.cluster.start_spare_node(index)?;
-        // The new node takes requests while it joins, and the old one after it has left.
-        let mut endpoints = self.cluster.list_endpoints();
-        endpoints.push(successor.endpoint.clone());
-        self.workload.set_endpoints(endpoints).await;
+        self.send_requests_to(&successor).await;
         match method {
             0 => self.cluster.replace_member(index, &successor).await?,
             1 => {
@@ -283,9 +301,20 @@ impl Runner {
                 self.cluster.add_member(&successor).await?;
             }
         }
+        self.finish_exchange(index, successor).await
+    }
+
+    /// A new node takes requests while it joins, and the old one after it has left.
+    pub(super) async fn send_requests_to(&self, successor: &Node) {
+        let mut endpoints = self.cluster.list_endpoints();
+        endpoints.push(successor.endpoint.clone());
+        self.workload.set_endpoints(endpoints).await;
+    }
+
+    pub(super) async fn finish_exchange(&mut self, index: usize, successor: Node) -> Result<()> {
         self.workload.wait_for_progress(50).await?;
         self.cluster.nodes[index].kill().await?;
-        self.cluster.nodes[index] = successor;
+        self.cluster.replace_node(index, successor)?;
         self.cluster.wait_until_healthy().await?;
         self.workload
             .set_endpoints(self.cluster.list_endpoints())
@@ -300,7 +329,7 @@ impl Runner {
     /// the writes can reach each other. They are a quorum by count, and must not elect a leader.
     async fn form_stale_quorum(&mut self) -> Result<()> {
         let leader = self.cluster.wait_for_leader().await?;
-        let node_count = self.cluster.nodes.len();
+        let node_count = self.cluster.replica_count;
         let minority_size = (node_count - 1) / 2;
         let mut followers = Vec::from_iter((0..node_count).filter(|&index| index != leader));
         followers.shuffle(&mut self.rng);

@@ -4,6 +4,7 @@ pub mod disk;
 mod inject;
 mod power_loss;
 mod runner;
+mod shards;
 
 pub use inject::Fault;
 pub use runner::{Schedule, run_faults};

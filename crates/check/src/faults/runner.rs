@@ -3,14 +3,17 @@
 //! A round injects one fault, and sometimes more on top of it, holds them, and heals the cluster.
 //! The next round may start while nodes are still recovering. Besides the history, the runner
 //! checks liveness: a healthy majority must keep serving, and a healed cluster must recover unaided.
+//!
+//! In a sharded cluster a fault hits log nodes, index nodes or both, and often a change of the shard
+//! map is in progress. Searches must continue while some replica has no victim.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use rand::rngs::StdRng;
-use rand::seq::{IndexedRandom, SliceRandom};
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use tokio::time::sleep;
 
@@ -59,6 +62,14 @@ pub async fn run_faults(
         !loses_data || cluster_options.replica_count >= 3,
         "faults that lose a node's data need at least 3 replicas, got {}",
         cluster_options.replica_count
+    );
+    ensure!(
+        cluster_options.sharding.is_some()
+            || !schedule
+                .faults
+                .iter()
+                .any(|fault| fault.changes_shard_map()),
+        "faults that change the shard map need a sharded cluster"
     );
     let needs_library = schedule.faults.contains(&Fault::PowerLoss);
     let power_loss = needs_library
@@ -125,7 +136,11 @@ impl Runner {
             self.run_round(faults[position]).await?;
             round_count += 1;
         }
-        self.wait_for_recovery().await
+        self.wait_for_recovery().await?;
+        if self.cluster.is_sharded() {
+            self.wait_until_settled().await?;
+        }
+        Ok(())
     }
 
     async fn wait_for_recovery(&mut self) -> Result<()> {
@@ -135,14 +150,16 @@ impl Runner {
     }
 
     async fn run_round(&mut self, fault: Fault) -> Result<()> {
-        // A disk that was damaged counts toward the minority until its node has recovered.
-        let starts_healthy = fault.loses_data() || self.rng.random_bool(0.7);
+        let starts_healthy = fault.needs_healthy_cluster() || self.rng.random_bool(0.7);
         if starts_healthy {
             self.wait_for_recovery().await?;
+            if self.cluster.is_sharded() && self.rng.random() {
+                self.start_resharding().await?;
+                sleep(Duration::from_millis(self.rng.random_range(0..1000))).await;
+            }
         }
-        let minority_size = (self.cluster.nodes.len() - 1) / 2;
         let victims = self.start_fault(fault).await?;
-        if starts_healthy && fault.spares_majority() && victims.len() <= minority_size {
+        if starts_healthy && fault.spares_majority() && self.is_minority(&victims) {
             let progress = self.workload.wait_for_progress(30).await;
             progress.with_context(|| {
                 format!("{fault:?} on the minority {victims:?} stopped the cluster")
@@ -152,7 +169,7 @@ impl Runner {
         self.hold_faults().await;
 
         let mut additions = self.schedule.faults.clone();
-        additions.retain(|fault| !fault.loses_data());
+        additions.retain(|fault| !fault.needs_healthy_cluster());
         while self.rng.random_bool(0.3)
             && let Some(&addition) = additions.choose(&mut self.rng)
         {
@@ -166,6 +183,36 @@ impl Runner {
         Ok(())
     }
 
+    /// Returns whether `victims` has a minority of the log nodes, and the index nodes of a minority
+    /// of the replicas.
+    fn is_minority(&self, victims: &[usize]) -> bool {
+        let replica_count = self.cluster.replica_count;
+        let (log_nodes, index_nodes): (Vec<_>, Vec<_>) =
+            victims.iter().partition(|&&index| index < replica_count);
+        let get_replica = |&index: &usize| self.cluster.nodes[index].description.replica;
+        let replicas = BTreeSet::from_iter(index_nodes.into_iter().map(get_replica));
+        log_nodes.len().max(replicas.len()) <= (replica_count - 1) / 2
+    }
+
+    /// Returns some index nodes of a minority of the replicas or, at times, of any. Their disks hold
+    /// nothing that cannot be derived again, so any number of them may be damaged.
+    fn select_index_victims(&mut self) -> Vec<usize> {
+        let (nodes, replica_count) = (&self.cluster.nodes, self.cluster.replica_count);
+        let get_replica = |index: usize| nodes[index].description.replica;
+        let mut victims = Vec::from_iter(replica_count..nodes.len());
+        if self.rng.random_bool(0.8) {
+            let replicas = BTreeSet::from_iter(victims.iter().copied().map(get_replica));
+            let minority_size = ((replica_count - 1) / 2).max(1);
+            let selected = replicas
+                .into_iter()
+                .choose_multiple(&mut self.rng, minority_size);
+            victims.retain(|&index| selected.contains(&get_replica(index)));
+        }
+        victims.shuffle(&mut self.rng);
+        victims.truncate(self.rng.random_range(1..=victims.len()));
+        victims
+    }
+
     async fn hold_faults(&mut self) {
         let is_long = self.rng.random_bool(0.1);
         let short_hold = Duration::from_millis(self.rng.random_range(0..1500));
@@ -174,7 +221,7 @@ impl Runner {
 
     /// Injects `fault` into random nodes, among them the leader half of the time, and returns them.
     async fn start_fault(&mut self, fault: Fault) -> Result<Vec<usize>> {
-        let node_count = self.cluster.nodes.len();
+        let node_count = self.cluster.replica_count;
         let may_hit_majority = !fault.loses_data() && self.rng.random_bool(0.15);
         let maximum = if may_hit_majority {
             node_count
@@ -188,6 +235,14 @@ impl Runner {
             victims.sort_by_key(|&index| Some(index) != leader);
         }
         victims.truncate(self.rng.random_range(1..=maximum.max(1)));
+        if fault.changes_shard_map() {
+            victims.clear();
+        } else if self.cluster.is_sharded() && self.rng.random_bool(0.8) {
+            if fault != Fault::MembershipChange && self.rng.random() {
+                victims.clear();
+            }
+            victims.extend(self.select_index_victims());
+        }
         self.note_event(format!("{fault:?} on {victims:?}, leader {leader:?}"));
         *self.fault_counts.entry(fault).or_default() += 1;
         self.inject_fault(fault, &victims).await?;

@@ -90,7 +90,8 @@ impl Workload {
         self.context.recorder.set_endpoints(endpoints).await;
     }
 
-    /// Waits until `count` more writes have been acknowledged and `count` more reads answered.
+    /// Waits until `count` more writes have been acknowledged and `count` more reads and searches
+    /// answered. In a sharded cluster, searches depend on other nodes than the remaining reads.
     pub async fn wait_for_progress(&self, count: u64) -> Result<()> {
         let recorder = &self.context.recorder;
         let wait_for_counter = async |counter: &AtomicU64, description: &str| {
@@ -104,6 +105,7 @@ impl Workload {
         tokio::try_join!(
             wait_for_counter(&recorder.acknowledged_write_count, "acknowledged writes"),
             wait_for_counter(&recorder.answered_read_count, "answered reads"),
+            wait_for_counter(&recorder.answered_search_count, "answered searches"),
         )?;
         Ok(())
     }

@@ -69,6 +69,7 @@ pub(super) struct Recorder {
     origin: (Instant, Duration),
     pub acknowledged_write_count: AtomicU64,
     pub answered_read_count: AtomicU64,
+    pub answered_search_count: AtomicU64,
 }
 
 impl Recorder {
@@ -81,6 +82,7 @@ impl Recorder {
             origin: (Instant::now(), SystemTime::UNIX_EPOCH.elapsed()?),
             acknowledged_write_count: AtomicU64::new(0),
             answered_read_count: AtomicU64::new(0),
+            answered_search_count: AtomicU64::new(0),
         })
     }
 
@@ -198,6 +200,7 @@ impl Recorder {
         };
         for search in query.list_searches_mut() {
             search.own_keys = attempt.sent.list_own_keys(caller.collection);
+            (self.answered_search_count).fetch_add(result.is_ok().into(), Ordering::Relaxed);
         }
         let exchange = Exchange::Read {
             options,
