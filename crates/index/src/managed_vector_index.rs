@@ -78,6 +78,11 @@ impl ManagedVectorIndex {
         }
     }
 
+    /// Returns the size up to which a scan of codes is as fast as a search of a partial index.
+    pub fn get_max_cheap_code_bytes(&self) -> usize {
+        4 * self.context.options.exact_scan_bytes
+    }
+
     pub fn get_index(&self) -> &dyn VectorIndex {
         &**self
             .index

@@ -7,6 +7,13 @@ pub struct SlotSet {
 }
 
 impl SlotSet {
+    /// Creates an empty set that need not grow for slots below `slot_count`.
+    pub fn with_capacity(slot_count: usize) -> Self {
+        Self {
+            words: vec![0; slot_count.div_ceil(64)],
+        }
+    }
+
     /// Returns whether `slot` is in the set.
     #[inline]
     pub fn contains(&self, slot: u32) -> bool {

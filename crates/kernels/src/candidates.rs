@@ -115,6 +115,26 @@ impl Candidates {
         self.length += usize::from(score < self.limit);
     }
 
+    /// Replaces the candidates and the limit with those of `other`.
+    pub fn copy_from(&mut self, other: &Self) {
+        self.reset(other.limit);
+        self.reserve(other.length);
+        self.length = other.length;
+        self.scores[..other.length].copy_from_slice(other.get_scores());
+        self.items[..other.length].copy_from_slice(other.get_items());
+    }
+
+    /// Adds the candidates of `other` that score at least `min_score` and below the limit.
+    pub fn extend_from(&mut self, other: &Self, min_score: f32) {
+        self.reserve(other.length);
+        let (mut length, limit) = (self.length, self.limit);
+        for (&score, &item) in other.get_scores().iter().zip(other.get_items()) {
+            (self.scores[length], self.items[length]) = (score, item);
+            length += usize::from((min_score <= score) & (score < limit));
+        }
+        self.length = length;
+    }
+
     /// Drops the candidates from index `start` on whose item fails `is_kept`.
     #[inline]
     pub fn retain_from(&mut self, start: usize, mut is_kept: impl FnMut(u32) -> bool) {

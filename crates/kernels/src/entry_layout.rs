@@ -84,6 +84,21 @@ impl EntryLayout {
         self.set_norm(lines, position, words[0].saturating_add(0x8000) >> 16);
     }
 
+    /// Appends the entry at `position` to `words`, as [`Self::write`] takes it, unless it is vacant.
+    #[inline]
+    pub fn read(self, lines: &[AtomicLine], position: usize, words: &mut Vec<u32>) {
+        let norm = self.get_norm(lines, position);
+        if !norm.is_nan() {
+            words.push(norm.to_bits());
+            let block = self.locate(lines, position).1;
+            words.extend(
+                block
+                    .iter()
+                    .map(|line| line.get_word(position % LANE_COUNT)),
+            );
+        }
+    }
+
     /// Makes `position` vacant.
     #[inline]
     pub fn clear(self, lines: &[AtomicLine], position: usize) {

@@ -15,6 +15,8 @@ use crate::Arguments;
 
 /// The attribute `created` is uniform below this, and independent of the vector.
 pub const CREATED_RANGE: u64 = 1_000_000_000;
+pub const AGENT_COUNT: u64 = 40_000;
+pub const TEAM_COUNT: u64 = 100;
 pub const FIRST_COLLECTION: &str = "0";
 
 pub struct Database {
@@ -114,13 +116,15 @@ impl Database {
         let vectors = vectors.chunks_exact(self.arguments.dimension);
         let build_texts = |(number, vector): (u64, &[f32])| {
             let id = format!("note-{number}");
-            let created = RowKey::from_id(&id).0 % CREATED_RANGE;
+            let key = RowKey::from_id(&id).0;
+            let created = key % CREATED_RANGE;
             (
                 id,
                 format!(
-                    r#"{{"created":{created},"region":{},"team":"team-{}"}}"#,
+                    r#"{{"agent":{},"created":{created},"region":{},"team":"team-{}"}}"#,
+                    key / CREATED_RANGE % AGENT_COUNT,
                     get_region(vector),
-                    number % 100
+                    number % TEAM_COUNT
                 ),
             )
         };

@@ -4,6 +4,7 @@
 //! `cargo run --release -p tidegate-index --example engine_bench -- filters hit-counts`
 
 mod database;
+mod filters;
 mod reads;
 mod writes;
 
@@ -17,8 +18,12 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 #[derive(Clone, Copy, ValueEnum)]
 enum Workload {
-    /// Filtered searches from 0.001% to 90% selectivity.
+    /// Searches from 0.001% to 90% selectivity, each with a new filter.
     Filters,
+    /// The same with filters that have been repeated for a while.
+    RepeatedFilters,
+    /// Searches by agent, team and time.
+    HelpDesk,
     /// Searches with `k` from 1 to 1,000.
     HitCounts,
     /// Exact search, get, count and paged scan.
@@ -59,7 +64,9 @@ fn main() {
     reads::warm_up(&database);
     for workload in &arguments.workloads {
         match workload {
-            Workload::Filters => reads::measure_filters(&database),
+            Workload::Filters => filters::measure_new_filters(&database),
+            Workload::RepeatedFilters => filters::measure_repeated_filters(&database),
+            Workload::HelpDesk => filters::measure_help_desk(&database),
             Workload::HitCounts => reads::measure_hit_counts(&database),
             Workload::Rows => reads::measure_row_reads(&database),
             Workload::Churn => writes::measure_churn(&mut database),

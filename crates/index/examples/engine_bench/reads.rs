@@ -3,21 +3,20 @@
 use std::hint::black_box;
 use std::time::{Duration, Instant};
 
-use rand::prelude::*;
 use rayon::prelude::*;
 use tidegate_filter::Filter;
 use tidegate_index::{ScanCursor, SearchQuery};
 
-use crate::database::{CREATED_RANGE, Database, FIRST_COLLECTION, get_region};
+use crate::database::{Database, FIRST_COLLECTION};
 
 /// Recall is measured on this many of the searches of a figure.
 const RECALL_QUERY_COUNT: usize = 200;
 
 /// A vector and the text of a filter, which may be empty.
-type Search<'a> = (&'a [f32], String);
+pub type Search<'a> = (&'a [f32], String);
 
 /// Does what a node does for a search, and returns the scores.
-fn run_search(
+pub fn run_search(
     database: &Database,
     k: usize,
     (vector, filter): &Search<'_>,
@@ -40,7 +39,7 @@ fn run_search(
 }
 
 /// Returns the mean microseconds and the recall of `searches`.
-fn measure_searches(database: &Database, k: usize, searches: &[Search<'_>]) -> (f64, f64) {
+pub fn measure_searches(database: &Database, k: usize, searches: &[Search<'_>]) -> (f64, f64) {
     let search = |search, is_exact| run_search(database, k, search, is_exact);
     let start_time = Instant::now();
     let results: Vec<_> = searches.iter().map(|query| search(query, false)).collect();
@@ -65,7 +64,7 @@ fn measure_searches(database: &Database, k: usize, searches: &[Search<'_>]) -> (
     )
 }
 
-fn measure_unfiltered(database: &Database, series: u64, k: usize) -> (f64, f64) {
+pub fn measure_unfiltered(database: &Database, series: u64, k: usize) -> (f64, f64) {
     let queries = database.generate_queries(series, database.arguments.queries);
     let searches: Vec<_> = queries
         .values
@@ -93,83 +92,6 @@ pub fn measure_hit_counts(database: &Database) {
         println!("| {k} | {microseconds:.0} | {recall:.3} |");
     }
     println!();
-}
-
-/// Measures filters that are new in each search, and filters that have been repeated for a while.
-/// Those on `created` are independent of the vectors. Those on `region` are correlated with them,
-/// and the queries are either inside or outside the matching region.
-pub fn measure_filters(database: &Database) {
-    let (microseconds, recall) = measure_unfiltered(database, 0, 10);
-    println!("Unfiltered: {microseconds:.0} µs ({recall:.3}). Each cell is µs (recall).\n");
-    println!(
-        "| Matching | New | New, outside | Repeated | Repeated, outside | Repeated, inside |\n|---|---|---|---|---|---|"
-    );
-    let rng = &mut StdRng::seed_from_u64(database.arguments.seed);
-    let sample = database.generate_queries(1, 300_000);
-    let mut sample: Vec<_> = sample.values.chunks_exact(sample.dimension).collect();
-    sample.sort_by_key(|vector| get_region(vector));
-    for fraction in [0.000_01, 0.000_1, 0.001, 0.003, 0.01, 0.03, 0.1, 0.3, 0.9] {
-        let width = (CREATED_RANGE as f64 * fraction) as u64;
-        let filter_created = |start| {
-            format!(
-                r#"{{"created": {{"$gte": {start}, "$lt": {}}}}}"#,
-                start + width
-            )
-        };
-        let (inside, outside) = sample.split_at((sample.len() as f64 * fraction) as usize);
-        let filter_region = |offset: u64| {
-            format!(
-                r#"{{"region": {{"$lt": {}}}}}"#,
-                get_region(outside[0]) + offset as i64
-            )
-        };
-        print!("| {}% |", (fraction * 100.0) as f32);
-        for column in 0..5 {
-            let mut build_search = |number| match column {
-                0 => (
-                    *sample.choose(rng).unwrap(),
-                    filter_created(rng.random_range(0..CREATED_RANGE - width)),
-                ),
-                1 => (*outside.choose(rng).unwrap(), filter_region(number)),
-                2 => (*sample.choose(rng).unwrap(), filter_created(0)),
-                3 => (*outside.choose(rng).unwrap(), filter_region(0)),
-                _ => (*inside.choose(rng).unwrap(), filter_region(0)),
-            };
-            if matches!(column, 2 | 3) {
-                warm_up_filter(
-                    database,
-                    (fraction * database.arguments.rows as f64) as u64,
-                    || build_search(0),
-                );
-            }
-            let searches: Vec<_> = (0..database.arguments.queries).map(build_search).collect();
-            let (microseconds, recall) = measure_searches(database, 10, &searches);
-            print!(" {microseconds:.0} ({recall:.3}) |");
-        }
-        println!();
-    }
-    println!();
-}
-
-/// Repeats a filter until it has a calibrated partial index, if it is going to get one.
-fn warm_up_filter<'a>(
-    database: &Database,
-    match_count: u64,
-    mut build_search: impl FnMut() -> Search<'a>,
-) {
-    let count_indexes = || database.engine.get_status().indexes[0].partial_index_count;
-    let (previous_count, start_time) = (count_indexes(), Instant::now());
-    let mut run_searches =
-        |count| (0..count).for_each(|_| drop(run_search(database, 10, &build_search(), false)));
-    if !(2_000..database.arguments.rows / 3).contains(&match_count) {
-        return;
-    }
-    run_searches(100 + match_count / 400);
-    while count_indexes() == previous_count && start_time.elapsed() < Duration::from_secs(20) {
-        std::thread::sleep(Duration::from_millis(10));
-    }
-    run_searches(300);
-    std::thread::sleep(Duration::from_millis(500 + match_count / 1_000));
 }
 
 pub fn measure_row_reads(database: &Database) {

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use rayon::ThreadPool;
 use rayon::prelude::*;
-use tidegate_core::Timestamp;
+use tidegate_core::{CollectionId, Timestamp};
 use tidegate_store::TableView;
 
-use super::{AttributeIndex, RowPosition};
+use super::{AttributeIndex, Candidates, PinnedTable, RowPosition};
 use crate::context::EngineContext;
 use crate::engine::EngineState;
 use crate::pipeline::tracked_index::DerivedIndex;
@@ -29,6 +29,18 @@ impl ManagedAttributeIndex {
             context: Arc::clone(context),
             start_timestamp,
         }
+    }
+
+    /// Counts a search that scans the codes of `candidates`, or would if they had any.
+    pub fn record_code_scan(&self, candidates: &Candidates<'_>, collection: CollectionId) {
+        if candidates.record_code_scan(&self.index) {
+            self.request_compaction(collection);
+        }
+    }
+
+    fn request_compaction(&self, collection: CollectionId) {
+        self.context.due_compactions.lock().insert(collection);
+        self.context.compactor_signal.wake();
     }
 
     /// Rows from before the change stream are inserted by slot, and later ones by commit timestamp.
@@ -92,11 +104,7 @@ impl DerivedIndex for ManagedAttributeIndex {
 
     fn maintain(&self, table: TableView<'_>, _indexed_slots: &SlotSet) -> bool {
         if self.index.is_compaction_due() {
-            self.context
-                .due_compactions
-                .lock()
-                .insert(table.get_collection().id);
-            self.context.compactor_signal.wake();
+            self.request_compaction(table.get_collection().id);
         }
         false
     }
@@ -106,7 +114,7 @@ impl DerivedIndex for ManagedAttributeIndex {
     }
 }
 
-/// Compacts attribute indexes until the engine stops. A large merge takes too long for the indexer
+/// Compacts and encodes attribute indexes until the engine stops. A large merge takes too long for the indexer
 /// thread, whose pauses fill the tails.
 pub(crate) fn run_compactor(engine: &EngineState) {
     let context = &engine.context;
@@ -116,15 +124,19 @@ pub(crate) fn run_compactor(engine: &EngineState) {
             context.compactor_signal.wait_idle();
         }
         for id in due_collections {
-            let indexes = engine
-                .pipeline
-                .load()
-                .feed
-                .collections
-                .load()
-                .get(&id)
-                .cloned();
-            if indexes.is_some_and(|indexes| indexes.attributes.structure.index.compact()) {
+            let pipeline = engine.pipeline.load_full();
+            let Some(indexes) = pipeline.feed.collections.load().get(&id).cloned() else {
+                continue;
+            };
+            let index = &indexes.attributes.structure.index;
+            let pin_table = || {
+                Some(PinnedTable {
+                    snapshot: pipeline.subscription.pin_retained()?,
+                    collection: id,
+                })
+            };
+            // Both take a step, so that neither starves the other.
+            if index.update_codes(pin_table) | index.compact(pin_table) {
                 context.due_compactions.lock().insert(id);
             }
         }

@@ -4,8 +4,16 @@
 //! [terms](term), and compaction merges the runs. Removing a row only notes its slot; a run is
 //! rewritten once a quarter of its rows are removed, so the size follows the live rows under churn.
 //! Readers work on an immutable list of runs and take no lock.
+//!
+//! Fields that searches filter on also get [codes] of their rows' vectors.
 
+mod code_demand;
+mod code_scan;
+mod code_updates;
+mod codes;
+mod conjunction;
 mod managed;
+mod quantizer;
 mod reader;
 mod run;
 mod selection;
@@ -21,8 +29,12 @@ use parking_lot::Mutex;
 use tidegate_core::Timestamp;
 use tidegate_filter::Filter;
 
+use self::code_demand::CodeDemand;
+use self::code_updates::PinnedTable;
+use self::codes::{CodeSource, CodedRun};
 pub(crate) use self::managed::{ManagedAttributeIndex, run_compactor};
-pub(crate) use self::reader::{AttributeReader, Candidates};
+use self::quantizer::Quantizer;
+pub(crate) use self::reader::{AttributeReader, Candidates, SCORED_ROWS_PER_HIT};
 use self::run::{Run, RunBuilder};
 pub(crate) use self::selection::Selection;
 use self::selection::Selector;
@@ -48,6 +60,7 @@ pub(crate) struct AttributeIndex {
     dictionary: Mutex<Arc<FieldDictionary>>,
     /// Describes the published runs, in the same order. Held while a snapshot is published.
     run_states: Mutex<Vec<RunState>>,
+    code_demand: Mutex<CodeDemand>,
 }
 
 /// One immutable state of the index.
@@ -55,7 +68,9 @@ pub(crate) struct AttributeIndex {
 pub(crate) struct AttributeSnapshot {
     dictionary: Arc<FieldDictionary>,
     /// Oldest first.
-    runs: Vec<Arc<Run>>,
+    runs: Vec<Arc<CodedRun>>,
+    /// Encodes all codes of the runs.
+    quantizer: Option<Arc<Quantizer>>,
     /// Rows in the runs, removed ones included.
     row_count: usize,
 }
@@ -132,7 +147,7 @@ impl AttributeIndex {
         });
         let mut snapshot = AttributeSnapshot::clone(&self.published.load());
         snapshot.dictionary = Arc::clone(&self.dictionary.lock());
-        snapshot.runs.push(Arc::new(run));
+        snapshot.runs.push(Arc::new(CodedRun::new(run)));
         snapshot.row_count += row_count;
         self.published.store(Arc::new(snapshot));
     }
@@ -146,13 +161,13 @@ impl AttributeIndex {
         }
     }
 
-    /// Returns whether [`compact`](Self::compact) has work.
+    /// Returns whether [`compact`](Self::compact) or [`update_codes`](Self::update_codes) has work.
     pub fn is_compaction_due(&self) -> bool {
-        choose_runs(&self.run_states.lock()).is_some()
+        choose_runs(&self.run_states.lock()).is_some() || self.is_code_update_due()
     }
 
     /// Merges or rewrites one group of runs, and returns whether there was one to compact.
-    pub fn compact(&self) -> bool {
+    pub fn compact(&self, pin_table: impl FnOnce() -> Option<PinnedTable>) -> bool {
         let run_states = self.run_states.lock();
         let Some(indexes) = choose_runs(&run_states) else {
             return false;
@@ -169,7 +184,14 @@ impl AttributeIndex {
             .zip(&removed_slots)
             .map(|(run, slots)| (&**run, slots.iter().copied().collect()))
             .collect();
-        let run = Run::merge(&inputs);
+        let table = snapshot.quantizer.as_ref().and_then(|_| pin_table());
+        let source = table.as_ref().and_then(|table| {
+            Some(CodeSource {
+                quantizer: snapshot.quantizer.as_deref()?,
+                table: table.get_view()?,
+            })
+        });
+        let run = CodedRun::merge(&inputs, source);
 
         // Meanwhile, runs can only have been appended, and more slots removed.
         let mut run_states = self.run_states.lock();
@@ -177,7 +199,7 @@ impl AttributeIndex {
             last_position: run_states[indexes.end - 1].last_position,
             row_count: 0,
             removed_slots: Vec::new(),
-            memory_bytes: run.get_memory_bytes(),
+            memory_bytes: run.run.get_memory_bytes(),
         };
         for (state, dropped_slots) in run_states[indexes.clone()].iter().zip(&removed_slots) {
             merged_state.row_count += state.row_count - dropped_slots.len();
@@ -197,7 +219,9 @@ impl AttributeIndex {
         let get_bytes = |state: &RunState| {
             state.memory_bytes + state.removed_slots.capacity() * size_of::<u32>()
         };
-        self.run_states.lock().iter().map(get_bytes).sum()
+        let snapshot = self.get_snapshot();
+        let code_bytes: usize = snapshot.runs.iter().map(|run| run.get_code_bytes()).sum();
+        code_bytes + self.run_states.lock().iter().map(get_bytes).sum::<usize>()
     }
 }
 

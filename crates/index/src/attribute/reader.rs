@@ -2,12 +2,20 @@
 
 use std::sync::Arc;
 
+use smallvec::SmallVec;
 use tidegate_core::Timestamp;
 use tidegate_filter::Filter;
 
-use super::{AttributeSnapshot, ManagedAttributeIndex, Selection};
+use super::code_scan::scan_codes;
+use super::conjunction::ConjunctionFilter;
+use super::{AttributeIndex, AttributeSnapshot, ManagedAttributeIndex, Selection};
+use crate::calibration::PROMISED_K;
 use crate::pipeline::tracked_index::TrackedIndex;
 use crate::slot_set::SlotSet;
+use crate::vector_index::Reranker;
+
+/// A scan of codes typically scores this many rows exactly for each hit.
+pub(crate) const SCORED_ROWS_PER_HIT: usize = 12;
 
 /// The attribute index at one watermark: its tail, and the runs as they were after the tail was
 /// copied.
@@ -33,6 +41,13 @@ impl AttributeReader {
     }
 }
 
+#[derive(Clone, Copy, Default)]
+pub(crate) struct CodeScanSize {
+    pub code_bytes: usize,
+    /// These rows are scored exactly.
+    pub uncoded_row_count: usize,
+}
+
 /// A superset of the rows that pass a filter.
 pub(crate) struct Candidates<'a> {
     selection: Selection<'a>,
@@ -45,6 +60,11 @@ impl Candidates<'_> {
         self.selection
             .get_list_length()
             .saturating_add(self.reader.tail.len())
+    }
+
+    /// Returns that bound without the tail.
+    pub fn get_list_length(&self) -> usize {
+        self.selection.get_list_length()
     }
 
     /// Estimates the share of all rows that are candidates.
@@ -67,8 +87,61 @@ impl Candidates<'_> {
     pub fn to_list(&self) -> Vec<u32> {
         let mut slots = Vec::with_capacity(self.get_max_count());
         self.selection
-            .visit_lists(&mut |list| slots.extend_from_slice(list));
+            .visit_lists(&mut |list| slots.extend_from_slice(list.get_slots()));
+        self.create_conjunction_filter().retain(&mut slots);
         slots.extend_from_slice(&self.reader.tail);
         slots
+    }
+
+    /// Returns the size of what [`scan_codes`](Self::scan_codes) reads, or `None` if the index
+    /// cannot exclude any row.
+    pub fn measure_code_scan(&self) -> Option<CodeScanSize> {
+        let quantizer = self.reader.snapshot.quantizer.as_ref();
+        let entry_bytes = quantizer.map_or(0, |quantizer| quantizer.get_entry_bytes());
+        (!matches!(self.selection, Selection::All)).then(|| {
+            let mut size = CodeScanSize::default();
+            self.selection.visit_lists(&mut |list| match list.codes {
+                Some(_) => size.code_bytes += list.range.len() * entry_bytes,
+                None => size.uncoded_row_count += list.range.len(),
+            });
+            size
+        })
+    }
+
+    /// Submits the candidates that can be among the `k` nearest to `vector`, judging by their codes.
+    /// There must be a bounded number of candidates.
+    pub fn scan_codes(&self, vector: &[f32], k: usize, reranker: &mut dyn Reranker) {
+        let Some(quantizer) = &self.reader.snapshot.quantizer else {
+            return reranker.rerank(&self.to_list());
+        };
+        reranker.rerank(&self.reader.tail);
+        let mut lists = Vec::new();
+        self.selection
+            .visit_lists(&mut |list| lists.push(list.clone()));
+        let mut filter = self.create_conjunction_filter();
+        let pass_fraction = (self.selection.get_other_conditions().iter())
+            .map(|condition| condition.estimate_fraction(self.reader.snapshot.row_count))
+            .product::<f32>();
+        let expected_count = (SCORED_ROWS_PER_HIT * k.max(PROMISED_K)) as f32 / pass_fraction;
+        filter.expect_rows((expected_count as usize).min(self.selection.get_list_length()));
+        scan_codes((quantizer, &lists), (vector, k), &mut filter, reranker);
+    }
+
+    /// Counts a search for each field whose codes it scans, and returns whether that requested any.
+    pub(super) fn record_code_scan(&self, index: &AttributeIndex) -> bool {
+        let mut fields = SmallVec::<[_; 4]>::new();
+        self.selection.visit_lists(&mut |list| {
+            fields.extend(list.field.filter(|field| !fields.contains(field)));
+        });
+        fields.into_iter().fold(false, |is_requested, field| {
+            index.record_search(field, &self.reader.snapshot) | is_requested
+        })
+    }
+
+    fn create_conjunction_filter(&self) -> ConjunctionFilter<'_> {
+        ConjunctionFilter::new(
+            self.selection.get_other_conditions(),
+            self.reader.snapshot.row_count,
+        )
     }
 }

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use tidegate_kernels::prefetch;
 
+use super::term::Term;
 use crate::slot_set::SlotSet;
 
 const KEY_BYTES: usize = size_of::<u128>();
@@ -12,7 +13,8 @@ const FENCE_SPACING: usize = 32;
 
 /// The terms of a batch of rows in ascending order, each with the slots of the rows that have it.
 ///
-/// The slots of consecutive terms are adjacent, so a range of terms yields one slice.
+/// A *posting* is one slot of one term. Those of consecutive terms are adjacent, so a range of terms
+/// yields one slice.
 pub(super) struct Run {
     /// Ends with [`KEY_BYTES`] of padding.
     term_bytes: Vec<u8>,
@@ -76,8 +78,13 @@ impl Run {
         self
     }
 
-    /// Merges a few runs, leaving out the slots in the set that accompanies each.
-    pub fn merge(inputs: &[(&Run, SlotSet)]) -> Self {
+    /// Merges a few runs, leaving out the slots in the set that accompanies each. In the
+    /// order of the result, `on_postings` receives each term with an input's index and its postings
+    /// there.
+    pub fn merge(
+        inputs: &[(&Run, &SlotSet)],
+        mut on_postings: impl FnMut(&[u8], usize, Range<usize>),
+    ) -> Self {
         let sum = |get_size: fn(&Run) -> usize| inputs.iter().map(|(run, _)| get_size(run)).sum();
         let mut merged = Self::with_capacity(
             sum(|run| run.term_bytes.len()),
@@ -87,13 +94,16 @@ impl Run {
         // Each input's next term, with the least first.
         let mut cursors: Vec<_> = inputs
             .iter()
-            .filter_map(|input| Some((input.0.get_sorted_term(0)?, 0, input)))
+            .enumerate()
+            .filter_map(|(input, (run, _))| Some((run.get_sorted_term(0)?, 0, input)))
             .collect();
         cursors.sort_unstable_by_key(|(term, ..)| *term);
         let mut cursors = &mut cursors[..];
         while let [(term, index, input), ..] = *cursors {
-            let (run, removed_slots) = input;
-            for &slot in run.get_slots(index..index + 1) {
+            let (run, removed_slots) = inputs[input];
+            let postings = run.get_postings(index..index + 1);
+            on_postings(term.bytes, input, postings.clone());
+            for &slot in &run.slots[postings] {
                 if !removed_slots.contains(slot) {
                     merged.slots.push(slot);
                 }
@@ -137,11 +147,21 @@ impl Run {
         &self.term_bytes[self.offsets[index].term as usize..self.offsets[index + 1].term as usize]
     }
 
-    /// Returns the slots of the terms at `indexes`.
+    /// Returns the slot of every posting.
     #[inline]
-    pub fn get_slots(&self, indexes: Range<usize>) -> &[u32] {
+    pub fn get_all_slots(&self) -> &[u32] {
         &self.slots
-            [self.offsets[indexes.start].slot as usize..self.offsets[indexes.end].slot as usize]
+    }
+
+    /// Returns the postings of the terms at `indexes`.
+    #[inline]
+    pub fn get_postings(&self, indexes: Range<usize>) -> Range<usize> {
+        self.offsets[indexes.start].slot as usize..self.offsets[indexes.end].slot as usize
+    }
+
+    /// Returns the postings of `terms`.
+    pub fn find_postings(&self, terms: &Range<Term>) -> Range<usize> {
+        self.get_postings(self.find_term(&terms.start)..self.find_term(&terms.end))
     }
 
     /// Returns the index of the first term that is not below `bound`.

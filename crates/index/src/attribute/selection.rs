@@ -8,16 +8,34 @@ use std::sync::Arc;
 
 use tidegate_filter::{Comparison, Condition, Expression, Scalar};
 
+use super::codes::{CodedRun, FieldCodes};
 use super::run::Run;
 use super::term::{self, Field, FieldDictionary, FieldId, SHAPE_PREFIX, Tag, Term};
 use crate::slot_set::SlotSet;
+
+/// Consecutive postings of one run.
+#[derive(Clone)]
+pub(crate) struct Postings<'a> {
+    run: &'a Run,
+    pub(super) range: Range<usize>,
+    /// Absent for the postings of rows that lack a field.
+    pub(super) field: Option<FieldId>,
+    pub(super) codes: Option<&'a FieldCodes>,
+}
+
+impl<'a> Postings<'a> {
+    #[inline]
+    pub fn get_slots(&self) -> &'a [u32] {
+        &self.run.get_all_slots()[self.range.clone()]
+    }
+}
 
 /// A superset of the indexed rows that pass a filter. It can also hold removed slots.
 pub(crate) enum Selection<'a> {
     /// The index cannot exclude any row.
     All,
     /// The slots of these lists, which can overlap.
-    Lists(Vec<&'a [u32]>),
+    Lists(Vec<Postings<'a>>),
     /// The slots that are in every operand. The operands are ordered by their cost.
     Intersection(Vec<Selection<'a>>),
     /// The slots that are in some operand. No operand is `All`.
@@ -29,7 +47,7 @@ impl<'a> Selection<'a> {
     pub fn get_list_length(&self) -> usize {
         match self {
             Self::All => usize::MAX,
-            Self::Lists(lists) => lists.iter().map(|list| list.len()).sum(),
+            Self::Lists(lists) => lists.iter().map(|list| list.range.len()).sum(),
             Self::Intersection(operands) => operands[0].get_list_length(),
             Self::Union(operands) => operands.iter().map(Self::get_list_length).sum(),
         }
@@ -37,14 +55,22 @@ impl<'a> Selection<'a> {
 
     /// Passes lists that cover the selection to `visit`, using only the shortest operand of each
     /// intersection. The selection must not be `All`.
-    pub fn visit_lists(&self, visit: &mut impl FnMut(&'a [u32])) {
+    pub fn visit_lists(&self, visit: &mut impl FnMut(&Postings<'a>)) {
         match self {
             Self::All => unreachable!("a selection of all rows has no lists"),
-            Self::Lists(lists) => lists.iter().for_each(|list| visit(list)),
+            Self::Lists(lists) => lists.iter().for_each(visit),
             Self::Intersection(operands) => operands[0].visit_lists(visit),
             Self::Union(operands) => operands
                 .iter()
                 .for_each(|operand| operand.visit_lists(visit)),
+        }
+    }
+
+    /// Returns the conditions that [`visit_lists`](Self::visit_lists) leaves out of a conjunction.
+    pub fn get_other_conditions(&self) -> &[Self] {
+        match self {
+            Self::Intersection(operands) => &operands[1..],
+            _ => &[],
         }
     }
 
@@ -81,7 +107,7 @@ impl<'a> Selection<'a> {
             Self::Union(operands) => operands
                 .iter()
                 .for_each(|operand| operand.collect_into(slots)),
-            _ => self.visit_lists(&mut |list| slots.extend(list.iter().copied())),
+            _ => self.visit_lists(&mut |list| slots.extend(list.get_slots().iter().copied())),
         }
     }
 }
@@ -97,7 +123,7 @@ struct FieldQuery {
 /// Looks filters up in one state of the index.
 pub(super) struct Selector<'a> {
     pub dictionary: &'a FieldDictionary,
-    pub runs: &'a [Arc<Run>],
+    pub runs: &'a [Arc<CodedRun>],
 }
 
 impl<'a> Selector<'a> {
@@ -176,19 +202,30 @@ impl<'a> Selector<'a> {
 
     fn look_up(&self, query: &FieldQuery) -> Selection<'a> {
         let mut lists = Vec::with_capacity(self.runs.len());
-        for run in self.runs {
-            for range in &query.ranges {
-                let (start, end) = (run.find_term(&range.start), run.find_term(&range.end));
-                if start < end {
-                    lists.push(run.get_slots(start..end));
-                }
-            }
+        for coded_run in self.runs {
+            let (run, codes) = (&*coded_run.run, coded_run.find_codes(query.field.id));
+            let ranges = query.ranges.iter().map(|terms| run.find_postings(terms));
+            lists.extend(
+                ranges
+                    .filter(|range| !range.is_empty())
+                    .map(|range| Postings {
+                        run,
+                        range,
+                        field: Some(query.field.id),
+                        codes,
+                    }),
+            );
             if query.includes_missing {
                 let shapes = run.find_term(&SHAPE_PREFIX)..run.get_term_count();
                 lists.extend(
                     shapes
                         .filter(|&index| !term::has_field(run.get_term(index), query.field.id))
-                        .map(|index| run.get_slots(index..index + 1)),
+                        .map(|index| Postings {
+                            run,
+                            range: run.get_postings(index..index + 1),
+                            field: None,
+                            codes: None,
+                        }),
                 );
             }
         }

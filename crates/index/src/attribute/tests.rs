@@ -119,7 +119,7 @@ fn selections_hold_every_match_under_churn_and_concurrent_compaction() {
         );
         let (index, rows) = (&model.index, &mut model.rows);
         std::thread::scope(|scope| {
-            scope.spawn(|| index.compact());
+            scope.spawn(|| index.compact(|| None));
             for slot in rand::seq::index::sample(rng, rows.len(), 10) {
                 index.remove(
                     rows[slot]
@@ -141,7 +141,7 @@ fn selections_hold_every_match_under_churn_and_concurrent_compaction() {
             }
             let (mut collected, mut listed) = (SlotSet::default(), SlotSet::default());
             selection.collect_into(&mut collected);
-            selection.visit_lists(&mut |list| listed.extend(list.iter().copied()));
+            selection.visit_lists(&mut |list| listed.extend(list.get_slots().iter().copied()));
             for (row, slot) in model.rows.iter().zip(0..) {
                 if let Some((_, attributes)) = row.as_ref().filter(|(_, text)| filter.matches(text))
                 {
@@ -201,7 +201,7 @@ fn memory_is_bounded_under_churn_and_for_huge_attributes() {
             ((round * 50 + offset) % 1_000, attributes.to_string())
         };
         model.replace_rows((0..50).map(build_row).collect());
-        while model.index.compact() {}
+        while model.index.compact(|| None) {}
         assert!(model.index.get_memory_bytes() < 1_000 * 40);
         assert!(model.index.get_snapshot().runs.len() < 20);
     }

@@ -217,7 +217,9 @@ impl PartialIndexes {
             matching_slots.clear();
             match batch_index.select(&index.filter) {
                 Selection::All => matching_slots.extend(slots),
-                selection => selection.visit_lists(&mut |list| matching_slots.extend(list)),
+                selection => {
+                    selection.visit_lists(&mut |list| matching_slots.extend(list.get_slots()))
+                }
             }
             matching_slots.retain(|&slot| is_match(table, slot, &index.filter));
             if !matching_slots.is_empty() {

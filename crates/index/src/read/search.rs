@@ -6,14 +6,15 @@
 //! | frequently used | search its partial index |
 //! | requires a frequently used equality | search that partial index, and test the candidates |
 //! | matches few rows | score them all |
-//! | matches a small share | search the vector index, which skips rows outside a bitmap |
+//! | matches a small share | scan the codes that are stored beside its postings |
+//! | the same, without codes | search the vector index, which skips rows outside a bitmap |
 //! | matches a large share | search the vector index, and test the attributes of the candidates |
 
 use tidegate_filter::Filter;
 
 use super::exact::{ScanInput, scan_exactly};
-use super::top_hits::TopHits;
-use crate::attribute::{AttributeReader, Candidates};
+use super::top_hits::{Criteria, TopHits};
+use crate::attribute::{AttributeReader, Candidates, SCORED_ROWS_PER_HIT};
 use crate::calibration::PROMISED_K;
 use crate::collection::CollectionIndexes;
 use crate::partial::PartialIndex;
@@ -24,6 +25,13 @@ use crate::vector_index::{IndexQuery, Reranker};
 /// times `k`, are scored exactly. The index needs more work the smaller their share is.
 const SCAN_ROWS_FACTOR: usize = 24;
 const SCAN_ROWS_PER_HIT: usize = 20;
+/// An unfiltered search at effort 1 takes as long as a scan of this many codes for each fourth root
+/// of the row count.
+const CODES_PER_SEARCH_FACTOR: f32 = 3_000.0;
+/// A search's cost grows with this power of the rank of its last hit among all rows.
+const RANK_EXPONENT: f32 = 0.35;
+/// A longer list has hardly more rows than the index has to search.
+const MAX_CODE_SCAN_FRACTION: f32 = 0.5;
 /// Above this share of matching rows, testing candidates is cheaper than building a bitmap.
 const MAX_BITMAP_FRACTION: f32 = 0.05;
 /// The partial index of one condition is used if the whole filter keeps this share of its rows.
@@ -119,6 +127,11 @@ impl Planner<'_> {
         };
         let reader = AttributeReader::new(&indexes.attributes, watermark);
         let candidates = reader.select(filter);
+        let code_bytes = self.plan_code_scan(&candidates, hits);
+        let max_cheap_code_bytes = indexes.vectors.structure.get_max_cheap_code_bytes();
+        if code_bytes.is_some_and(|bytes| bytes <= max_cheap_code_bytes) {
+            return scan_codes(&candidates, hits);
+        }
         if !has_searched
             && self.search_superset_index(filter, &reader, &candidates, &tail, hits)
             && hits.is_full()
@@ -129,7 +142,45 @@ impl Planner<'_> {
             vectors: self.vectors.filter(|_| !has_searched),
             ..self
         };
-        planner.search_candidates(filter, &candidates, tail, hits);
+        if code_bytes.is_none() {
+            return planner.search_candidates(filter, &candidates, tail, hits);
+        }
+        let row_count = hits.criteria.table.get_row_count();
+        let match_count = (candidates.estimate_fraction() * row_count as f32) as usize;
+        planner.record_filter_use(filter, match_count, row_count);
+        scan_codes(&candidates, hits);
+    }
+
+    /// Returns the bytes of codes to scan, if that beats both an exact scan and the full index. Where
+    /// it would, but the codes are missing, it requests them.
+    fn plan_code_scan(self, candidates: &Candidates<'_>, hits: &TopHits<'_>) -> Option<usize> {
+        let (indexes, effort) = self.vectors?;
+        let Criteria { table, k, .. } = hits.criteria;
+        let (k, row_count) = (k.max(PROMISED_K), table.get_row_count() as f32);
+        let rank_ratio = (k / PROMISED_K) as f32 / candidates.estimate_fraction();
+        let max_length = CODES_PER_SEARCH_FACTOR
+            * row_count.powf(0.25)
+            * effort
+            * FILTER_EFFORT_MARGIN
+            * rank_ratio.powf(RANK_EXPONENT);
+        let length = candidates.get_list_length();
+        if length <= 2 * SCORED_ROWS_PER_HIT * k
+            || length as f32 > max_length.min(MAX_CODE_SCAN_FRACTION * row_count)
+        {
+            return None;
+        }
+        let attributes = &indexes.attributes.structure;
+        attributes.record_code_scan(candidates, table.get_collection().id);
+        let size = candidates.measure_code_scan()?;
+        (size.code_bytes > 0 && size.uncoded_row_count <= get_max_scan_rows(hits))
+            .then_some(size.code_bytes)
+    }
+
+    fn record_filter_use(self, filter: &Filter, match_count: usize, row_count: usize) {
+        if let Some((indexes, _)) = self.vectors {
+            let managed = &indexes.vectors.structure;
+            managed.record_filter_use(filter, match_count, row_count, &indexes.attributes);
+        }
     }
 
     /// Searches the index that holds exactly the matching rows, and returns whether there is one.
@@ -178,12 +229,8 @@ impl Planner<'_> {
             return search_partial_index(indexes, &partial, match_fraction.min(1.0), tail, hits);
         }
         let row_count = hits.criteria.table.get_row_count();
-        managed.record_filter_use(
-            &superset,
-            (superset_fraction * row_count as f32) as usize,
-            row_count,
-            &indexes.attributes,
-        );
+        let match_count = (superset_fraction * row_count as f32) as usize;
+        self.record_filter_use(&superset, match_count, row_count);
         false
     }
 
@@ -195,8 +242,7 @@ impl Planner<'_> {
         hits: &mut TopHits<'_>,
     ) {
         let row_count = hits.criteria.table.get_row_count().max(1);
-        let max_scan_rows =
-            SCAN_ROWS_FACTOR * row_count.isqrt() + SCAN_ROWS_PER_HIT * hits.criteria.k;
+        let max_scan_rows = get_max_scan_rows(hits);
         let is_list_short = candidates.get_max_count() <= max_scan_rows;
         let estimated_fraction = candidates.estimate_fraction();
         let allowed_slots = (!is_list_short && estimated_fraction <= MAX_BITMAP_FRACTION)
@@ -206,14 +252,7 @@ impl Planner<'_> {
             (estimated_fraction * row_count as f32) as usize,
             SlotSet::count_slots,
         );
-        if let Some((indexes, _)) = self.vectors {
-            indexes.vectors.structure.record_filter_use(
-                filter,
-                match_count,
-                row_count,
-                &indexes.attributes,
-            );
-        }
+        self.record_filter_use(filter, match_count, row_count);
         if is_list_short {
             return scan_exactly(ScanInput::Slots(&candidates.to_list()), hits);
         }
@@ -245,6 +284,16 @@ impl Planner<'_> {
             None => scan_exactly(ScanInput::AllSlots, hits),
         }
     }
+}
+
+fn get_max_scan_rows(hits: &TopHits<'_>) -> usize {
+    let Criteria { table, k, .. } = hits.criteria;
+    SCAN_ROWS_FACTOR * table.get_row_count().isqrt() + SCAN_ROWS_PER_HIT * k
+}
+
+fn scan_codes(candidates: &Candidates<'_>, hits: &mut TopHits<'_>) {
+    let Criteria { query, k, .. } = hits.criteria;
+    candidates.scan_codes(query.get_vector(), k, hits);
 }
 
 /// Searches `partial` unless only an exact scan reaches the recall, and returns whether it did.

@@ -16,7 +16,7 @@ use tidegate_store::{Row, Snapshot, TableView};
 use super::exact::{ScanInput, count_matches};
 use super::search::Planner;
 use super::top_hits::{Criteria, Neighbor, TopHits};
-use crate::attribute::AttributeReader;
+use crate::attribute::{AttributeReader, SCORED_ROWS_PER_HIT};
 use crate::calibration::{PROMISED_K, TableSize};
 use crate::collection::CollectionIndexes;
 use crate::engine::EngineState;
@@ -235,7 +235,14 @@ impl ReadView {
         }
         // Rows that are scattered cost about three times as much as consecutive ones.
         self.read_attributes().is_none_or(|reader| {
-            is_long_scan(reader.select(filter).get_max_count().saturating_mul(3))
+            let candidates = reader.select(filter);
+            match candidates.measure_code_scan().filter(|_| vectors.is_some()) {
+                Some(size) => {
+                    size.code_bytes > MAX_CHEAP_READ_BYTES
+                        || is_long_scan(3 * size.uncoded_row_count + SCORED_ROWS_PER_HIT * query.k)
+                }
+                None => is_long_scan(candidates.get_max_count().saturating_mul(3)),
+            }
         })
     }
 

@@ -1,0 +1,171 @@
+//! Finds the nearest rows of a selection from their [codes](super::codes).
+//!
+//! Every code gives a lower bound of its row's distance, and every row whose bound beats the result
+//! is scored exactly. So recall does not depend on how the filter correlates with the vectors.
+
+use std::cell::RefCell;
+use std::ops::Range;
+
+use tidegate_kernels::{AtomicLine, Candidates, prefetch};
+
+use super::codes::SCAN_ALIGNMENT;
+use super::conjunction::ConjunctionFilter;
+use super::quantizer::{CodeQuery, Quantizer};
+use super::selection::Postings;
+use crate::vector_index::Reranker;
+
+/// The entries in one call of the kernel.
+const CHUNK_LENGTH: usize = 256;
+/// The chunks whose memory is requested ahead of the one being scanned.
+const PREFETCH_CHUNK_COUNT: usize = 2;
+/// A shorter list is scored exactly, which reads no more than one aligned group of codes.
+const MIN_LIST_LENGTH: usize = 3;
+/// The best candidates are scored, to tighten the bound, once there are this many for each of them.
+const PENDING_RATIO: usize = 32;
+const MIN_BATCH_LENGTH: usize = 16;
+
+/// Consecutive entries of one list, from an aligned position on.
+struct Chunk<'a> {
+    lines: &'a [AtomicLine],
+    /// The positions in `lines` that belong to the list.
+    positions: Range<usize>,
+    /// The slots of `positions`.
+    slots: &'a [u32],
+}
+
+#[derive(Default)]
+struct Scratch {
+    /// Candidates that are not yet scored, as a chunk's index times its length plus a position.
+    pending: Candidates,
+    best: Candidates,
+    remaining: Candidates,
+    slots: Vec<u32>,
+}
+
+thread_local! {
+    static SCRATCH: RefCell<Scratch> = RefCell::default();
+}
+
+/// Submits those rows of `lists` that can be among the `k` nearest to `vector`.
+pub(super) fn scan_codes(
+    (quantizer, lists): (&Quantizer, &[Postings<'_>]),
+    (vector, k): (&[f32], usize),
+    filter: &mut ConjunctionFilter<'_>,
+    reranker: &mut dyn Reranker,
+) {
+    SCRATCH.with_borrow_mut(|scratch| {
+        scratch.slots.clear();
+        let chunks = split_lists(lists, &mut scratch.slots);
+        (chunks.iter().take(PREFETCH_CHUNK_COUNT)).for_each(|chunk| prefetch(chunk.lines));
+        filter.submit(&mut scratch.slots, reranker);
+        let mut scan = CodeScan {
+            query: quantizer.prepare_query(vector),
+            chunks: &chunks,
+            filter,
+            reranker,
+            scratch,
+        };
+        scan.run(k);
+    });
+}
+
+/// Divides the lists that have codes into chunks, and adds the slots of the others to `uncoded_slots`.
+fn split_lists<'a>(lists: &[Postings<'a>], uncoded_slots: &mut Vec<u32>) -> Vec<Chunk<'a>> {
+    let mut chunks = Vec::new();
+    for list in lists {
+        let mut slots = list.get_slots();
+        let Some(codes) = list.codes.filter(|_| slots.len() >= MIN_LIST_LENGTH) else {
+            uncoded_slots.extend_from_slice(slots);
+            continue;
+        };
+        let mut entry = list.range.start - codes.first_posting;
+        while !slots.is_empty() {
+            let offset = entry % SCAN_ALIGNMENT;
+            let length = slots.len().min(CHUNK_LENGTH - offset);
+            chunks.push(Chunk {
+                lines: codes.get_lines(entry - offset..entry + length),
+                positions: offset..offset + length,
+                slots: &slots[..length],
+            });
+            (slots, entry) = (&slots[length..], entry + length);
+        }
+    }
+    chunks
+}
+
+#[inline]
+fn get_slot<'a>(chunks: &[Chunk<'a>], item: u32) -> &'a u32 {
+    let chunk = &chunks[item as usize / CHUNK_LENGTH];
+    &chunk.slots[item as usize % CHUNK_LENGTH - chunk.positions.start]
+}
+
+struct CodeScan<'a, 'b> {
+    query: CodeQuery,
+    chunks: &'a [Chunk<'a>],
+    filter: &'a mut ConjunctionFilter<'b>,
+    reranker: &'a mut dyn Reranker,
+    scratch: &'a mut Scratch,
+}
+
+impl CodeScan<'_, '_> {
+    fn run(&mut self, k: usize) {
+        let (chunks, bound) = (self.chunks, self.get_bound());
+        let mut batch_length = MIN_BATCH_LENGTH.max(k + k / 2);
+        self.scratch.pending.reset(bound);
+        for (index, chunk) in chunks.iter().enumerate() {
+            let pending = &mut self.scratch.pending;
+            let start = pending.get_items().len();
+            let upcoming = chunks
+                .get(index + PREFETCH_CHUNK_COUNT)
+                .map_or(&[][..], |chunk| chunk.lines);
+            let first_item = (index * CHUNK_LENGTH) as u32;
+            (self.query).scan((chunk.lines, upcoming), first_item, pending);
+            if chunk.positions.len() < CHUNK_LENGTH {
+                pending.retain_from(start, |item| {
+                    chunk.positions.contains(&(item as usize % CHUNK_LENGTH))
+                });
+            }
+            if self.filter.is_active() {
+                pending.retain_from(start, |item| self.filter.contains(*get_slot(chunks, item)));
+            }
+            while self.scratch.pending.get_items().len() >= PENDING_RATIO * batch_length {
+                self.submit_best(batch_length);
+                // Many rows fail the filter, or lie within the error of the codes.
+                if self.scratch.pending.get_items().len() > PENDING_RATIO * batch_length / 2 {
+                    batch_length *= 2;
+                }
+            }
+        }
+        while !self.scratch.pending.get_items().is_empty() {
+            self.submit_best(batch_length);
+            batch_length *= 3;
+        }
+    }
+
+    fn get_bound(&self) -> f32 {
+        self.query
+            .convert_distance(self.reranker.get_distance_bound())
+    }
+
+    /// Scores about `count` of the best pending candidates, and drops those that then cannot win.
+    fn submit_best(&mut self, count: usize) {
+        let Scratch {
+            pending,
+            best,
+            remaining,
+            slots,
+        } = &mut *self.scratch;
+        best.copy_from(pending);
+        best.keep_best(count);
+        slots.clear();
+        slots.extend((best.get_items().iter()).map(|&item| get_slot(self.chunks, item)));
+        self.filter.submit(slots, self.reranker);
+
+        remaining.reset((self.query).convert_distance(self.reranker.get_distance_bound()));
+        remaining.extend_from(pending, best.get_limit());
+        if self.filter.is_active() {
+            remaining.retain_from(0, |item| self.filter.contains(*get_slot(self.chunks, item)));
+        }
+        std::mem::swap(pending, remaining);
+    }
+}

@@ -1,0 +1,83 @@
+//! Applies the other conditions of a conjunction to the rows of its most selective one.
+//!
+//! A condition is either left to the reranker, which scores a row before it can reject it, or turned
+//! into a bitmap. The bitmap is built once the rows that it would have rejected have cost as much,
+//! so the total is at most about twice that of the better choice.
+
+use super::Selection;
+use crate::slot_set::SlotSet;
+use crate::vector_index::Reranker;
+
+/// Scoring and rejecting a row costs as much as setting this many bits.
+const BITS_PER_SCORED_ROW: f32 = 120.0;
+/// Allocating a bitmap costs as much as setting one in this many of its bits.
+const SLOTS_PER_ALLOCATION_BIT: usize = 256;
+/// A condition can exclude the rows near the query, however many others it keeps.
+const MIN_REJECTED_FRACTION: f32 = 0.1;
+
+pub(super) struct ConjunctionFilter<'a> {
+    /// The conditions without a bitmap, the most selective first.
+    conditions: &'a [Selection<'a>],
+    allowed_slots: Option<SlotSet>,
+    row_count: usize,
+    /// The rows scored since the last bitmap was built.
+    scored_count: usize,
+}
+
+impl<'a> ConjunctionFilter<'a> {
+    /// `row_count` is the number of rows that `conditions` are drawn from.
+    pub fn new(conditions: &'a [Selection<'a>], row_count: usize) -> Self {
+        Self {
+            conditions,
+            allowed_slots: None,
+            row_count,
+            scored_count: 0,
+        }
+    }
+
+    /// Returns whether [`contains`](Self::contains) can be false.
+    #[inline]
+    pub fn is_active(&self) -> bool {
+        self.allowed_slots.is_some()
+    }
+
+    #[inline]
+    pub fn contains(&self, slot: u32) -> bool {
+        (self.allowed_slots.as_ref()).is_none_or(|slots| slots.contains(slot))
+    }
+
+    /// Builds the bitmaps that pay for themselves if `count` more rows are about to be scored.
+    pub fn expect_rows(&mut self, count: usize) {
+        let mut count = (self.scored_count + count) as f32;
+        while let [condition, later_conditions @ ..] = self.conditions {
+            let fraction = condition.estimate_fraction(self.row_count);
+            let bit_count = condition.get_list_length() + self.row_count / SLOTS_PER_ALLOCATION_BIT;
+            let rejected_count = count * (1.0 - fraction).max(MIN_REJECTED_FRACTION);
+            if rejected_count * BITS_PER_SCORED_ROW < bit_count as f32 {
+                return;
+            }
+            let mut slots = SlotSet::with_capacity(self.row_count);
+            condition.collect_into(&mut slots);
+            if let Some(allowed_slots) = &self.allowed_slots {
+                slots.intersect_with(allowed_slots);
+            }
+            (self.allowed_slots, self.conditions) = (Some(slots), later_conditions);
+            (self.scored_count, count) = (0, count * fraction);
+        }
+    }
+
+    /// Drops the `slots` that a bitmap excludes, for a caller that is about to score the rest.
+    pub fn retain(&mut self, slots: &mut Vec<u32>) {
+        self.expect_rows(slots.len());
+        if let Some(allowed_slots) = &self.allowed_slots {
+            slots.retain(|&slot| allowed_slots.contains(slot));
+        }
+        self.scored_count += slots.len();
+    }
+
+    /// Scores the `slots` that no bitmap excludes.
+    pub fn submit(&mut self, slots: &mut Vec<u32>, reranker: &mut dyn Reranker) {
+        self.retain(slots);
+        reranker.rerank(slots);
+    }
+}

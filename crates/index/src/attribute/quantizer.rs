@@ -1,0 +1,190 @@
+//! Encodes the vectors of a collection as their offsets from one centroid, and estimates distances
+//! from those codes.
+
+use tidegate_core::Metric;
+use tidegate_kernels::{
+    AtomicLine, Candidates, Centroid, CodeWidth, EntryLayout, Residual, Rotation, ScoreFormula,
+    compute_squared_l2, normalize,
+};
+use tidegate_store::TableView;
+
+use super::codes::SCAN_ALIGNMENT;
+
+/// The rows whose mean becomes the centroid.
+const SAMPLE_ROW_COUNT: u32 = 512;
+/// A centroid is replaced once the rows' mean squared distance from it is this many times that from
+/// their current mean. Errors grow with that distance, which costs exact scores but no recall.
+const MAX_SPREAD_RATIO: f32 = 1.5;
+/// A lower bound lies this many standard errors below the estimate.
+const ERROR_MARGIN: f32 = 1.7;
+/// Norms are stored with 8 significant bits, so a lower bound uses this share of their square.
+const SQUARED_NORM_FACTOR: f32 = 0.992;
+
+pub(super) struct Quantizer {
+    pub layout: EntryLayout,
+    metric: Metric,
+    rotation: Rotation,
+    width: CodeWidth,
+    centroid_lines: Vec<AtomicLine>,
+    centroid_scale: f32,
+}
+
+/// Buffers for [`Quantizer::encode`].
+#[derive(Default)]
+pub(super) struct EncodingScratch {
+    rotated: Vec<f32>,
+    residual: Residual,
+}
+
+/// A query that is ready to scan codes.
+pub(super) struct CodeQuery {
+    metric: Metric,
+    width: CodeWidth,
+    residual: Residual,
+    formula: ScoreFormula,
+}
+
+impl Quantizer {
+    /// Creates a quantizer whose centroid is the mean of a sample of `table`.
+    pub fn new(table: TableView<'_>) -> Self {
+        let settings = table.get_collection().settings;
+        let rotation = Rotation::new(settings.dimension);
+        let dimension = rotation.get_padded_dimension();
+        // The error of an estimate falls with the dimension.
+        let width = match dimension {
+            ..64 => CodeWidth::Four,
+            64..256 => CodeWidth::Two,
+            256.. => CodeWidth::One,
+        };
+        let mut quantizer = Self {
+            layout: EntryLayout::new(dimension, width),
+            metric: settings.metric,
+            rotation,
+            width,
+            centroid_lines: bytemuck::zeroed_vec(Centroid::get_line_count(dimension)),
+            centroid_scale: 0.0,
+        };
+        let mean = compute_mean(&quantizer.sample_rows(table), dimension);
+        quantizer.centroid_scale = Centroid::write(&mean, &quantizer.centroid_lines).scale;
+        quantizer
+    }
+
+    pub fn get_entry_bytes(&self) -> usize {
+        self.layout.get_line_count(SCAN_ALIGNMENT) * size_of::<AtomicLine>() / SCAN_ALIGNMENT
+    }
+
+    /// Returns whether the rows of `table` have drifted away from the centroid.
+    pub fn is_outdated(&self, table: TableView<'_>) -> bool {
+        let rows = self.sample_rows(table);
+        let mut centroid = vec![0.0; self.rotation.get_padded_dimension()];
+        self.get_centroid().read(&mut centroid);
+        let compute_spread = |center: &[f32]| -> f32 {
+            rows.iter().map(|row| compute_squared_l2(row, center)).sum()
+        };
+        let current_spread = compute_spread(&compute_mean(&rows, centroid.len()));
+        current_spread > 0.0 && compute_spread(&centroid) > MAX_SPREAD_RATIO * current_spread
+    }
+
+    fn sample_rows(&self, table: TableView<'_>) -> Vec<Vec<f32>> {
+        let slot_count = table.get_slot_count();
+        (0..slot_count)
+            .step_by(slot_count.div_ceil(SAMPLE_ROW_COUNT).max(1) as usize)
+            .filter_map(|slot| {
+                let mut rotated = Vec::new();
+                self.rotate(table.get_vector(slot)?, &mut rotated);
+                Some(rotated)
+            })
+            .collect()
+    }
+
+    fn get_centroid(&self) -> Centroid<'_> {
+        Centroid {
+            lines: &self.centroid_lines,
+            scale: self.centroid_scale,
+        }
+    }
+
+    fn rotate(&self, vector: &[f32], rotated: &mut Vec<f32>) {
+        rotated.resize(self.rotation.get_padded_dimension(), 0.0);
+        self.rotation.rotate(vector, rotated);
+        if self.metric == Metric::Cosine {
+            normalize(rotated);
+        }
+    }
+
+    /// Appends the entry of `vector` to `words`.
+    pub fn encode(&self, vector: &[f32], scratch: &mut EncodingScratch, words: &mut Vec<u32>) {
+        self.rotate(vector, &mut scratch.rotated);
+        scratch.residual.set(&scratch.rotated, self.get_centroid());
+        scratch.residual.encode(self.width, words);
+    }
+
+    pub fn prepare_query(&self, vector: &[f32]) -> CodeQuery {
+        let EncodingScratch {
+            mut rotated,
+            mut residual,
+        } = EncodingScratch::default();
+        self.rotate(vector, &mut rotated);
+        let (constant, quadratic, dot_factor) = if self.metric == Metric::Dot {
+            residual.set_uncentered(&rotated);
+            (-self.get_centroid().compute_dot(&rotated), 0.0, -1.0)
+        } else {
+            residual.set(&rotated, self.get_centroid());
+            (residual.get_squared_norm(), SQUARED_NORM_FACTOR, -2.0)
+        };
+        let standard_error =
+            self.width.get_standard_error(rotated.len()) * residual.get_squared_norm().sqrt();
+        CodeQuery {
+            metric: self.metric,
+            width: self.width,
+            residual,
+            formula: ScoreFormula {
+                // Covers the rounding of scores that are large against their differences.
+                constant: constant - 1e-5 * constant.abs(),
+                linear: ERROR_MARGIN * dot_factor * standard_error,
+                quadratic,
+                dot_factor,
+            },
+        }
+    }
+}
+
+impl CodeQuery {
+    /// Adds the entries of `lines` whose lower bounds are below the limit of `candidates`, numbered
+    /// from `first_item`. Meanwhile it prefetches `upcoming`.
+    #[inline]
+    pub fn scan(
+        &mut self,
+        (lines, upcoming): (&[AtomicLine], &[AtomicLine]),
+        first_item: u32,
+        candidates: &mut Candidates,
+    ) {
+        self.residual.scan(
+            self.width,
+            self.formula,
+            (lines, upcoming),
+            first_item,
+            candidates,
+        );
+    }
+
+    /// Converts an exact distance to the scale of the lower bounds.
+    pub fn convert_distance(&self, distance: f32) -> f32 {
+        // Unit vectors at a squared distance `s` have a negated cosine of `s / 2 - 1`.
+        if self.metric == Metric::Cosine {
+            2.0 + 2.0 * distance + 1e-6
+        } else {
+            distance
+        }
+    }
+}
+
+fn compute_mean(rows: &[Vec<f32>], dimension: usize) -> Vec<f32> {
+    let mut mean = vec![0.0; dimension];
+    for row in rows {
+        for (sum, value) in mean.iter_mut().zip(row) {
+            *sum += value / rows.len() as f32;
+        }
+    }
+    mean
+}
