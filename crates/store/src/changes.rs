@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use tidegate_core::{CollectionId, Timestamp};
+use tidegate_filter::Filter;
 
 use crate::pins::{PinId, PinRegistry};
 use crate::{Collection, Snapshot};
@@ -43,6 +44,19 @@ pub trait ChangeListener: Send + Sync {
 
     /// Reports that a checkpoint replaced all tables. The subscription has ended.
     fn on_reset(&self);
+
+    /// Returns slots that include every row of `collection` that was live after the last reported
+    /// batch and passes `filter`, or `None` if there are over `max_count` or they are unknown.
+    ///
+    /// The store tests each of them, and without them every row, so its state is the same either way.
+    fn select_slots(
+        &self,
+        _collection: CollectionId,
+        _filter: &Filter,
+        _max_count: usize,
+    ) -> Option<Vec<u32>> {
+        None
+    }
 }
 
 /// Retains expired versions until the subscriber releases them, and pins past timestamps.

@@ -25,6 +25,10 @@ impl FilterMatcher {
         }
     }
 
+    pub fn get_filter(&self) -> &Filter {
+        &self.filter
+    }
+
     /// Returns the same as [`Filter::matches`].
     #[inline]
     pub fn matches(&self, attributes: &str) -> bool {

@@ -62,6 +62,12 @@ struct RegistryState {
 }
 
 impl RegistryState {
+    fn list_listeners(&self) -> Listeners {
+        (self.subscriptions.iter())
+            .map(|record| Arc::clone(&record.listener))
+            .collect()
+    }
+
     fn allocate_id(&mut self) -> PinId {
         self.next_id += 1;
         self.next_id - 1
@@ -135,14 +141,15 @@ impl PinRegistry {
         let floors = state.subscriptions.iter().map(|record| record.floor);
         let obsolete_count = state.find_catalog_index(floors.fold(applied, Ord::min));
         let obsolete_catalogs: Vec<_> = state.catalogs.drain(..obsolete_count).collect();
-        let listeners = state.subscriptions.iter();
-        let listeners = listeners
-            .map(|record| Arc::clone(&record.listener))
-            .collect();
+        let listeners = state.list_listeners();
         // Dropping a catalog can free a table, which must not happen under the lock.
         drop(state);
         drop(obsolete_catalogs);
         listeners
+    }
+
+    pub fn list_listeners(&self) -> Listeners {
+        self.state.lock().list_listeners()
     }
 
     /// Switches to unrelated tables, ends every subscription and returns their listeners.

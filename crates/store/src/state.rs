@@ -77,6 +77,7 @@ impl State {
         &mut self,
         proposed: Timestamp,
         commands: &[impl AsRef<[u8]>],
+        registry: &PinRegistry,
     ) -> (Vec<Result<Timestamp>>, BatchEffects) {
         let proposed = proposed.min(MAX_PROPOSED_TIMESTAMP);
         let mut results = Vec::with_capacity(commands.len());
@@ -92,7 +93,7 @@ impl State {
             for command in &group {
                 self.timestamp = proposed.max(self.timestamp.next());
                 results.push(match command {
-                    Ok(command) => self.apply_at_most_once(command),
+                    Ok(command) => self.apply_at_most_once(command, registry),
                     Err(error) => Err(error.clone()),
                 });
             }
@@ -116,10 +117,14 @@ impl State {
     }
 
     #[inline]
-    fn apply_at_most_once(&mut self, command: &Command<'_>) -> Result<Timestamp> {
+    fn apply_at_most_once(
+        &mut self,
+        command: &Command<'_>,
+        registry: &PinRegistry,
+    ) -> Result<Timestamp> {
         let timestamp = self.timestamp;
         let Some(id_bytes) = command.request_id else {
-            return self.apply(command);
+            return self.apply(command, registry);
         };
         let id = RequestId::parse(id_bytes)?;
         let is_remembered = id.is_remembered(timestamp);
@@ -128,7 +133,7 @@ impl State {
         }
         let result = id
             .check_window(timestamp)
-            .and_then(|()| self.apply(command));
+            .and_then(|()| self.apply(command, registry));
         if is_remembered {
             let error_code = result.as_ref().err().map(|error| error.code);
             self.requests.insert(
@@ -197,11 +202,12 @@ impl State {
     }
 
     #[inline]
-    fn apply(&mut self, command: &Command<'_>) -> Result<Timestamp> {
+    fn apply(&mut self, command: &Command<'_>, registry: &PinRegistry) -> Result<Timestamp> {
         match self.plan(command)? {
             Plan::NoChange => {}
             Plan::Write(key, plan) => {
-                self.effects.derived_bytes += plan.apply(&mut self.tables[key], self.timestamp);
+                self.effects.derived_bytes +=
+                    plan.apply(&mut self.tables[key], self.timestamp, registry);
                 self.changed_tables.push(key);
             }
             Plan::Create(name, settings) => self.create_collection(name, settings),

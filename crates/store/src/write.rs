@@ -17,10 +17,14 @@ use tidegate_core::{CollectionSettings, Error, ErrorCode, Result, RowKey, Timest
 use tidegate_filter::Filter;
 
 use crate::filter_matcher::FilterMatcher;
+use crate::pins::PinRegistry;
 use crate::table::{PREFETCH_GROUP_SIZE, TableWriter, prefetch_rows};
 
 /// Replaying a filter on one slot takes about as long as replaying this many bytes of upserts.
 const FILTER_SCAN_BYTES_PER_SLOT: usize = 16;
+
+/// Testing more candidates than one for this many slots is no faster than testing every slot.
+const MIN_SLOTS_PER_CANDIDATE: usize = 2;
 
 /// The new version of a row whose attributes are updated.
 struct UpdatedRow<'a> {
@@ -79,12 +83,26 @@ impl<'a> WritePlan<'a> {
 
     /// Returns the work beyond that which the command's size suggests, as a number of bytes.
     #[inline]
-    pub fn apply(self, table: &mut TableWriter, timestamp: Timestamp) -> usize {
+    pub fn apply(
+        self,
+        table: &mut TableWriter,
+        timestamp: Timestamp,
+        registry: &PinRegistry,
+    ) -> usize {
         let mut derived_bytes = 0;
         if let Some(filter) = &self.delete_filter {
-            let scanned_count =
-                table.delete_matching(|attributes| filter.matches(attributes), timestamp);
-            derived_bytes += scanned_count * FILTER_SCAN_BYTES_PER_SLOT;
+            let slot_count = table.get_shared().slots.get_slot_count() as usize;
+            let max_count = slot_count / MIN_SLOTS_PER_CANDIDATE;
+            let candidates = registry.list_listeners().iter().find_map(|listener| {
+                listener.select_slots(table.collection.id, filter.get_filter(), max_count)
+            });
+            table.delete_matching(
+                candidates,
+                |attributes| filter.matches(attributes),
+                timestamp,
+            );
+            // A replay can precede the indexes, and then scans every slot.
+            derived_bytes += slot_count * FILTER_SCAN_BYTES_PER_SLOT;
         }
         for upserts in self.upserts.chunks(PREFETCH_GROUP_SIZE) {
             if upserts.len() > 1 {

@@ -62,7 +62,7 @@ impl StoreWriter {
         }
         self.state.reclaim(registry, budget);
 
-        let (results, effects) = self.state.apply_batch(proposed, commands);
+        let (results, effects) = self.state.apply_batch(proposed, commands, registry);
         let tables = effects.changes.tables.iter();
         self.previous_change_count = tables
             .map(|table| table.inserted.len() + table.expired.len())

@@ -33,6 +33,12 @@ impl AttributeReader {
         }
     }
 
+    /// Covers every live row that the index has received, however long its backlog. Returns `None`
+    /// until it holds the rows that preceded the backlog.
+    pub fn open_latest(index: &TrackedIndex<ManagedAttributeIndex>) -> Option<Self> {
+        (index.backlog.get_floor() != Timestamp::MAX).then(|| Self::new(index, Timestamp::MAX))
+    }
+
     pub fn select(&self, filter: &Filter) -> Candidates<'_> {
         Candidates {
             selection: self.snapshot.select(filter),

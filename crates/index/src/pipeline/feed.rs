@@ -12,9 +12,11 @@ use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tidegate_core::{CollectionId, Timestamp};
+use tidegate_filter::Filter;
 use tidegate_store::{ChangeBatch, ChangeListener, Store, Subscription};
 
 use super::tracked_index::BATCH_ROWS;
+use crate::attribute::AttributeReader;
 use crate::collection::CollectionIndexes;
 use crate::context::EngineContext;
 
@@ -274,6 +276,18 @@ impl ChangeListener for ChangeFeed {
         } else if !batch.tables.is_empty() {
             self.context.indexer_signal.wake_if_idle();
         }
+    }
+
+    fn select_slots(
+        &self,
+        collection: CollectionId,
+        filter: &Filter,
+        max_count: usize,
+    ) -> Option<Vec<u32>> {
+        let collections = self.collections.load();
+        let reader = AttributeReader::open_latest(&collections.get(&collection)?.attributes)?;
+        let candidates = reader.select(filter);
+        (candidates.get_max_count() <= max_count).then(|| candidates.to_list())
     }
 
     fn on_reset(&self) {

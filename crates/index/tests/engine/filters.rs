@@ -1,5 +1,6 @@
 //! Filtered searches, counts and scans.
 
+use tidegate_core::command::{ConditionalWrite, Operation, Upsert, Write};
 use tidegate_core::{IndexKind, Metric};
 use tidegate_filter::Filter;
 use tidegate_index::{ReadTarget, ScanCursor, SearchQuery};
@@ -216,5 +217,103 @@ fn a_frequent_filter_gets_a_partial_index_that_follows_writes(kind: IndexKind) {
             "row {}",
             row.number
         );
+    }
+}
+
+#[test]
+fn a_delete_by_filter_removes_indexed_queued_and_same_batch_rows() {
+    let mut fixture = Fixture::new(IndexKind::default(), Metric::Cosine);
+    fixture.load(&generate_rows(0..6_000));
+    fixture.wait_until_indexed();
+    fixture.engine.set_indexing_delay(ENDLESS_DELAY);
+    fixture.load(&generate_rows(6_000..8_500));
+    let vector = generate_vector(0);
+    let delete_group = |fixture: &mut Fixture, group: u64| {
+        let (filter, id) = (format!(r#"{{"group":{group}}}"#), format!("new-{group}"));
+        fixture.apply_batch([
+            Operation::Write(Write {
+                upserts: [Upsert::new(&id, &vector, &filter)].into_iter().collect(),
+                ..Write::default()
+            }),
+            Operation::ConditionalWrite(ConditionalWrite {
+                delete_filter: Some(&filter),
+                ..ConditionalWrite::default()
+            }),
+        ]);
+        let snapshot = fixture.store.pin_latest();
+        snapshot.find_table(COLLECTION).unwrap().get_row_count()
+    };
+    assert_eq!(delete_group(&mut fixture, 3), 7_650);
+
+    // After a restart the attribute index is empty at first.
+    let mut fixture = Fixture::open(fixture.close());
+    assert_eq!(delete_group(&mut fixture, 4), 6_800);
+    fixture.wait_until_indexed();
+    assert_eq!(delete_group(&mut fixture, 5), 5_950);
+}
+
+#[test]
+fn new_filters_keep_their_recall_once_an_attribute_has_codes() {
+    for metric in [Metric::Cosine, Metric::Dot, Metric::L2] {
+        let mut fixture = Fixture::new(IndexKind::default(), metric);
+        // The rows lie far from the origin, and their norms differ.
+        let transform = |index: u64, vector: &mut Vec<f32>| {
+            let scale = 1.0 + (index % 7) as f32 / 4.0;
+            (vector.iter_mut()).for_each(|value| *value = *value * scale + 0.5);
+        };
+        let generate_version = |number: u64, version: u64| {
+            let mut vector = generate_vector(version);
+            transform(version, &mut vector);
+            let (x, group) = (vector[0], version % 10);
+            TestRow {
+                number,
+                attributes: format!(r#"{{"group":{group},"tags":[{},9],"x":{x}}}"#, version % 7),
+                vector,
+            }
+        };
+        let mut rows: Vec<_> = (0..8_000)
+            .map(|number| generate_version(number, number))
+            .collect();
+        fixture.load(&rows);
+        fixture.wait_until_indexed();
+        let mut queries = generate_queries(60);
+        (queries.iter_mut()).for_each(|vector| transform(0, vector));
+
+        let mut limits = (0..).map(|step| 0.4 + f64::from(step) * 1e-7);
+        let mut assert_recalls = |fixture: &Fixture, queries: &[Vec<f32>]| {
+            let limit = limits.next().unwrap();
+            for text in [
+                format!(r#"{{"x": {{"$lt": {limit}}}}}"#),
+                format!(r#"{{"x": {{"$lt": {limit}}}, "group": {{"$lt": 5}}}}"#),
+                format!(r#"{{"tags": {{"$in": [1, {limit}]}}, "x": {{"$lt": 0.45}}}}"#),
+                format!(r#"{{"$or": [{{"tags": 2}}, {{"x": {{"$lt": {limit}}}}}]}}"#),
+            ] {
+                let filter = Filter::parse(&text).unwrap();
+                let template = SearchQuery {
+                    filter: Some(&filter),
+                    ..build_query(&[], 10)
+                };
+                fixture.assert_recall(queries, template);
+            }
+        };
+        let get_bytes = |fixture: &Fixture| fixture.engine.get_status().indexes[1].memory_bytes;
+        let initial_bytes = get_bytes(&fixture);
+        // The codes of `x` and `tags` take 18 bytes for each of 3 values a row.
+        wait_until("both attributes have codes", || {
+            assert_recalls(&fixture, &queries);
+            (get_bytes(&fixture) > initial_bytes + 8_000 * 45).then_some(())
+        });
+        // Slots are reused, and compaction copies the codes.
+        for (round, changed_rows) in rows.chunks_mut(400).enumerate() {
+            for row in &mut *changed_rows {
+                *row = generate_version(row.number, 100_000 + row.number);
+            }
+            fixture.write(changed_rows, &[]);
+            if round % 6 == 0 {
+                assert_recalls(&fixture, &queries);
+            }
+            fixture.wait_until_indexed();
+        }
+        assert_recalls(&fixture, &queries);
     }
 }

@@ -174,17 +174,25 @@ impl Fixture {
     }
 
     pub fn apply(&mut self, operation: Operation<'_>) -> Timestamp {
-        let command = Command {
-            request_id: None,
-            collection: COLLECTION,
-            operation,
-        };
+        self.apply_batch([operation])[0]
+    }
+
+    pub fn apply_batch<const N: usize>(
+        &mut self,
+        operations: [Operation<'_>; N],
+    ) -> Vec<Timestamp> {
+        let commands = operations.map(|operation| {
+            let command = Command {
+                request_id: None,
+                collection: COLLECTION,
+                operation,
+            };
+            command.encode()
+        });
         let proposed =
             Timestamp::from_unix_millis(self.store.get_applied_timestamp().to_unix_millis() + 1);
-        self.writer
-            .apply_batch(proposed, &[command.encode()])
-            .remove(0)
-            .unwrap()
+        let results = self.writer.apply_batch(proposed, &commands);
+        results.into_iter().map(Result::unwrap).collect()
     }
 
     /// Applies one atomic write.

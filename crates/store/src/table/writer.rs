@@ -155,41 +155,48 @@ impl TableWriter {
         }
     }
 
-    /// Deletes the rows whose attributes pass `is_match`, and returns the number of slots scanned.
+    /// Deletes the rows whose attributes pass `is_match`. If `candidates` is present, it includes
+    /// those of them that were live at the last call of [`take_changes`](Self::take_changes).
     ///
-    /// No other command applies meanwhile, so a large table is scanned on all cores.
+    /// No other command applies meanwhile, so many slots are tested on all cores.
     pub fn delete_matching(
         &mut self,
+        mut candidates: Option<Vec<u32>>,
         is_match: impl Fn(&str) -> bool + Sync,
         timestamp: Timestamp,
-    ) -> usize {
-        const SLOTS_PER_TASK: u32 = 1 << 15;
-        const PREFETCH_DISTANCE: u32 = 16;
-        let slot_count = self.slots.get_shared().get_slot_count();
-        let find_matches = |start: u32| -> Vec<ExpiredVersion> {
-            let test_slot = |slot: u32| {
-                self.slots
-                    .get_shared()
-                    .prefetch_text(slot.saturating_add(PREFETCH_DISTANCE));
-                let row = self
-                    .slots
-                    .get_row(slot)
-                    .filter(|row| self.is_live(slot) && is_match(row.attributes))?;
-                Some(ExpiredVersion {
-                    slot,
-                    tag: Tag::from_id(row.id),
-                })
-            };
-            (start..slot_count)
-                .take(SLOTS_PER_TASK as usize)
+    ) {
+        const SLOTS_PER_TASK: usize = 1 << 14;
+        const PREFETCH_DISTANCE: usize = 16;
+        if let Some(slots) = &mut candidates {
+            slots.extend(&self.inserted_slots);
+        }
+        let slots = self.slots.get_shared();
+        let length = (candidates.as_ref()).map_or(slots.get_slot_count() as usize, Vec::len);
+        let get_slot = |index: usize| match &candidates {
+            Some(slots) => slots[index.min(length - 1)],
+            None => index as u32,
+        };
+        let test_slot = |index: usize| {
+            slots.prefetch_version(get_slot(index + 2 * PREFETCH_DISTANCE));
+            slots.prefetch_text(get_slot(index + PREFETCH_DISTANCE));
+            let slot = get_slot(index);
+            let row = (self.slots.get_row(slot))
+                .filter(|row| self.is_live(slot) && is_match(row.attributes))?;
+            Some(ExpiredVersion {
+                slot,
+                tag: Tag::from_id(row.id),
+            })
+        };
+        let find_matches = |start: usize| -> Vec<ExpiredVersion> {
+            (start..length)
+                .take(SLOTS_PER_TASK)
                 .filter_map(test_slot)
                 .collect()
         };
-        let starts = (0..slot_count).step_by(SLOTS_PER_TASK as usize).collect();
+        let starts = (0..length).step_by(SLOTS_PER_TASK).collect();
         for version in map_in_parallel(starts, find_matches).into_iter().flatten() {
             self.expire_if_live(version.slot, version.tag, timestamp);
         }
-        slot_count as usize
     }
 
     #[inline]
