@@ -12,7 +12,6 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 
-use crate::admin;
 use crate::config::{Member, ReplicaId};
 use crate::consensus::Consensus;
 use crate::context::Context;
@@ -22,6 +21,7 @@ use crate::status::RecoveryCause;
 use crate::transport::{
     CONTROL_TIMEOUT, Lane, NodeDescription, Peer, PeerError, Request, Response,
 };
+use crate::{admin, view};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -230,13 +230,7 @@ impl Admission<'_> {
             (self.members).extend(membership.nodes().map(|(&replica, m)| (replica, m.clone())));
             self.newest = Some(description.clone());
             // A node with an old or empty log needs the addresses of the leader and of sources.
-            self.context.view.send_if_modified(|view| {
-                let is_newer = membership.log_id() > view.membership.log_id();
-                if is_newer {
-                    view.membership = Arc::new(membership.clone());
-                }
-                is_newer
-            });
+            view::adopt_newer_membership(self.context, membership);
         }
     }
 

@@ -201,10 +201,10 @@ impl Context {
                 Some(_) => None,
             });
         let mut members = view.list_members();
-        // A one-replica database may have been restarted at another address.
-        members.retain(|member| member.replica != replica);
-        members.push(self.config.member.clone());
-        members.sort_by_key(|member| member.replica);
+        // The node knows no cluster, or is a one-replica database, whose address may have changed.
+        if members.iter().all(|member| member.replica == replica) {
+            members = vec![self.config.member.clone()];
+        }
         let mut status = LogStatus {
             members,
             leader: view.leader,

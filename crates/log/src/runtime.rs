@@ -142,7 +142,10 @@ async fn run_consensus(
     context.consensus.store(Some(consensus.clone()));
     let run_tasks = async {
         tokio::join!(
-            admission::run_admission(context, &consensus),
+            async {
+                admission::run_admission(context, &consensus).await;
+                view::detect_removal(context).await;
+            },
             catch_up::run_catch_up(context, &consensus),
             retention::run_retention(context, &consensus),
             leadership::resign_when_slow(context, &consensus),

@@ -103,7 +103,7 @@ pub struct TransferProgress {
 /// The state of one node's log.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LogStatus {
-    /// All members, this node included, ordered by replica.
+    /// All members, ordered by replica. A node that knows no cluster lists only itself.
     pub members: Vec<Member>,
     /// The leader, if this node has heard from it recently.
     pub leader: Option<ReplicaId>,

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant, RaftMetrics};
 
@@ -11,10 +12,12 @@ use crate::consensus::Consensus;
 use crate::context::Context;
 use crate::raft_types::{StoredMembership, Types};
 use crate::status::RecoveryCause;
+use crate::transport::Peer;
 
 /// A leader is forgotten after this long without contact between it and this node or a quorum.
 const LEADER_CONTACT_TIMEOUT: Duration = Duration::from_millis(700);
 const REFRESH_INTERVAL: Duration = Duration::from_millis(250);
+const REMOVAL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Default)]
 pub(crate) struct ClusterView {
@@ -74,6 +77,41 @@ pub(crate) async fn maintain_view(context: &Context, consensus: &Consensus) -> S
             }
             is_leader_changed || is_membership_changed
         });
+    }
+}
+
+/// Shows a peer's `membership` in the view if it is newer than the one there.
+pub(crate) fn adopt_newer_membership(context: &Context, membership: &StoredMembership) {
+    context.view.send_if_modified(|view| {
+        let is_newer = membership.log_id() > view.membership.log_id();
+        if is_newer {
+            view.membership = Arc::new(membership.clone());
+        }
+        is_newer
+    });
+}
+
+/// Asks the other members for their membership whenever this node has no leader.
+///
+/// A leader stops sending to a replica that it removes, so that replica's log may never say so.
+pub(crate) async fn detect_removal(context: &Arc<Context>) {
+    let replica = context.get_replica();
+    loop {
+        let is_suspected =
+            |view: &ClusterView| view.leader.is_none() && view.get_member(replica).is_some();
+        let members = context.wait_for_view(is_suspected).await.list_members();
+        let others = members.into_iter().filter(|m| m.replica != replica);
+        join_all(others.map(|member| check_for_removal(context, member))).await;
+        tokio::time::sleep(REMOVAL_CHECK_INTERVAL).await;
+    }
+}
+
+async fn check_for_removal(context: &Arc<Context>, member: Member) {
+    if let Ok(node) = Peer::from_member(context, &member).describe().await
+        && node.cluster_id == context.identity.get_cluster_id()
+        && node.membership.get_node(&context.get_replica()).is_none()
+    {
+        adopt_newer_membership(context, &node.membership);
     }
 }
 

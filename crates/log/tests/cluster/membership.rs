@@ -136,6 +136,32 @@ async fn members_are_added_replaced_moved_and_removed() {
 }
 
 #[tokio::test]
+async fn removed_replicas_report_that_they_are_not_members_until_added_again() {
+    let cluster = Cluster::start(5, |_| {}).await;
+    let order = cluster.order_by_leadership().await;
+    let [leader, follower, partitioned, survivor] = [0, 1, 2, 3].map(|i| &cluster.nodes[order[i]]);
+    partitioned.block_peers(0..5);
+    for node in [partitioned, follower, leader] {
+        let replica = node.config.member.replica;
+        survivor.get_log().remove_member(replica).await.unwrap();
+        node.block_peers([]);
+        let is_reported = || {
+            let status = node.get_log().get_status();
+            status.recovery_cause == Some(RecoveryCause::NotMember)
+        };
+        wait_until("the removal to be reported", is_reported).await;
+        assert!(!node.get_log().get_status().is_voter);
+        assert!(!list_replicas(node).contains(&replica));
+    }
+    survivor.upsert("a").await;
+    for node in [partitioned, follower, leader] {
+        survivor.get_log().add_member(node.get_url()).await.unwrap();
+    }
+    cluster.wait_until_converged().await;
+    assert_eq!(list_replicas(follower), [0, 1, 2, 3, 4]);
+}
+
+#[tokio::test]
 async fn an_emptied_node_rejoins_although_its_seeds_are_gone() {
     let mut cluster = Cluster::start(3, |_| {}).await;
     let departed_url = cluster.add_node(9).await.get_url();
