@@ -1,0 +1,68 @@
+"""The machines of a run, and the files that they publish to each other over HTTP."""
+
+import time
+import urllib.request
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import TypeVar
+
+T = TypeVar("T")
+
+ZONES = "abc"
+OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+@dataclass(frozen=True)
+class Machine:
+    """One line of the inventory. `rank` counts the earlier machines with the same role."""
+
+    host: str
+    port: int
+    role: str
+    rank: int
+    replica: int
+
+    def get_url(self) -> str:
+        return f"http://{self.host}:{self.port}"
+
+    def get_zone(self) -> str:
+        return ZONES[self.replica % len(ZONES)]
+
+    def fetch_file(self, name: str) -> bytes | None:
+        """Return a file of the machine's output directory, or None if it is not available."""
+        try:
+            with OPENER.open(f"http://{self.host}:{self.port + 1}/{name}", timeout=10) as response:
+                return bytes(response.read())
+        except OSError:
+            return None
+
+
+def read_inventory(path: Path) -> list[Machine]:
+    """Parse lines of the form `HOST:PORT ROLE`, where ROLE is log, index, load or idle."""
+    lines = [line.split() for line in path.read_text().splitlines()]
+    replica_count = sum(role == "log" for _, role in lines)
+    machines: list[Machine] = []
+    for address, role in lines:
+        host, port = address.split(":")
+        rank = len(select_role(machines, role))
+        machines.append(Machine(host, int(port), role, rank, rank % replica_count))
+    return machines
+
+
+def select_role(machines: list[Machine], role: str) -> list[Machine]:
+    return [machine for machine in machines if machine.role == role]
+
+
+def join_urls(machines: list[Machine]) -> str:
+    return ",".join(machine.get_url() for machine in machines)
+
+
+def wait_until(attempt: Callable[[], T | None], timeout_seconds: float) -> T:
+    """Return the first true result of `attempt`."""
+    deadline = time.monotonic() + timeout_seconds
+    while not (result := attempt()):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"no result within {timeout_seconds} s")
+        time.sleep(0.25)
+    return result
