@@ -35,6 +35,20 @@ pub enum Operation<'a> {
     /// Changes rows depending on their current state.
     #[serde(borrow)]
     ConditionalWrite(ConditionalWrite<'a>),
+    /// Changes a value that describes the cluster. The command's collection is ignored.
+    #[serde(borrow)]
+    SetMetadata(MetadataUpdate<'a>),
+}
+
+/// A compare-and-set of one metadata key.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MetadataUpdate<'a> {
+    /// The key.
+    pub key: &'a str,
+    /// The commit timestamp of the current value. [`Timestamp::ZERO`] requires the key to be absent.
+    pub expected_timestamp: Timestamp,
+    /// The new value. `None` removes the key.
+    pub value: Option<&'a [u8]>,
 }
 
 /// A [`Write`] with attribute updates, conditions and a filter. All of it applies, or none.

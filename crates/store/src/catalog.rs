@@ -1,4 +1,4 @@
-//! The set of collections at one timestamp.
+//! The collections and the metadata at one timestamp.
 
 use std::sync::Arc;
 
@@ -6,6 +6,7 @@ use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 use tidegate_core::{CollectionId, CollectionSettings, IndexKind};
 
+use crate::Metadata;
 use crate::table::Table;
 
 /// The definition of a collection. Its encoding is part of the stored format.
@@ -32,6 +33,7 @@ pub(crate) struct CatalogEntry {
 pub(crate) struct Catalog {
     by_name: RedBlackTreeMapSync<String, CatalogEntry>,
     by_id: RedBlackTreeMapSync<CollectionId, CatalogEntry>,
+    pub metadata: RedBlackTreeMapSync<String, Metadata>,
 }
 
 impl Catalog {

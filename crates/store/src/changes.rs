@@ -8,7 +8,8 @@ use tidegate_filter::Filter;
 use crate::pins::{PinId, PinRegistry};
 use crate::{Collection, Snapshot};
 
-/// The effect of one applied batch. A collection that it both creates and drops is left out.
+/// The effect of one applied batch. A collection that it both creates and drops is only in
+/// `catalog_events`.
 #[derive(Clone, Debug, Default)]
 pub struct ChangeBatch {
     /// The applied timestamp after the batch.
@@ -21,6 +22,29 @@ pub struct ChangeBatch {
     pub dropped: Vec<CollectionId>,
     /// One entry for each collection whose rows changed.
     pub tables: Vec<TableChanges>,
+    /// Every change to a collection's definition, in timestamp order. Together with `tables`, they
+    /// describe the state at each timestamp inside the batch.
+    pub catalog_events: Vec<CatalogEvent>,
+}
+
+/// A change to the definition of a collection.
+#[derive(Clone, Debug)]
+pub struct CatalogEvent {
+    /// The commit timestamp.
+    pub timestamp: Timestamp,
+    /// The definition after the change, or the last one of a dropped collection.
+    pub collection: Arc<Collection>,
+    /// The kind of change.
+    pub change: CatalogChange,
+}
+
+/// The kind of a [`CatalogEvent`].
+#[derive(Clone, Debug)]
+pub enum CatalogChange {
+    /// The collection was created, or its index kind was set.
+    Defined,
+    /// The collection was dropped, after these changes to its rows in the same batch.
+    Dropped(Option<TableChanges>),
 }
 
 /// The changes to one collection, in timestamp order. A slot can be in both lists.
@@ -78,7 +102,13 @@ impl Subscription {
     /// Returns a snapshot at the applied timestamp through which every unreleased version is
     /// readable too, or `None` after a reset. [`raise_floor`](Self::raise_floor) does not count it.
     pub fn pin_retained(&self) -> Option<Snapshot> {
-        self.registry.pin_retained(self.id).map(Snapshot)
+        self.registry.pin_retained(self.id, None).map(Snapshot)
+    }
+
+    /// Like [`pin_retained`](Self::pin_retained), at a `timestamp` that [`pin`](Self::pin) accepts.
+    pub fn pin_retained_at(&self, timestamp: Timestamp) -> Option<Snapshot> {
+        let pin = self.registry.pin_retained(self.id, Some(timestamp));
+        pin.map(Snapshot)
     }
 
     /// Makes [`pin`](Self::pin) refuse timestamps below `floor`.

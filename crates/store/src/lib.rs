@@ -7,7 +7,7 @@
 //! - No command panics, and a refused command changes no row.
 //! - A [`Snapshot`] shows exactly the rows that were live at its timestamp, for as long as it
 //!   exists. Reading through it takes no lock.
-//! - A committed [`Checkpoint`] restores the rows, the catalog and the deduplication window.
+//! - A committed [`Checkpoint`] restores the rows, the catalog, the metadata and the deduplication window.
 //!
 //! # Structure
 //!
@@ -22,8 +22,10 @@ mod deduplication;
 mod error;
 pub mod file;
 mod filter_matcher;
+mod metadata;
 mod parallel;
 mod pins;
+mod resolved;
 mod schedule;
 mod snapshot;
 mod state;
@@ -33,10 +35,14 @@ mod write;
 mod writer;
 
 pub use catalog::Collection;
-pub use changes::{ChangeBatch, ChangeListener, Subscription, TableChanges};
+pub use changes::{
+    CatalogChange, CatalogEvent, ChangeBatch, ChangeListener, Subscription, TableChanges,
+};
 pub use checkpoint::{Checkpoint, CheckpointFile};
 pub use deduplication::DEDUPLICATION_WINDOW;
 pub use error::StoreError;
+pub use metadata::Metadata;
+pub use resolved::{Effect, ResolvedChange};
 pub use snapshot::{Snapshot, TableView};
 pub use store::{Store, StoreOptions};
 pub use table::{Lifetime, Row, StoredVector};

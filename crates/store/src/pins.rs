@@ -205,13 +205,18 @@ impl PinRegistry {
         is_available.then(|| state.add_pin(self, [timestamp; 2], Some(subscription)))
     }
 
-    pub fn pin_retained(self: &Arc<Self>, subscription: PinId) -> Option<Pin> {
+    /// The range ends at `last`, or else at the applied timestamp.
+    pub fn pin_retained(
+        self: &Arc<Self>,
+        subscription: PinId,
+        last: Option<Timestamp>,
+    ) -> Option<Pin> {
         let mut state = self.state.lock();
-        let range = [
-            state.find_subscription(subscription)?.released,
-            state.applied,
-        ];
-        Some(state.add_pin(self, range, None))
+        let applied = state.applied;
+        let record = state.find_subscription(subscription)?;
+        let range = [record.released, last.unwrap_or(applied)];
+        let is_available = (record.floor..=applied).contains(&range[1]);
+        is_available.then(|| state.add_pin(self, range, None))
     }
 
     pub fn raise_floor(&self, subscription: PinId, floor: Timestamp) -> Timestamp {

@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::{xxh3_128, xxh3_128_with_seed};
 use crate::catalog::CatalogEntry;
 use crate::pins::Pin;
 use crate::table::{Slots, Table, Tag};
-use crate::{Collection, Lifetime, Row};
+use crate::{Collection, Lifetime, Metadata, Row};
 
 /// The collections and rows that were live at one timestamp.
 ///
@@ -46,6 +46,17 @@ impl Snapshot {
             .get_catalog()
             .iter()
             .map(|entry| self.create_view(entry))
+    }
+
+    /// Returns the value that the metadata `key` had at this timestamp.
+    pub fn get_metadata(&self, key: &str) -> Option<&Metadata> {
+        self.0.get_catalog().metadata.get(key)
+    }
+
+    /// Returns the metadata in key order.
+    pub fn list_metadata(&self) -> impl Iterator<Item = (&str, &Metadata)> {
+        let entries = self.0.get_catalog().metadata.iter();
+        entries.map(|(key, metadata)| (key.as_str(), metadata))
     }
 
     /// Returns a hash of all collections and rows, which is equal on all replicas at one timestamp.

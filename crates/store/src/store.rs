@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use arc_swap::ArcSwapOption;
 use tidegate_core::Timestamp;
+use tokio::sync::watch;
 
 use crate::checkpoint::Checkpointer;
 use crate::pins::PinRegistry;
@@ -31,6 +32,7 @@ impl Default for StoreOptions {
 pub struct Store {
     pub(crate) registry: Arc<PinRegistry>,
     pub(crate) checkpoint: Arc<ArcSwapOption<Checkpoint>>,
+    pub(crate) metadata_sender: watch::Sender<()>,
 }
 
 impl Store {
@@ -61,6 +63,7 @@ impl Store {
         let store = Arc::new(Self {
             registry,
             checkpoint,
+            metadata_sender: watch::Sender::new(()),
         });
         (
             Arc::clone(&store),
@@ -88,6 +91,11 @@ impl Store {
             },
             Snapshot(pin),
         )
+    }
+
+    /// Returns a receiver that is notified after the metadata may have changed.
+    pub fn subscribe_metadata(&self) -> watch::Receiver<()> {
+        self.metadata_sender.subscribe()
     }
 
     /// Returns the newest durable checkpoint. Its files exist for as long as the result does.

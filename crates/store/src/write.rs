@@ -138,7 +138,11 @@ pub(crate) fn iterate_ids<'a>(write: &'a Write<'_>) -> impl Iterator<Item = &'a 
 }
 
 #[inline]
-fn validate_upsert(index: usize, upsert: &Upsert<'_>, settings: CollectionSettings) -> Result<()> {
+pub(crate) fn validate_upsert(
+    index: usize,
+    upsert: &Upsert<'_>,
+    settings: CollectionSettings,
+) -> Result<()> {
     validate_id(format_args!("upserts[{index}].id"), upsert.id)?;
     let attribute_bytes = upsert.attributes.len();
     validate_range(

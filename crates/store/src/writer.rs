@@ -7,8 +7,8 @@ use std::sync::{Arc, mpsc};
 use tidegate_core::{Result, Timestamp};
 
 use crate::checkpoint::{CheckpointJob, Checkpointer};
-use crate::state::State;
-use crate::{Checkpoint, Store, StoreError};
+use crate::state::{BatchEffects, State};
+use crate::{Checkpoint, ResolvedChange, Store, StoreError};
 
 /// Slots that each batch may reclaim beyond twice those that the previous batch changed. This
 /// bounds the pause after a long-lived snapshot is dropped.
@@ -53,6 +53,38 @@ impl StoreWriter {
         proposed: Timestamp,
         commands: &[impl AsRef<[u8]>],
     ) -> Vec<Result<Timestamp>> {
+        self.reclaim_memory();
+        let (results, effects) = self
+            .state
+            .apply_batch(proposed, commands, &self.store.registry);
+        let command_bytes = commands.iter().map(|command| command.as_ref().len()).sum();
+        self.publish(effects, command_bytes);
+        results
+    }
+
+    /// Applies `changes` as one batch, and raises the applied timestamp to `timestamp`.
+    ///
+    /// Their timestamps must be above the applied one and at most `timestamp`. The changes to one
+    /// row, and those to the catalog, must be in timestamp order. `size_bytes` is the size of their
+    /// encoding, which counts toward the next checkpoint.
+    ///
+    /// # Errors
+    ///
+    /// `INVALID_ARGUMENT` if a change does not fit the state. Snapshots then see none of the batch,
+    /// and the writer must be dropped without another call.
+    pub fn apply_resolved(
+        &mut self,
+        timestamp: Timestamp,
+        changes: &[ResolvedChange<'_>],
+        size_bytes: usize,
+    ) -> Result<()> {
+        self.reclaim_memory();
+        let effects = self.state.apply_resolved(timestamp, changes)?;
+        self.publish(effects, size_bytes);
+        Ok(())
+    }
+
+    fn reclaim_memory(&mut self) {
         let registry = &self.store.registry;
         let budget = BASE_RECLAMATION_BUDGET + 2 * self.previous_change_count;
         if let Some(checkpointer) = &self.checkpointer {
@@ -61,23 +93,27 @@ impl StoreWriter {
             }
         }
         self.state.reclaim(registry, budget);
+    }
 
-        let (results, effects) = self.state.apply_batch(proposed, commands, registry);
+    /// Shows a batch of `size_bytes` to snapshots and listeners.
+    fn publish(&mut self, effects: BatchEffects, size_bytes: usize) {
         let tables = effects.changes.tables.iter();
         self.previous_change_count = tables
             .map(|table| table.inserted.len() + table.expired.len())
             .sum();
+        let registry = &self.store.registry;
         for listener in registry.publish(self.state.timestamp, effects.catalogs) {
             listener.on_changes(&effects.changes);
         }
+        if effects.has_metadata_update {
+            self.store.metadata_sender.send_replace(());
+        }
         if let Some(checkpointer) = &mut self.checkpointer {
-            let command_bytes: usize = commands.iter().map(|command| command.as_ref().len()).sum();
             checkpointer.record_write(
-                (BATCH_OVERHEAD_BYTES + command_bytes + effects.derived_bytes) as u64,
+                (BATCH_OVERHEAD_BYTES + size_bytes + effects.derived_bytes) as u64,
                 effects.external_vector_bytes as u64,
             );
         }
-        results
     }
 
     /// Raises the applied timestamp to `proposed`, like an empty batch.
@@ -139,6 +175,7 @@ impl StoreWriter {
         {
             listener.on_reset();
         }
+        self.store.metadata_sender.send_replace(());
         Ok(checkpoint)
     }
 }

@@ -13,12 +13,12 @@ use tidegate_core::{CollectionId, RowKey};
 use super::manifest::{FileKind, Manifest, SegmentRecord};
 use super::save::{REQUESTS_FORMAT, SavedState};
 use super::segment::{Block, DEAD_ROW, SEGMENT_FORMAT, Segment, decode_block};
-use crate::Collection;
 use crate::deduplication::DeduplicationWindow;
 use crate::file::{FileFormat, FileReader, FileSummary, create_corruption_error};
 use crate::parallel::map_in_parallel;
 use crate::state::State;
 use crate::table::{MappedFile, MappedVector, SlotLoader, TableWriter, has_external_vectors};
+use crate::{Collection, Metadata};
 
 /// Passes the offset and payload of each frame to `read_frame`, which returns `None` for a malformed
 /// one. Fails unless the whole file is the one that `expected` describes.
@@ -78,6 +78,16 @@ pub(super) fn load_checkpoint(
     let mut state = State::default();
     state.timestamp = manifest.timestamp;
     state.requests = requests?;
+    for record in &manifest.metadata {
+        let metadata = Metadata {
+            timestamp: record.timestamp,
+            value: record.value[..].into(),
+        };
+        state
+            .catalog
+            .metadata
+            .insert_mut(record.key.clone(), metadata);
+    }
     let create_table = |(id, table): (CollectionId, LoadingTable<'_>)| {
         TableWriter::from_loader(
             table.collection.clone(),

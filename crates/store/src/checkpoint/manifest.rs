@@ -108,20 +108,36 @@ pub(super) struct Manifest {
     pub collections: Vec<Collection>,
     pub segments: Vec<SegmentRecord>,
     pub request_files: Vec<RequestFileRecord>,
+    /// Follows the other fields in the file, unless it is empty.
+    #[serde(skip)]
+    pub metadata: Vec<MetadataRecord>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct MetadataRecord {
+    pub key: String,
+    pub timestamp: Timestamp,
+    pub value: Vec<u8>,
 }
 
 impl Manifest {
     pub fn write(&self, path: &Path) -> io::Result<FileSummary> {
-        write_file(
-            path,
-            MANIFEST_FORMAT,
-            &postcard::to_stdvec(self).map_err(io::Error::other)?,
-        )
+        let content = match &self.metadata[..] {
+            [] => postcard::to_stdvec(self),
+            metadata => postcard::to_stdvec(&(self, metadata)),
+        };
+        write_file(path, MANIFEST_FORMAT, &content.map_err(io::Error::other)?)
     }
 
     pub fn read(path: &Path) -> io::Result<Self> {
-        postcard::from_bytes(&read_file(path, MANIFEST_FORMAT)?)
-            .map_err(|error| create_corruption_error(path, error))
+        let content = read_file(path, MANIFEST_FORMAT)?;
+        let create_error = |error| create_corruption_error(path, error);
+        let (mut manifest, rest): (Self, _) =
+            postcard::take_from_bytes(&content).map_err(create_error)?;
+        if !rest.is_empty() {
+            manifest.metadata = postcard::from_bytes(rest).map_err(create_error)?;
+        }
+        Ok(manifest)
     }
 
     /// Returns every file that the manifest refers to.

@@ -8,7 +8,7 @@ use tidegate_core::{CollectionId, Timestamp};
 
 use super::directory::CheckpointDirectory;
 use super::load::read_frames;
-use super::manifest::{FileId, FileKind, Manifest, RequestFileRecord, StoredFile};
+use super::manifest::{FileId, FileKind, Manifest, MetadataRecord, RequestFileRecord, StoredFile};
 use super::segment::{DEAD_ROW, SEGMENT_FORMAT, Segment, SegmentWriter, VectorMoves};
 use super::{Cancellation, Checkpoint, CheckpointJob};
 use crate::deduplication::{RequestChunk, get_first_bucket_index};
@@ -82,6 +82,14 @@ impl SavedState {
             .list_tables()
             .map(|table| (**table.get_collection()).clone())
             .collect();
+        let metadata = snapshot
+            .list_metadata()
+            .map(|(key, metadata)| MetadataRecord {
+                key: key.to_owned(),
+                timestamp: metadata.timestamp,
+                value: metadata.value.to_vec(),
+            })
+            .collect();
         drop(snapshot);
         let (new_segments, vector_moves) = writer.finish()?;
 
@@ -98,6 +106,7 @@ impl SavedState {
                 .map(Segment::create_record)
                 .collect(),
             request_files: request_files.clone(),
+            metadata,
         };
         let id = FileId::generate();
         manifest.write(&id.get_path(FileKind::Manifest, &directory.path))?;

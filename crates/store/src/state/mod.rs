@@ -1,10 +1,12 @@
 //! The replicated state and its transition function. Nothing here reads a clock or performs I/O.
 
+mod resolved;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use slab::Slab;
-use tidegate_core::command::Operation;
+use tidegate_core::command::{MetadataUpdate, Operation};
 use tidegate_core::limits::MAX_DIMENSION;
 use tidegate_core::validation::{quote, validate_collection_name, validate_range};
 use tidegate_core::{
@@ -14,11 +16,12 @@ use tidegate_core::{
 use crate::catalog::{Catalog, CatalogEntry};
 use crate::checkpoint::VectorMoves;
 use crate::deduplication::{DeduplicationWindow, Outcome, RequestId};
+use crate::metadata::check_update;
 use crate::pins::PinRegistry;
 use crate::schedule::TableSchedule;
 use crate::table::{PREFETCH_GROUP_SIZE, TableWriter, has_external_vectors, prefetch_rows};
 use crate::write::{WritePlan, iterate_ids};
-use crate::{ChangeBatch, Collection};
+use crate::{CatalogChange, CatalogEvent, ChangeBatch, Collection, Metadata};
 
 /// [`Timestamp::MAX`] is reserved as the expiry of live versions. This limit leaves room for 2^62
 /// commands after the largest proposal.
@@ -31,6 +34,7 @@ enum Plan<'a> {
     Drop(usize),
     SetIndexKind(usize, Option<IndexKind>),
     Write(usize, WritePlan<'a>),
+    SetMetadata(MetadataUpdate<'a>),
 }
 
 /// What a batch hands to readers.
@@ -43,6 +47,7 @@ pub(crate) struct BatchEffects {
     pub derived_bytes: usize,
     /// The size of the new vectors that stay on the heap until a checkpoint has written them.
     pub external_vector_bytes: usize,
+    pub has_metadata_update: bool,
 }
 
 #[derive(Default)]
@@ -198,6 +203,10 @@ impl State {
             ),
             Operation::DropCollection => get_key().map(Plan::Drop),
             Operation::SetIndexKind(kind) => get_key().map(|key| Plan::SetIndexKind(key, *kind)),
+            Operation::SetMetadata(update) => {
+                check_update(update, self.catalog.metadata.get(update.key))?;
+                Ok(Plan::SetMetadata(*update))
+            }
         }
     }
 
@@ -210,34 +219,57 @@ impl State {
                     plan.apply(&mut self.tables[key], self.timestamp, registry);
                 self.changed_tables.push(key);
             }
-            Plan::Create(name, settings) => self.create_collection(name, settings),
+            Plan::Create(name, settings) => self.create_collection(Collection {
+                id: CollectionId(self.timestamp),
+                name: name.to_owned(),
+                settings,
+                index_kind: None,
+            }),
             Plan::Drop(key) => self.drop_collection(key),
             Plan::SetIndexKind(key, kind) => self.set_index_kind(key, kind),
+            Plan::SetMetadata(update) => self.set_metadata(update),
         }
         Ok(self.timestamp)
     }
 
-    fn create_collection(&mut self, name: &str, settings: CollectionSettings) {
-        let id = CollectionId(self.timestamp);
-        let table = TableWriter::new(Collection {
-            id,
-            name: name.to_owned(),
-            settings,
-            index_kind: None,
-        });
-        self.effects
-            .changes
-            .created
-            .push(Arc::clone(&table.collection));
-        self.insert_table(table);
+    fn find_table_key(&self, id: CollectionId) -> Option<usize> {
+        let entry = self.catalog.find_by_id(id)?;
+        Some(self.table_keys[&entry.collection.name])
+    }
+
+    fn set_metadata(&mut self, update: MetadataUpdate<'_>) {
+        let entries = &mut self.catalog.metadata;
+        match update.value {
+            Some(value) => {
+                let metadata = Metadata {
+                    timestamp: self.timestamp,
+                    value: value.into(),
+                };
+                entries.insert_mut(update.key.to_owned(), metadata);
+            }
+            None => drop(entries.remove_mut(update.key)),
+        }
+        self.effects.has_metadata_update = true;
         self.record_catalog();
     }
 
+    fn create_collection(&mut self, collection: Collection) {
+        let table = TableWriter::new(collection);
+        let collection = Arc::clone(&table.collection);
+        self.effects.changes.created.push(Arc::clone(&collection));
+        self.insert_table(table);
+        self.record_event(collection, CatalogChange::Defined);
+    }
+
     fn drop_collection(&mut self, key: usize) {
-        let collection = self.tables.remove(key).collection;
+        let mut table = self.tables.remove(key);
+        let collection = Arc::clone(&table.collection);
         self.table_keys.remove(&collection.name);
         self.catalog.remove(&collection);
-        self.record_catalog();
+        self.record_event(
+            Arc::clone(&collection),
+            CatalogChange::Dropped(table.take_changes()),
+        );
         let changes = &mut self.effects.changes;
         changes.updated.retain(|other| other.id != collection.id);
         match changes
@@ -263,9 +295,18 @@ impl State {
             .chain(updated.iter_mut())
             .find(|other| other.id == collection.id)
         {
-            Some(reported) => *reported = collection,
-            None => updated.push(collection),
+            Some(reported) => *reported = Arc::clone(&collection),
+            None => updated.push(Arc::clone(&collection)),
         }
+        self.record_event(collection, CatalogChange::Defined);
+    }
+
+    fn record_event(&mut self, collection: Arc<Collection>, change: CatalogChange) {
+        self.effects.changes.catalog_events.push(CatalogEvent {
+            timestamp: self.timestamp,
+            collection,
+            change,
+        });
         self.record_catalog();
     }
 
@@ -319,8 +360,7 @@ impl State {
 
     /// Serves vectors from a checkpoint file. This changes nothing that a reader can observe.
     pub fn move_vectors(&mut self, moves: &VectorMoves, registry: &PinRegistry) {
-        if let Some(entry) = self.catalog.find_by_id(moves.collection) {
-            let key = self.table_keys[&entry.collection.name];
+        if let Some(key) = self.find_table_key(moves.collection) {
             self.tables[key].move_vectors(moves.iter(), moves.timestamp, registry);
             self.reclamations.schedule(key, Timestamp::ZERO);
         }

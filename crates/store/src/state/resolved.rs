@@ -1,0 +1,104 @@
+//! The transition function for resolved changes.
+
+use tidegate_core::limits::MAX_DIMENSION;
+use tidegate_core::validation::{quote, validate_id, validate_range};
+use tidegate_core::{CollectionId, Error, Result, Timestamp};
+
+use super::{BatchEffects, MAX_PROPOSED_TIMESTAMP, State};
+use crate::table::{PREFETCH_GROUP_SIZE, prefetch_rows};
+use crate::write::validate_upsert;
+use crate::{Collection, Effect, ResolvedChange};
+
+impl State {
+    pub fn apply_resolved(
+        &mut self,
+        timestamp: Timestamp,
+        changes: &[ResolvedChange<'_>],
+    ) -> Result<BatchEffects> {
+        let applied = self.timestamp;
+        validate_timestamp(timestamp, applied, MAX_PROPOSED_TIMESTAMP)?;
+        for run in changes.chunk_by(|left, right| left.collection == right.collection) {
+            let mut key = self.find_table_key(run[0].collection);
+            for group in run.chunks(PREFETCH_GROUP_SIZE) {
+                if let Some(key) = key {
+                    let ids = group.iter().filter_map(|change| match change.effect {
+                        Effect::Upsert(row) => Some(row.id),
+                        Effect::Delete(id) => Some(id),
+                        _ => None,
+                    });
+                    prefetch_rows(ids.map(|id| (&self.tables[key], id)));
+                }
+                for change in group {
+                    validate_timestamp(change.timestamp, applied.next(), timestamp)?;
+                    key = self.apply_change(change, key)?;
+                }
+            }
+            self.changed_tables.extend(key);
+        }
+        self.timestamp = timestamp;
+        Ok(self.take_effects())
+    }
+
+    /// Applies `change` to the table `key`, and returns the key of its collection afterwards.
+    fn apply_change(
+        &mut self,
+        change: &ResolvedChange<'_>,
+        key: Option<usize>,
+    ) -> Result<Option<usize>> {
+        let timestamp = change.timestamp;
+        if matches!(change.effect, Effect::Define(_) | Effect::Drop) {
+            // The history of catalogs is ordered by timestamp.
+            validate_timestamp(timestamp, self.timestamp, Timestamp::MAX)?;
+            self.timestamp = timestamp;
+        }
+        match (&change.effect, key) {
+            (Effect::Upsert(row), Some(key)) => {
+                let table = &mut self.tables[key];
+                validate_upsert(0, row, table.collection.settings)?;
+                table.upsert(*row, timestamp);
+            }
+            (Effect::Delete(id), Some(key)) => {
+                validate_id(format_args!("id"), id)?;
+                self.tables[key].delete(id, timestamp);
+            }
+            (Effect::Define(collection), Some(key)) => {
+                self.set_index_kind(key, collection.index_kind);
+            }
+            (Effect::Define(collection), None) => {
+                self.validate_definition(change.collection, collection)?;
+                self.create_collection((**collection).clone());
+                return Ok(self.find_table_key(collection.id));
+            }
+            (Effect::Drop, Some(key)) => {
+                self.drop_collection(key);
+                return Ok(None);
+            }
+            (_, None) => {
+                let id = change.collection;
+                let message = format!("a change names collection {id}, which does not exist");
+                return Err(Error::invalid_argument(message));
+            }
+        }
+        Ok(key)
+    }
+
+    fn validate_definition(&self, id: CollectionId, collection: &Collection) -> Result<()> {
+        validate_range("dimension", collection.settings.dimension, 1, MAX_DIMENSION)?;
+        if collection.id != id || self.table_keys.contains_key(&collection.name) {
+            return Err(Error::invalid_argument(format!(
+                "the definition of collection {id} conflicts with collection {}",
+                quote(&collection.name)
+            )));
+        }
+        Ok(())
+    }
+}
+
+fn validate_timestamp(timestamp: Timestamp, first: Timestamp, last: Timestamp) -> Result<()> {
+    if (first..=last).contains(&timestamp) {
+        return Ok(());
+    }
+    Err(Error::invalid_argument(format!(
+        "timestamp must be between {first} and {last}, got {timestamp}"
+    )))
+}
