@@ -261,7 +261,10 @@ pub(crate) fn run_checkpointer(engine: &EngineState) {
             }
             schedule.last_save = Some((Instant::now(), start_time.elapsed()));
         }
-        let current_ids = Some(collections.keys().copied().collect::<Vec<_>>());
+        let indexed = collections
+            .iter()
+            .filter(|(_, indexes)| indexes.has_vectors);
+        let current_ids = Some(indexed.map(|(&id, _)| id).collect::<Vec<_>>());
         if collection_ids != current_ids {
             collection_ids = current_ids;
             if let Err(error) = remove_orphaned_files(engine) {
@@ -274,13 +277,15 @@ pub(crate) fn run_checkpointer(engine: &EngineState) {
     }
 }
 
-/// Removes the files of dropped collections, and those that a crash left unfinished.
+/// Removes the files of dropped indexes, and those that a crash left unfinished.
 fn remove_orphaned_files(engine: &EngineState) -> io::Result<()> {
     let snapshot = engine.store.pin_latest();
     for entry in std::fs::read_dir(&engine.context.directory)? {
         let path = entry?.path();
-        let is_dropped =
-            |id: CollectionId| id.0 <= snapshot.get_timestamp() && snapshot.get_table(id).is_none();
+        let is_dropped = |id: CollectionId| {
+            engine.context.is_sharded()
+                || (id.0 <= snapshot.get_timestamp() && snapshot.get_table(id).is_none())
+        };
         if path.to_string_lossy().ends_with(TEMPORARY_SUFFIX)
             || parse_collection_id(&path).is_some_and(is_dropped)
         {

@@ -19,7 +19,9 @@ const MAX_TAIL_ROWS: usize = 64 * BATCH_ROWS;
 pub(crate) struct CollectionIndexes {
     pub name: Arc<str>,
     pub attributes: Arc<TrackedIndex<ManagedAttributeIndex>>,
+    /// Stays empty, and must not be searched, unless `has_vectors` is true.
     pub vectors: Arc<TrackedIndex<ManagedVectorIndex>>,
+    pub has_vectors: bool,
     /// A vector index that is being built, and takes over once it has caught up.
     pub replacement: Option<Arc<TrackedIndex<ManagedVectorIndex>>>,
 }
@@ -35,6 +37,7 @@ impl CollectionIndexes {
     ) -> Self {
         let tail_limit = get_tail_limit(context, collection);
         let attributes = ManagedAttributeIndex::new(context, start_timestamp);
+        let has_vectors = !context.is_sharded();
         Self {
             name: Arc::from(&*collection.name),
             attributes: Arc::new(TrackedIndex::new(
@@ -44,13 +47,32 @@ impl CollectionIndexes {
                 existing_row_count,
                 None,
             )),
-            vectors: create_restorable_index(
-                context,
-                collection,
-                start_timestamp,
-                existing_row_count,
-            ),
+            vectors: if has_vectors {
+                create_restorable_index(context, collection, start_timestamp, existing_row_count)
+            } else {
+                create_unused_index(context, collection)
+            },
+            has_vectors,
             replacement: None,
+        }
+    }
+
+    /// Drops the vector index, or starts to build one from the rows through `start_timestamp`.
+    pub fn toggle_vectors(
+        &self,
+        context: &Arc<EngineContext>,
+        collection: &Collection,
+        start_timestamp: Timestamp,
+    ) -> Self {
+        Self {
+            vectors: if self.has_vectors {
+                create_unused_index(context, collection)
+            } else {
+                create_restorable_index(context, collection, start_timestamp, Some(0))
+            },
+            has_vectors: !self.has_vectors,
+            replacement: None,
+            ..self.clone()
         }
     }
 
@@ -61,6 +83,9 @@ impl CollectionIndexes {
         collection: &Collection,
         start_timestamp: Timestamp,
     ) -> Self {
+        if !self.has_vectors {
+            return self.clone();
+        }
         // A request that is replayed from before the checkpoint need not be carried out again.
         if context
             .find_later_checkpoint(collection.id, start_timestamp)
@@ -107,8 +132,8 @@ impl CollectionIndexes {
             .replacement
             .as_deref()
             .map(|index| index as &TrackedIndex);
-        [&*self.attributes as &TrackedIndex, &*self.vectors]
-            .into_iter()
+        std::iter::once(&*self.attributes as &TrackedIndex)
+            .chain(self.has_vectors.then_some(&*self.vectors as &TrackedIndex))
             .chain(replacement)
     }
 }
@@ -125,6 +150,20 @@ fn create_restorable_index(
         start_timestamp,
         existing_row_count,
         context.find_later_checkpoint(collection.id, start_timestamp),
+    ))
+}
+
+fn create_unused_index(
+    context: &Arc<EngineContext>,
+    collection: &Collection,
+) -> Arc<TrackedIndex<ManagedVectorIndex>> {
+    let vectors = ManagedVectorIndex::new(context, collection, false);
+    Arc::new(TrackedIndex::new(
+        vectors,
+        MIN_TAIL_ROWS,
+        Timestamp::ZERO,
+        None,
+        None,
     ))
 }
 

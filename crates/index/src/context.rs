@@ -11,6 +11,9 @@ use tokio::sync::watch;
 
 use crate::signal::Signal;
 
+/// A log node scores rows at the watermark of its shards, which trail it.
+const SHARDED_HISTORY_DURATION: Duration = Duration::from_secs(2);
+
 /// Settings of an [`IndexEngine`](crate::IndexEngine). The defaults suit production.
 #[derive(Clone, Debug)]
 pub struct EngineOptions {
@@ -24,6 +27,10 @@ pub struct EngineOptions {
     /// A search scans a collection exactly if its vectors are no larger than this, or than 128
     /// times this before its effort is calibrated.
     pub exact_scan_bytes: usize,
+    /// How long views can still be opened at a timestamp after a newer one became available.
+    pub history_duration: Duration,
+    /// Is notified after any watermark moves. Several engines can share one.
+    pub watermark_sender: watch::Sender<()>,
 }
 
 impl Default for EngineOptions {
@@ -33,6 +40,8 @@ impl Default for EngineOptions {
             tail_bytes: 2 << 20,
             min_retained_rows: 500_000,
             exact_scan_bytes: 256 << 10,
+            history_duration: Duration::ZERO,
+            watermark_sender: watch::Sender::new(()),
         }
     }
 }
@@ -51,7 +60,7 @@ pub(crate) struct EngineContext {
     pub compactor_signal: Signal,
     pub calibrator_signal: Signal,
     pub checkpointer_signal: Signal,
-    watermark_sender: watch::Sender<()>,
+    is_sharded: AtomicBool,
     indexing_delay_micros: AtomicU64,
     is_paused: AtomicBool,
     is_stopping: AtomicBool,
@@ -73,7 +82,7 @@ impl EngineContext {
             compactor_signal: Signal::default(),
             calibrator_signal: Signal::default(),
             checkpointer_signal: Signal::default(),
-            watermark_sender: watch::Sender::new(()),
+            is_sharded: AtomicBool::new(false),
             indexing_delay_micros: AtomicU64::new(0),
             is_paused: AtomicBool::new(false),
             is_stopping: AtomicBool::new(false),
@@ -94,11 +103,11 @@ impl EngineContext {
     }
 
     pub fn subscribe_watermarks(&self) -> watch::Receiver<()> {
-        self.watermark_sender.subscribe()
+        self.options.watermark_sender.subscribe()
     }
 
     pub fn notify_watermark_change(&self) {
-        self.watermark_sender.send_replace(());
+        self.options.watermark_sender.send_replace(());
     }
 
     pub fn get_indexing_delay(&self) -> Duration {
@@ -110,6 +119,25 @@ impl EngineContext {
         self.indexing_delay_micros
             .store(delay_micros, Ordering::Relaxed);
         self.indexer_signal.wake();
+    }
+
+    /// Returns whether other nodes keep the vector indexes.
+    pub fn is_sharded(&self) -> bool {
+        self.is_sharded.load(Ordering::Acquire)
+    }
+
+    pub fn set_sharded(&self, is_sharded: bool) {
+        if self.is_sharded.swap(is_sharded, Ordering::AcqRel) != is_sharded {
+            self.indexer_signal.wake();
+        }
+    }
+
+    pub fn get_history_duration(&self) -> Duration {
+        if self.is_sharded() {
+            self.options.history_duration.max(SHARDED_HISTORY_DURATION)
+        } else {
+            self.options.history_duration
+        }
     }
 
     pub fn is_paused(&self) -> bool {

@@ -19,7 +19,7 @@ use crate::checkpoint::{read_timestamps, run_checkpointer};
 use crate::context::{EngineContext, EngineOptions};
 use crate::pipeline::Pipeline;
 use crate::pipeline::indexer::run_indexer;
-use crate::read::{Lag, ReadTarget, ReadView};
+use crate::read::{Lag, ReadTarget, ReadView, ViewRefusal};
 use crate::status::{self, CatchUpTracker, EngineStatus};
 
 /// Builds the indexes of every collection in a [`Store`], and opens views for reads.
@@ -89,6 +89,25 @@ impl IndexEngine {
     /// [`Lag`] if that timestamp is below `minimum`, or an index of `target` is catching up.
     pub fn open_view(&self, target: ReadTarget<'_>, minimum: Timestamp) -> Result<ReadView, Lag> {
         ReadView::open(&self.state, target, minimum)
+    }
+
+    /// Opens a view at exactly `timestamp`. It does not wait.
+    ///
+    /// # Errors
+    ///
+    /// [`ViewRefusal`] if the indexes of `target` do not cover `timestamp` yet, or any more.
+    pub fn open_view_at(
+        &self,
+        target: ReadTarget<'_>,
+        timestamp: Timestamp,
+    ) -> Result<ReadView, ViewRefusal> {
+        ReadView::open_at(&self.state, target, timestamp)
+    }
+
+    /// Declares whether other nodes keep the vector indexes. If so, this engine drops its own,
+    /// answers searches by exact scans, and retains at least 2 s of history.
+    pub fn set_sharded(&self, is_sharded: bool) {
+        self.state.context.set_sharded(is_sharded);
     }
 
     /// Returns a receiver that is notified after any watermark moves.

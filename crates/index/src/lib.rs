@@ -36,5 +36,7 @@ pub mod vector_index;
 
 pub use context::EngineOptions;
 pub use engine::IndexEngine;
-pub use read::{CollectionInfo, Hit, Lag, ReadTarget, ReadView, ScanCursor, ScanPage, SearchQuery};
+pub use read::{
+    CollectionInfo, Hit, Lag, ReadTarget, ReadView, ScanCursor, ScanPage, SearchQuery, ViewRefusal,
+};
 pub use status::{CatchUpProgress, EngineStatus, IndexStatus};

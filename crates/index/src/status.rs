@@ -128,7 +128,8 @@ pub(crate) fn get_status(engine: &EngineState) -> EngineStatus {
         };
         let attributes = describe(&*collection.attributes, "");
         backlog_rows += vectors.backlog_rows.max(attributes.backlog_rows);
-        indexes.extend([vectors, attributes]);
+        indexes.extend(collection.has_vectors.then_some(vectors));
+        indexes.push(attributes);
         indexes.extend(
             collection
                 .replacement

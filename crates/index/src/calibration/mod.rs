@@ -274,7 +274,7 @@ fn list_due_indexes(engine: &EngineState) -> Vec<(Urgency, Arc<str>, Option<Arc<
         let size = TableSize::classify(table, engine.context.options.exact_scan_bytes);
         let Some(indexes) = collections
             .get(&collection.id)
-            .filter(|_| size != TableSize::Small)
+            .filter(|indexes| indexes.has_vectors && size != TableSize::Small)
         else {
             continue;
         };

@@ -49,6 +49,8 @@ pub(crate) struct ChangeFeed {
 struct FeedState {
     expired_rows: VecDeque<ExpiredRows>,
     expired_row_count: usize,
+    /// The end of the last batch that dropped a collection.
+    drop_timestamp: Timestamp,
     /// The arrival of each change batch that is not yet available.
     delayed_batches: VecDeque<(Instant, Timestamp)>,
     /// Indexes to free on the indexer thread.
@@ -152,6 +154,12 @@ impl ChangeFeed {
         self.state.lock().expired_row_count
     }
 
+    /// Returns whether raising the floor above `floor` would free any memory.
+    pub fn has_garbage(&self, floor: Timestamp) -> bool {
+        let state = self.state.lock();
+        state.expired_row_count > 0 || state.drop_timestamp > floor
+    }
+
     /// Takes the rows that expired through `timestamp`.
     pub fn take_expired_rows(&self, timestamp: Timestamp) -> Vec<ExpiredRows> {
         let mut state = self.state.lock();
@@ -180,6 +188,33 @@ impl ChangeFeed {
             *indexes = Arc::new(current.promote_replacement());
             self.collections.store(Arc::new(collections));
         }
+    }
+
+    /// Drops or creates the vector indexes if the node has become
+    /// a log node or has ceased to be one.
+    pub fn update_vector_indexes(&self, store: &Store) {
+        let is_sharded = self.context.is_sharded();
+        let is_outdated = |indexes: &Arc<CollectionIndexes>| indexes.has_vectors == is_sharded;
+        if !self.collections.load().values().any(is_outdated) {
+            return;
+        }
+        let mut state = self.state.lock();
+        let snapshot = store.pin_latest();
+        let mut collections = CollectionMap::clone(&self.collections.load());
+        for (&id, indexes) in &mut collections {
+            if let Some(table) = snapshot.get_table(id).filter(|_| is_outdated(indexes)) {
+                let timestamp = self.get_received_timestamp();
+                let updated =
+                    indexes.toggle_vectors(&self.context, table.get_collection(), timestamp);
+                state
+                    .retired_collections
+                    .push(std::mem::replace(indexes, Arc::new(updated)));
+            }
+        }
+        self.collections.store(Arc::new(collections));
+        drop(state);
+        self.publish_watermarks();
+        self.context.indexer_signal.wake();
     }
 
     fn update_catalog(
@@ -215,6 +250,9 @@ impl ChangeFeed {
             self.stalled_watermark
                 .fetch_min(watermark.0, Ordering::Release);
         }
+        if !batch.dropped.is_empty() {
+            state.drop_timestamp = batch.timestamp;
+        }
         state
             .retired_collections
             .extend(batch.dropped.iter().filter_map(|id| collections.remove(id)));
@@ -226,8 +264,7 @@ impl ChangeListener for ChangeFeed {
     fn on_changes(&self, batch: &ChangeBatch) {
         let mut state = self.state.lock();
         let previous_timestamp = self.get_received_timestamp();
-        let mut is_work_due =
-            !(batch.created.is_empty() && batch.updated.is_empty() && batch.dropped.is_empty());
+        let mut is_work_due = !batch.catalog_events.is_empty();
         if is_work_due {
             self.update_catalog(batch, previous_timestamp, &mut state);
         }

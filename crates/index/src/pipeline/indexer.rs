@@ -21,14 +21,14 @@ const MIN_REMOVAL_DURATION: Duration = Duration::from_millis(20);
 /// Runs until the engine stops.
 pub(crate) fn run_indexer(engine: &EngineState, thread_pool: &ThreadPool) {
     let context = &engine.context;
-    let mut reclaimer = Reclaimer::new(context.options.min_retained_rows);
+    let mut reclaimer = Reclaimer::new(context);
     while !context.is_stopping() {
         let pipeline = engine.pipeline.load_full();
         if pipeline.feed.is_reset() {
             engine
                 .pipeline
                 .store(Arc::new(Pipeline::start(&engine.store, context)));
-            reclaimer = Reclaimer::new(context.options.min_retained_rows);
+            reclaimer = Reclaimer::new(context);
             context.notify_watermark_change();
             continue;
         }
@@ -57,9 +57,7 @@ fn run_step(
     let start_time = Instant::now();
     engine.catch_up.set_ready(pipeline.is_ready());
     feed.free_retired_collections();
-    if engine.context.is_paused() && reclaimer.can_wait(pipeline) {
-        return Workload::Deferred;
-    }
+    feed.update_vector_indexes(&engine.store);
     let available_timestamp = feed.get_available_timestamp();
     let collections = feed.collections.load_full();
     let Some(snapshot) = pipeline.subscription.pin_retained() else {

@@ -10,6 +10,7 @@
 
 pub(crate) mod backlog;
 pub(crate) mod feed;
+mod history;
 pub(crate) mod indexer;
 mod reclaimer;
 pub(crate) mod tracked_index;

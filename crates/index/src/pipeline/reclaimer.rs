@@ -10,32 +10,28 @@ use tidegate_store::Snapshot;
 
 use super::Pipeline;
 use super::feed::CollectionMap;
+use super::history::History;
 use super::tracked_index::Workload;
 use crate::collection::CollectionIndexes;
+use crate::context::EngineContext;
 
 /// Works in rounds: each raises the floor, and ends when the rows below it are removed.
 pub(super) struct Reclaimer {
-    /// The least number of expired rows that a lagging index may keep from being reclaimed.
-    min_retained_rows: usize,
+    context: Arc<EngineContext>,
+    history: History,
     floor: Timestamp,
     /// The collections that have rows left to remove in this round.
     collections: Vec<(CollectionId, Arc<CollectionIndexes>)>,
 }
 
 impl Reclaimer {
-    pub fn new(min_retained_rows: usize) -> Self {
+    pub fn new(context: &Arc<EngineContext>) -> Self {
         Self {
-            min_retained_rows,
+            context: Arc::clone(context),
+            history: History::default(),
             floor: Timestamp::ZERO,
             collections: Vec::new(),
         }
-    }
-
-    /// Returns whether the next round can be put off. A round makes a pass over every backlog, and
-    /// blocks the store meanwhile, so rounds must be rare while the backlogs are long.
-    pub fn can_wait(&self, pipeline: &Pipeline) -> bool {
-        self.collections.is_empty()
-            && pipeline.feed.get_expired_row_count() <= self.min_retained_rows
     }
 
     /// Reclaims rows until `deadline`. `snapshot` holds every unreleased slot committed through
@@ -63,7 +59,7 @@ impl Reclaimer {
             return Workload::Due;
         }
         pipeline.subscription.release_through(self.floor);
-        if had_rows || pipeline.feed.get_expired_row_count() > 0 {
+        if had_rows || pipeline.feed.has_garbage(self.floor) {
             Workload::Deferred
         } else {
             Workload::Idle
@@ -72,7 +68,11 @@ impl Reclaimer {
 
     fn start_round(&mut self, pipeline: &Pipeline, snapshot: &Snapshot, available: Timestamp) {
         let collections = pipeline.feed.collections.load_full();
-        let target = self.choose_floor(pipeline, &collections, snapshot, available);
+        let duration = self.context.get_history_duration();
+        let history_start = self.history.advance(Instant::now(), available, duration);
+        let target = self
+            .choose_floor(pipeline, &collections, snapshot, available)
+            .min(history_start);
         self.floor = pipeline.raise_floor(target.max(self.floor));
         let mut expired_slots = FxHashMap::<_, Vec<u32>>::default();
         for rows in pipeline.feed.take_expired_rows(self.floor) {
@@ -100,7 +100,7 @@ impl Reclaimer {
         available: Timestamp,
     ) -> Timestamp {
         let expired_row_count = pipeline.feed.get_expired_row_count();
-        if expired_row_count > self.min_retained_rows {
+        if expired_row_count > self.context.options.min_retained_rows {
             let live_row_count: usize = snapshot
                 .list_tables()
                 .map(|table| table.get_row_count())

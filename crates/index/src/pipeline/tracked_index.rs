@@ -282,7 +282,7 @@ impl<I: DerivedIndex + ?Sized> TrackedIndex<I> {
     /// will be; the others await [`remove_expired_rows`](Self::remove_expired_rows).
     pub fn expire_rows(&self, slots: &[u32]) {
         let progress = &mut *self.progress.lock();
-        let mut unindexed_slots = None;
+        let mut unindexed_slots = Vec::new();
         for &slot in slots {
             if progress.indexed_slots.remove(slot) {
                 progress.removable_slots.push(slot);
@@ -291,13 +291,11 @@ impl<I: DerivedIndex + ?Sized> TrackedIndex<I> {
             {
                 slots.remove(slot);
             } else {
-                unindexed_slots
-                    .get_or_insert_with(SlotSet::default)
-                    .insert(slot);
+                unindexed_slots.push(slot);
             }
         }
-        if let Some(slots) = unindexed_slots {
-            self.backlog.discard(&slots);
+        if !unindexed_slots.is_empty() {
+            self.backlog.discard(&unindexed_slots);
         }
     }
 

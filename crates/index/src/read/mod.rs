@@ -1,10 +1,12 @@
 //! Reads: views at one watermark, and the searches and scans that run on them.
 
 mod exact;
+mod open;
 mod scan;
 pub(crate) mod search;
 pub(crate) mod top_hits;
 mod view;
 
+pub use self::open::{Lag, ReadTarget, ViewRefusal};
 pub use self::scan::{ScanCursor, ScanPage};
-pub use self::view::{CollectionInfo, Hit, Lag, ReadTarget, ReadView, SearchQuery};
+pub use self::view::{CollectionInfo, Hit, ReadView, SearchQuery};

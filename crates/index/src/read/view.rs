@@ -19,39 +19,12 @@ use super::top_hits::{Criteria, Neighbor, TopHits};
 use crate::attribute::{AttributeReader, SCORED_ROWS_PER_HIT};
 use crate::calibration::{PROMISED_K, TableSize};
 use crate::collection::CollectionIndexes;
-use crate::engine::EngineState;
-use crate::pipeline::Pipeline;
 
 /// A read that touches more vector bytes than this takes over about 200 µs.
 const MAX_CHEAP_READ_BYTES: usize = 3 << 20;
 /// The largest product of `k`, effort and dimension for which an index search is as cheap.
 const MAX_CHEAP_SEARCH_SIZE: f32 = 32_768.0;
 const MAX_CHEAP_FILTER_OPERANDS: usize = 32;
-
-/// What a read needs. Its watermark is the lowest among the indexes that it uses.
-#[derive(Clone, Copy, Debug)]
-pub enum ReadTarget<'a> {
-    /// The list of collections.
-    Catalog,
-    /// The rows of the named collection, for a get, count, scan or exact search. It needs no index,
-    /// so it never waits for one.
-    Rows(&'a str),
-    /// An approximate search.
-    Search {
-        /// The collection's name.
-        collection: &'a str,
-        /// Whether the search also needs the attribute index.
-        has_filter: bool,
-    },
-}
-
-/// The reason why a view cannot be opened yet.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Lag {
-    /// How far the indexes have come. An index that is catching up serves nothing, whatever its
-    /// watermark.
-    pub watermark: Watermark,
-}
 
 /// A collection's name and settings.
 #[derive(Clone, Copy, Debug)]
@@ -102,58 +75,16 @@ pub struct Hit<'a> {
 ///
 /// An open view keeps expired rows from being reclaimed, so it should live for one request.
 pub struct ReadView {
-    snapshot: Snapshot,
-    collection_name: Box<str>,
+    pub(super) snapshot: Snapshot,
+    pub(super) collection_name: Box<str>,
     /// Absent if the view was opened without the pipeline.
-    indexes: Option<Arc<CollectionIndexes>>,
-    has_vector_index: bool,
-    has_attribute_index: bool,
-    exact_scan_bytes: usize,
+    pub(super) indexes: Option<Arc<CollectionIndexes>>,
+    pub(super) has_vector_index: bool,
+    pub(super) has_attribute_index: bool,
+    pub(super) exact_scan_bytes: usize,
 }
 
 impl ReadView {
-    pub(crate) fn open(
-        engine: &EngineState,
-        target: ReadTarget<'_>,
-        minimum: Timestamp,
-    ) -> Result<Self, Lag> {
-        let (name, is_search, has_filter) = match target {
-            ReadTarget::Catalog => ("", false, false),
-            ReadTarget::Rows(name) => (name, false, false),
-            ReadTarget::Search {
-                collection,
-                has_filter,
-            } => (collection, true, has_filter),
-        };
-        let pipeline = engine.pipeline.load();
-        let (snapshot, indexes) = match pin_indexes(&pipeline, name, is_search, has_filter) {
-            Ok(pinned) => pinned,
-            Err(watermark) if is_search => {
-                return Err(Lag {
-                    watermark: Watermark(watermark),
-                });
-            }
-            Err(_) => (engine.store.pin_latest(), None),
-        };
-        let watermark = snapshot.get_timestamp();
-        if watermark < minimum {
-            return Err(Lag {
-                watermark: Watermark(watermark),
-            });
-        }
-        let covers_attributes = |indexes: &Arc<CollectionIndexes>| {
-            indexes.attributes.backlog.get_watermark(watermark) == watermark
-        };
-        Ok(Self {
-            collection_name: name.into(),
-            has_vector_index: is_search,
-            has_attribute_index: has_filter || indexes.as_ref().is_some_and(covers_attributes),
-            indexes,
-            snapshot,
-            exact_scan_bytes: engine.context.options.exact_scan_bytes,
-        })
-    }
-
     /// Returns the timestamp of the view.
     pub fn get_watermark(&self) -> Watermark {
         Watermark(self.snapshot.get_timestamp())
@@ -348,53 +279,6 @@ impl ReadView {
                 .map(|effort| (indexes, effort)),
         }
     }
-}
-
-/// Pins the newest timestamp that the needed indexes of the collection `name` cover, or returns
-/// their watermark if they cannot serve.
-fn pin_indexes(
-    pipeline: &Pipeline,
-    name: &str,
-    needs_vectors: bool,
-    needs_attributes: bool,
-) -> Result<(Snapshot, Option<Arc<CollectionIndexes>>), Timestamp> {
-    /// A pin can lose a race with the floor, which only rises past timestamps that are outdated.
-    const ATTEMPT_COUNT: usize = 3;
-    let feed = &pipeline.feed;
-    let mut watermark = Timestamp::ZERO;
-    for _ in 0..ATTEMPT_COUNT {
-        let available = feed.get_available_timestamp();
-        let received = feed.get_received_timestamp();
-        let Some(latest) = pipeline.subscription.pin(received) else {
-            continue;
-        };
-        let Some(id) = latest
-            .find_table(name)
-            .map(|table| table.get_collection().id)
-        else {
-            return Ok((latest, None));
-        };
-        let Some(indexes) = feed.collections.load().get(&id).cloned() else {
-            continue;
-        };
-        watermark = received;
-        if needs_vectors {
-            watermark = indexes.vectors.backlog.get_watermark(available);
-        }
-        if needs_attributes {
-            watermark = watermark.min(indexes.attributes.backlog.get_watermark(available));
-        }
-        if watermark < id.0 {
-            break;
-        }
-        if watermark == received {
-            return Ok((latest, Some(indexes)));
-        }
-        if let Some(snapshot) = pipeline.subscription.pin(watermark) {
-            return Ok((snapshot, Some(indexes)));
-        }
-    }
-    Err(watermark)
 }
 
 /// Returns the vector to search for, and the slot to leave out.

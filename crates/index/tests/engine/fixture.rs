@@ -122,6 +122,7 @@ fn get_test_options() -> EngineOptions {
         tail_bytes: 0,
         min_retained_rows: 5_000,
         exact_scan_bytes: 0,
+        ..EngineOptions::default()
     }
 }
 

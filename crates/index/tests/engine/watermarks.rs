@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidegate_core::command::Operation;
 use tidegate_core::{IndexKind, Metric, Timestamp, Watermark};
-use tidegate_index::{Lag, ReadTarget};
+use tidegate_index::{Lag, ReadTarget, ViewRefusal};
 
 use crate::fixture::*;
 
@@ -185,4 +185,41 @@ fn a_paused_engine_inserts_nothing_until_it_resumes() {
     fixture.wait_until_indexed();
     let query = build_query(&rows[7].vector, 1);
     assert_eq!(search_numbers(&fixture.open_view(), &query), [7]);
+}
+
+#[test]
+fn a_sharded_engine_drops_its_vector_index_and_retains_history() {
+    let mut fixture = Fixture::new(IndexKind::Partitioned, Metric::L2);
+    fixture.write(&generate_rows(0..1_000), &[]);
+    let wait_for_index_count = |fixture: &Fixture, count| {
+        wait_until("the set of indexes has changed", || {
+            let status = fixture.engine.get_status();
+            (status.is_ready && status.indexes.len() == count).then_some(())
+        });
+    };
+    let query_vector = generate_vector(7);
+    let find_nearest = |fixture: &Fixture, timestamp| {
+        let view = wait_until("the indexes cover the timestamp", || {
+            fixture.engine.open_view_at(SEARCH, timestamp).ok()
+        });
+        search_numbers(&view, &build_query(&query_vector, 1))[0]
+    };
+    fixture.engine.set_sharded(true);
+    wait_for_index_count(&fixture, 1);
+    let before_delete = fixture.write(&generate_rows(1_000..1_001), &[]);
+    assert_eq!(find_nearest(&fixture, before_delete), 7);
+    let after_delete = fixture.write(&[], &[7]);
+    assert_ne!(find_nearest(&fixture, after_delete), 7);
+    let open_view = |timestamp| fixture.engine.open_view_at(SEARCH, timestamp).err();
+    assert!(matches!(
+        open_view(after_delete.next()),
+        Some(ViewRefusal::Behind { .. })
+    ));
+    let refusal = wait_until("the history has expired", || open_view(before_delete));
+    assert_eq!(refusal, ViewRefusal::Expired);
+
+    fixture.engine.set_sharded(false);
+    wait_for_index_count(&fixture, 2);
+    let after_insert = fixture.write(&generate_rows(7..8), &[]);
+    assert_eq!(find_nearest(&fixture, after_insert), 7);
 }

@@ -2,10 +2,11 @@
 
 use rand::prelude::*;
 use tidegate_core::command::{
-    AttributeUpdate, Condition, ConditionalWrite, Operation, Upsert, Write,
+    AttributeUpdate, Condition, ConditionalWrite, MetadataUpdate, Operation, Upsert, Write,
 };
 use tidegate_core::limits::MAX_ATTRIBUTES_BYTES;
 use tidegate_core::{ErrorCode, Timestamp};
+use tidegate_store::Metadata;
 use tidegate_store::{DEDUPLICATION_WINDOW, Store};
 
 use crate::support::*;
@@ -233,4 +234,42 @@ fn mutated_commands_are_applied_or_refused_without_a_panic() {
     }
     assert!((10_000..90_000).contains(&applied_count), "{applied_count}");
     assert_eq!(store.get_applied_timestamp(), Timestamp(START.0 + 99_999));
+}
+
+#[test]
+fn metadata_is_compared_before_it_is_set_and_survives_a_restart() {
+    let directory = tempfile::tempdir().unwrap();
+    let (store, mut writer) = open_store(directory.path());
+    let receiver = store.subscribe_metadata();
+    let mut set_metadata = |key, expected_timestamp, value| {
+        let update = MetadataUpdate {
+            key,
+            expected_timestamp,
+            value,
+        };
+        apply(&mut writer, &encode(Operation::SetMetadata(update))).map_err(|error| error.code)
+    };
+    let first = set_metadata("map", Timestamp::ZERO, Some(b"1")).unwrap();
+    assert!(receiver.has_changed().unwrap());
+    let old_snapshot = store.pin_latest();
+    assert_eq!(
+        set_metadata("map", Timestamp::ZERO, Some(b"2")),
+        Err(ErrorCode::FailedPrecondition)
+    );
+    let second = set_metadata("map", first, Some(b"3")).unwrap();
+    let layout = set_metadata("layout", Timestamp::ZERO, Some(b"4")).unwrap();
+    set_metadata("layout", layout, None).unwrap();
+    assert_eq!(*old_snapshot.get_metadata("map").unwrap().value, *b"1");
+
+    writer.write_checkpoint(Vec::new()).unwrap();
+    drop(writer);
+    let snapshot = open_store(directory.path()).0.pin_latest();
+    let expected = Metadata {
+        timestamp: second,
+        value: b"3"[..].into(),
+    };
+    assert_eq!(
+        Vec::from_iter(snapshot.list_metadata()),
+        [("map", &expected)]
+    );
 }

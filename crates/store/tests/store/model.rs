@@ -108,6 +108,7 @@ impl Model {
                 )?;
             }
             Operation::ConditionalWrite(write) => apply_write(rows, &write, dimension, timestamp)?,
+            Operation::SetMetadata(_) => unreachable!("the generator writes no metadata"),
         }
         Ok(timestamp)
     }
