@@ -14,6 +14,9 @@ fn main() -> Result<(), Box<dyn Error>> {
         output_directory.join("descriptors.bin"),
         descriptors.encode_to_vec(),
     )?;
-    tonic_prost_build::configure().compile_fds(descriptors)?;
+    tonic_prost_build::configure()
+        .bytes(".tidegate.v1.PullChangesResponse")
+        .bytes(".tidegate.v1.SnapshotPage")
+        .compile_fds(descriptors)?;
     Ok(())
 }

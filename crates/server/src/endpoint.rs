@@ -93,6 +93,7 @@ define_operations! {
     ScoreRows(ScoreRowsRequest) requires Admin;
     Heartbeat(HeartbeatRequest) requires Admin;
     GetLayout(GetLayoutRequest) requires Admin;
+    PullChanges(PullChangesRequest) requires Admin;
     ExchangeReports(ExchangeReportsRequest) requires Admin;
 }
 

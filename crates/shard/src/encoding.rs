@@ -1,0 +1,25 @@
+//! The encoding of the sequences in a change stream's messages.
+
+use serde::{Deserialize, Serialize};
+use tidegate_core::{Error, Result};
+
+/// Appends `record` to `bytes`.
+#[inline]
+pub(crate) fn append_record(bytes: &mut Vec<u8>, record: &impl Serialize) {
+    postcard::to_io(record, bytes).expect("every sequence in a record has a known length");
+}
+
+/// Passes each record in `bytes` to `accept`.
+pub(crate) fn read_records<'a, T: Deserialize<'a>>(
+    mut bytes: &'a [u8],
+    mut accept: impl FnMut(T),
+) -> Result<()> {
+    while !bytes.is_empty() {
+        let (record, rest) = postcard::take_from_bytes(bytes).map_err(|error| {
+            Error::invalid_argument(format!("a change record is malformed: {error}"))
+        })?;
+        accept(record);
+        bytes = rest;
+    }
+    Ok(())
+}

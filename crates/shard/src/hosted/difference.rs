@@ -1,0 +1,77 @@
+//! Finds what a copy has and a log node's snapshot does not.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use tidegate_core::{CollectionId, Result, Timestamp};
+use tidegate_index::slot_set::SlotSet;
+use tidegate_store::{Collection, Effect, ResolvedChange, Snapshot};
+
+use crate::encoding::read_records;
+
+/// Returns the changes that give `copy` the encoded `collections`, at its next timestamp.
+pub(super) fn list_catalog_changes(
+    copy: &Snapshot,
+    collections: &[u8],
+) -> Result<Vec<ResolvedChange<'static>>> {
+    let mut definitions = BTreeMap::new();
+    read_records(collections, |collection: Collection| {
+        drop(definitions.insert(collection.id, collection))
+    })?;
+    let timestamp = copy.get_timestamp().next();
+    let create_change = |collection, effect| ResolvedChange {
+        timestamp,
+        collection,
+        effect,
+    };
+    let mut changes = Vec::new();
+    for collection in copy.list_tables().map(|table| &**table.get_collection()) {
+        match definitions.get(&collection.id) {
+            None => changes.push(create_change(collection.id, Effect::Drop)),
+            Some(definition) if definition == collection => {
+                drop(definitions.remove(&collection.id))
+            }
+            Some(_) => {}
+        }
+    }
+    let define = |(id, definition)| create_change(id, Effect::Define(Box::new(definition)));
+    changes.extend(definitions.into_iter().map(define));
+    Ok(changes)
+}
+
+/// Returns deletes at `timestamp` for the rows of `copy` that were committed through `base` and
+/// are not among the encoded `retained_rows`.
+pub(super) fn list_deletes<'a>(
+    copy: &'a Snapshot,
+    retained_rows: &[Bytes],
+    base: Timestamp,
+    timestamp: Timestamp,
+) -> Result<Vec<ResolvedChange<'a>>> {
+    let mut retained_slots = BTreeMap::<CollectionId, SlotSet>::new();
+    for bytes in retained_rows {
+        read_records(bytes, |(collection, id): (CollectionId, &str)| {
+            let slot = copy
+                .get_table(collection)
+                .and_then(|table| table.find_by_id(id));
+            retained_slots.entry(collection).or_default().extend(slot);
+        })?;
+    }
+    let mut deletes = Vec::new();
+    for table in copy.list_tables() {
+        let collection = table.get_collection().id;
+        let retained_slots = retained_slots.remove(&collection).unwrap_or_default();
+        let is_deleted = move |&slot: &u32| {
+            !retained_slots.contains(slot)
+                && table
+                    .get_lifetime(slot)
+                    .is_some_and(|lifetime| lifetime.commit_timestamp <= base)
+        };
+        let rows = table.read_rows(table.scan_slots().filter(is_deleted));
+        deletes.extend(rows.map(|(_, row)| ResolvedChange {
+            timestamp,
+            collection,
+            effect: Effect::Delete(row.id),
+        }));
+    }
+    Ok(deletes)
+}

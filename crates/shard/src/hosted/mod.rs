@@ -1,0 +1,204 @@
+//! The index node's side of the change stream: one copy of one shard.
+//!
+//! A copy is a row store and an index engine. Its files are a cache: if they are missing, damaged or
+//! from another history, it starts again from a log node's snapshot.
+//!
+//! # Guarantees
+//!
+//! A view at W holds exactly the shard's rows at W, with the log's commit timestamps. The copy
+//! refuses every W for which it cannot prove that.
+
+mod difference;
+mod puller;
+mod reader;
+mod sources;
+mod writer;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arc_swap::ArcSwapOption;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use tidegate_core::{ClusterIdentity, Result, Timestamp, Watermark};
+use tidegate_index::{EngineOptions, EngineStatus, ReadTarget, ReadView, ViewRefusal};
+use tidegate_proto::{PullChangesRequest, PullChangesResponse};
+use tokio::sync::watch;
+
+use self::reader::ShardReader;
+use crate::ShardKey;
+
+/// Coordinators pick a watermark that the slowest of their shards has reached.
+const MIN_HISTORY_DURATION: Duration = Duration::from_secs(1);
+
+/// The connections from an index node to the log nodes.
+pub trait ChangeSource: Send + Sync + 'static {
+    /// Sends `request` once, to the log node at `source_index` modulo their number. Index 0 is the
+    /// preferred one. The caller handles timeouts and failover.
+    fn pull_changes(
+        &self,
+        source_index: usize,
+        request: PullChangesRequest,
+    ) -> BoxFuture<'_, Result<PullChangesResponse>>;
+}
+
+/// Settings of a [`HostedShard`].
+#[derive(Clone, Debug)]
+pub struct HostedShardConfig {
+    /// The shard to keep a copy of.
+    pub key: ShardKey,
+    /// Belongs to this copy alone, which may delete it.
+    pub directory: PathBuf,
+    /// A `history_duration` below 1 s is raised to that.
+    pub engine_options: EngineOptions,
+}
+
+/// The state of a [`HostedShard`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct HostedShardStatus {
+    /// Whether the copy has caught up with a current log node and its indexes can serve.
+    pub is_ready: bool,
+    /// Zero while the copy serves nothing.
+    pub watermark: Watermark,
+    /// The rows of all collections.
+    pub row_count: u64,
+}
+
+/// What the pulling task does next.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Directive {
+    Run,
+    Stop,
+    Remove,
+}
+
+struct Shared {
+    config: HostedShardConfig,
+    /// Absent while the files are loaded or replaced.
+    reader: ArcSwapOption<ShardReader>,
+    /// Its lock also orders the changes of `reader`.
+    indexing_delay: Mutex<Duration>,
+}
+
+impl Shared {
+    fn set_reader(&self, reader: Option<Arc<ShardReader>>) {
+        let delay = self.indexing_delay.lock();
+        if let Some(reader) = &reader {
+            reader.engine.set_indexing_delay(*delay);
+        }
+        self.reader.store(reader);
+        self.config.engine_options.watermark_sender.send_replace(());
+    }
+}
+
+/// A copy of one shard, which follows the log nodes in the background.
+///
+/// Dropping it stops it too, but its directory can be used again only after
+/// [`shutdown`](Self::shutdown) or [`remove`](Self::remove) has returned.
+pub struct HostedShard {
+    shared: Arc<Shared>,
+    /// The task drops the receiver when it ends.
+    directive_sender: watch::Sender<Directive>,
+}
+
+impl HostedShard {
+    /// Starts loading the copy's files and pulling changes, on the current tokio runtime.
+    pub fn start(mut config: HostedShardConfig, source: Arc<dyn ChangeSource>) -> Self {
+        let history_duration = &mut config.engine_options.history_duration;
+        *history_duration = MIN_HISTORY_DURATION.max(*history_duration);
+        let shared = Arc::new(Shared {
+            config,
+            reader: ArcSwapOption::empty(),
+            indexing_delay: Mutex::default(),
+        });
+        let (directive_sender, receiver) = watch::channel(Directive::Run);
+        tokio::spawn(puller::run(Arc::clone(&shared), source, receiver));
+        Self {
+            shared,
+            directive_sender,
+        }
+    }
+
+    /// Opens a view at exactly `timestamp` of the history `identity`. It does not wait.
+    ///
+    /// # Errors
+    ///
+    /// [`ViewRefusal`] if the copy does not cover `timestamp` yet, or any more.
+    pub fn open_view_at(
+        &self,
+        target: ReadTarget<'_>,
+        identity: ClusterIdentity,
+        timestamp: Timestamp,
+    ) -> Result<ReadView, ViewRefusal> {
+        let reader = self.shared.reader.load();
+        reader
+            .as_ref()
+            .ok_or(reader::NOT_SERVING)?
+            .open_view_at(target, identity, timestamp)
+    }
+
+    /// Returns the newest timestamp that all indexes cover, or zero, in constant time.
+    pub fn get_watermark(&self) -> Watermark {
+        let reader = self.shared.reader.load();
+        reader
+            .as_deref()
+            .map_or_else(Watermark::default, ShardReader::get_watermark)
+    }
+
+    /// Returns [`HostedShardStatus::is_ready`], in constant time.
+    pub fn is_ready(&self) -> bool {
+        self.shared
+            .reader
+            .load()
+            .as_deref()
+            .is_some_and(ShardReader::is_ready)
+    }
+
+    /// Returns the state of the copy.
+    pub fn get_status(&self) -> HostedShardStatus {
+        let reader = self.shared.reader.load();
+        reader
+            .as_deref()
+            .map(ShardReader::get_status)
+            .unwrap_or_default()
+    }
+
+    /// Returns the state of the indexes, unless the files are being loaded.
+    pub fn get_engine_status(&self) -> Option<EngineStatus> {
+        Some(self.shared.reader.load().as_ref()?.engine.get_status())
+    }
+
+    /// Returns a receiver that is notified after the watermark moves.
+    pub fn subscribe_watermarks(&self) -> watch::Receiver<()> {
+        self.shared
+            .config
+            .engine_options
+            .watermark_sender
+            .subscribe()
+    }
+
+    /// Injects a fault: indexes cover each change only `delay` after it arrived.
+    pub fn set_indexing_delay(&self, delay: Duration) {
+        let mut current_delay = self.shared.indexing_delay.lock();
+        *current_delay = delay;
+        if let Some(reader) = &*self.shared.reader.load() {
+            reader.engine.set_indexing_delay(delay);
+        }
+    }
+
+    /// Stops the copy, and saves its rows and indexes.
+    pub async fn shutdown(&self) {
+        self.stop(Directive::Stop).await;
+    }
+
+    /// Stops the copy, and deletes its directory. It does nothing after a shutdown.
+    pub async fn remove(&self) {
+        self.stop(Directive::Remove).await;
+    }
+
+    async fn stop(&self, directive: Directive) {
+        self.directive_sender.send_replace(directive);
+        self.directive_sender.closed().await;
+    }
+}

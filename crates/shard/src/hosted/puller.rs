@@ -1,0 +1,119 @@
+//! The task that opens a copy, pulls its changes, and replaces it when it is unusable.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidegate_core::{Error, ErrorCode};
+use tidegate_proto::PullChangesResponse;
+use tokio::sync::watch;
+
+use super::sources::Sources;
+use super::writer::{ShardWriter, remove_directory};
+use super::{ChangeSource, Directive, Shared};
+
+/// Smaller responses are applied on the task's thread, in less time than a hand-off would take on
+/// a busy core.
+const MAX_INLINE_BYTES: usize = 128 << 10;
+/// The delay between attempts when even an empty copy cannot be opened or filled.
+const RESTART_DELAY: Duration = Duration::from_secs(1);
+
+/// Runs until `directives` says otherwise or closes.
+pub(super) async fn run(
+    shared: Arc<Shared>,
+    source: Arc<dyn ChangeSource>,
+    mut directives: watch::Receiver<Directive>,
+) {
+    let mut sources = Sources::new(source);
+    let mut restart_delay = Duration::ZERO;
+    loop {
+        let result = follow_log(&shared, &mut sources, &mut directives).await;
+        if let Err(error) = &result {
+            tracing::warn!(key = ?shared.config.key, error, "discarding a copy of a shard");
+        }
+        let is_stopping = result.is_ok()
+            || tokio::time::timeout(restart_delay, wait_for_stop(&mut directives))
+                .await
+                .is_ok();
+        if result.is_err() || *directives.borrow() == Directive::Remove {
+            let directory = shared.config.directory.clone();
+            if let Err(error) = run_blocking(move || remove_directory(&directory)).await {
+                tracing::error!(directory = ?shared.config.directory, %error, "could not remove a shard");
+            }
+        }
+        if is_stopping {
+            return;
+        }
+        restart_delay = RESTART_DELAY;
+    }
+}
+
+/// Returns when the copy is told to stop, or else with the reason why it must be discarded.
+async fn follow_log(
+    shared: &Arc<Shared>,
+    sources: &mut Sources,
+    directives: &mut watch::Receiver<Directive>,
+) -> Result<(), String> {
+    let config = shared.config.clone();
+    let writer = run_blocking(move || ShardWriter::open(&config)).await;
+    let mut writer = writer.map_err(|error| error.to_string())?;
+    shared.set_reader(Some(Arc::clone(&writer.reader)));
+    let result: Result<(), Error> = loop {
+        let pull_result = tokio::select! {
+            biased;
+            () = wait_for_stop(directives) => break Ok(()),
+            result = sources.pull_changes(writer.create_request()) => result,
+        };
+        let apply_result;
+        (apply_result, writer) = match pull_result {
+            Ok(response) if is_small(&response) => (writer.apply_response(response), writer),
+            Ok(response) => run_blocking(move || (writer.apply_response(response), writer)).await,
+            Err(error) if error.code == ErrorCode::InvalidToken => break Err(error),
+            Err(_) => {
+                writer.abandon_snapshot();
+                continue;
+            }
+        };
+        if apply_result.is_err() {
+            break apply_result;
+        }
+    };
+    shared.set_reader(None);
+    let should_save = result.is_ok() && *directives.borrow() != Directive::Remove;
+    run_blocking(move || {
+        if should_save {
+            writer.write_checkpoint();
+        }
+        writer.close();
+    })
+    .await;
+    result.map_err(|error| error.to_string())
+}
+
+async fn wait_for_stop(directives: &mut watch::Receiver<Directive>) {
+    // An error means that the handle was dropped, which stops the copy too.
+    let _ = directives
+        .wait_for(|directive| *directive != Directive::Run)
+        .await;
+}
+
+fn is_small(response: &PullChangesResponse) -> bool {
+    response.snapshot.is_none()
+        && response
+            .changes
+            .iter()
+            .map(|bytes| bytes.len())
+            .sum::<usize>()
+            <= MAX_INLINE_BYTES
+}
+
+async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work)
+        .await
+        .map_err(|error| error.try_into_panic())
+    {
+        Ok(value) => value,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        // The runtime is shutting down, and drops this task too.
+        Err(Err(_)) => std::future::pending().await,
+    }
+}

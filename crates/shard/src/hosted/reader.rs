@@ -1,0 +1,85 @@
+//! Decides at which timestamps a copy equals its shard.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use arc_swap::ArcSwap;
+use serde::{Deserialize, Serialize};
+use tidegate_core::{ClusterIdentity, Timestamp, Watermark};
+use tidegate_index::{IndexEngine, ReadTarget, ReadView, ViewRefusal};
+use tidegate_store::{Store, TableView};
+
+use super::HostedShardStatus;
+use crate::ShardKey;
+
+pub(super) const NOT_SERVING: ViewRefusal = ViewRefusal::Behind {
+    watermark: Watermark(Timestamp::ZERO),
+};
+
+/// What the store's timestamps mean. Its encoding is part of the copy's checkpoints.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Provenance {
+    pub key: ShardKey,
+    /// Absent until the first response.
+    pub identity: Option<ClusterIdentity>,
+    /// The timestamp of the last snapshot. Below it, the store lacks versions and deletions.
+    pub snapshot_timestamp: Timestamp,
+}
+
+pub(super) struct ShardReader {
+    pub store: Arc<Store>,
+    pub engine: IndexEngine,
+    /// Changes before the store applies the batch that makes the change necessary.
+    pub provenance: ArcSwap<Provenance>,
+    /// Whether the indexes have reached a current log node since the start or the last snapshot.
+    pub has_caught_up: AtomicBool,
+}
+
+impl ShardReader {
+    pub fn open_view_at(
+        &self,
+        target: ReadTarget<'_>,
+        identity: ClusterIdentity,
+        timestamp: Timestamp,
+    ) -> Result<ReadView, ViewRefusal> {
+        let result = self.engine.open_view_at(target, timestamp);
+        // Loaded afterwards, it describes every batch that the view can see.
+        let provenance = self.provenance.load();
+        let own_epoch = provenance
+            .identity
+            .filter(|own| own.cluster_id == identity.cluster_id && own.epoch >= identity.epoch)
+            .ok_or(NOT_SERVING)?
+            .epoch;
+        if own_epoch > identity.epoch || timestamp < provenance.snapshot_timestamp {
+            return Err(ViewRefusal::Expired);
+        }
+        result.map_err(|refusal| match refusal {
+            ViewRefusal::Behind { watermark }
+                if !watermark.covers(provenance.snapshot_timestamp) =>
+            {
+                NOT_SERVING
+            }
+            refusal => refusal,
+        })
+    }
+
+    pub fn get_watermark(&self) -> Watermark {
+        Some(self.engine.get_watermark())
+            .filter(|watermark| watermark.covers(self.provenance.load().snapshot_timestamp))
+            .unwrap_or_default()
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.has_caught_up.load(Ordering::Relaxed) && self.engine.is_ready()
+    }
+
+    pub fn get_status(&self) -> HostedShardStatus {
+        let snapshot = self.store.pin_latest();
+        let row_count: usize = snapshot.list_tables().map(TableView::get_row_count).sum();
+        HostedShardStatus {
+            is_ready: self.is_ready(),
+            watermark: self.get_watermark(),
+            row_count: row_count as u64,
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! Chooses the log node to pull from.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use tidegate_core::{Error, Result};
+use tidegate_proto::{PullChangesRequest, PullChangesResponse};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::ChangeSource;
+use crate::publisher::MAX_PULL_WAIT;
+
+const MIN_TIMEOUT: Duration = MAX_PULL_WAIT.saturating_add(Duration::from_millis(600));
+/// A snapshot page waits for a thread, and a large write on a slow network needs this long too.
+const MAX_TIMEOUT: Duration = Duration::from_secs(30);
+const MIN_SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(5);
+const MIN_BACKOFF: Duration = Duration::from_millis(10);
+const MAX_BACKOFF: Duration = Duration::from_millis(500);
+/// How often a copy that has failed over tests its preferred log node.
+const PROBE_INTERVAL: Duration = Duration::from_secs(3);
+
+pub(super) struct Sources {
+    source: Arc<dyn ChangeSource>,
+    index: usize,
+    timeout: Duration,
+    /// The delay before the next request.
+    backoff: Duration,
+    /// A pull from the preferred log node, which tells whether it is current. It runs beside the
+    /// real pulls, so that a node that is still down does not stall the copy.
+    probe: JoinSet<bool>,
+    probe_time: Instant,
+}
+
+impl Sources {
+    pub fn new(source: Arc<dyn ChangeSource>) -> Self {
+        Self {
+            source,
+            index: 0,
+            timeout: MIN_TIMEOUT,
+            backoff: Duration::ZERO,
+            probe: JoinSet::new(),
+            probe_time: Instant::now(),
+        }
+    }
+
+    /// Sends `request` once. The next one goes to another log node if this one fails or lags.
+    pub async fn pull_changes(
+        &mut self,
+        request: PullChangesRequest,
+    ) -> Result<PullChangesResponse> {
+        if !self.backoff.is_zero() {
+            sleep(self.backoff.mul_f64(rand::random_range(0.5..1.0))).await;
+        }
+        let mut duration = self.timeout;
+        if request.cursor != 0 {
+            duration = duration.max(MIN_SNAPSHOT_TIMEOUT);
+        } else if self.index != 0 {
+            self.probe_preferred_source(request);
+        }
+        let result = timeout(duration, self.source.pull_changes(self.index, request)).await;
+        let result = result.unwrap_or_else(|_| {
+            self.timeout = (2 * duration).min(MAX_TIMEOUT);
+            Err(Error::unavailable(format!(
+                "the log node did not answer within {duration:?}"
+            )))
+        });
+        match &result {
+            Ok(response) => {
+                (self.timeout, self.backoff) = (MIN_TIMEOUT, Duration::ZERO);
+                if response.is_lagging && !response.has_more {
+                    self.fail_over();
+                }
+            }
+            Err(error) => {
+                tracing::debug!(%error, self.index, request.layout, request.shard, "a pull failed");
+                self.backoff = (2 * self.backoff).clamp(MIN_BACKOFF, MAX_BACKOFF);
+                self.fail_over();
+            }
+        }
+        result
+    }
+
+    fn fail_over(&mut self) {
+        if self.index == 0 {
+            self.probe_time = Instant::now() + PROBE_INTERVAL;
+        }
+        self.index += 1;
+    }
+
+    fn probe_preferred_source(&mut self, request: PullChangesRequest) {
+        if let Some(Ok(true)) = self.probe.try_join_next() {
+            self.index = 0;
+        } else if Instant::now() >= self.probe_time {
+            self.probe_time = Instant::now() + PROBE_INTERVAL;
+            let source = Arc::clone(&self.source);
+            self.probe.spawn(async move {
+                let is_current = |result: Result<PullChangesResponse>| {
+                    result.is_ok_and(|response| !response.is_lagging && response.snapshot.is_none())
+                };
+                let pull = source.pull_changes(0, request).map(is_current);
+                timeout(MIN_TIMEOUT, pull).await.unwrap_or(false)
+            });
+        }
+    }
+}

@@ -1,0 +1,222 @@
+//! Applies a log node's responses to the copy's store, and keeps its files.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+use std::{fs, io};
+
+use arc_swap::ArcSwap;
+use bytes::Bytes;
+use tidegate_core::{ClusterIdentity, Result, Timestamp};
+use tidegate_index::IndexEngine;
+use tidegate_proto::{PullChangesRequest, PullChangesResponse};
+use tidegate_store::{ResolvedChange, Store, StoreError, StoreOptions, StoreWriter};
+
+use super::HostedShardConfig;
+use super::difference::{list_catalog_changes, list_deletes};
+use super::reader::{Provenance, ShardReader};
+use crate::encoding::read_records;
+
+/// A copy has caught up once its indexes are this close to its rows.
+const MAX_CAUGHT_UP_LAG: Duration = Duration::from_millis(100);
+
+/// The responses that form the store's next batch.
+#[derive(Default)]
+struct PendingBatch {
+    /// The definitions of all collections, in the first batch of a snapshot.
+    collections: Option<Bytes>,
+    changes: Vec<Bytes>,
+    retained_rows: Vec<Bytes>,
+}
+
+pub(super) struct ShardWriter {
+    pub reader: Arc<ShardReader>,
+    store: StoreWriter,
+    pending: PendingBatch,
+    /// Continues the current snapshot, or is zero.
+    cursor: u64,
+    /// The applied timestamp when the current snapshot began.
+    snapshot_base: Timestamp,
+}
+
+impl ShardWriter {
+    /// Loads the copy's files, which blocks. An error means that they should be removed.
+    pub fn open(config: &HostedShardConfig) -> io::Result<Self> {
+        let (store, writer) = Store::open(&config.directory.join("rows"), StoreOptions::default())?;
+        let index_directory = config.directory.join("indexes");
+        let provenance = match store.get_checkpoint() {
+            Some(checkpoint) => {
+                postcard::from_bytes(&checkpoint.log_state).map_err(io::Error::other)?
+            }
+            None => {
+                // Nothing tells from which history such indexes are.
+                remove_directory(&index_directory)?;
+                Provenance {
+                    key: config.key,
+                    identity: None,
+                    snapshot_timestamp: Timestamp::ZERO,
+                }
+            }
+        };
+        if provenance.key != config.key {
+            let message = format!(
+                "the files hold {:?}, expected {:?}",
+                provenance.key, config.key
+            );
+            return Err(io::Error::other(message));
+        }
+        let options = config.engine_options.clone();
+        let reader = ShardReader {
+            engine: IndexEngine::start(Arc::clone(&store), &index_directory, options)?,
+            store,
+            provenance: ArcSwap::from_pointee(provenance),
+            has_caught_up: false.into(),
+        };
+        Ok(Self {
+            reader: Arc::new(reader),
+            store: writer,
+            pending: PendingBatch::default(),
+            cursor: 0,
+            snapshot_base: Timestamp::ZERO,
+        })
+    }
+
+    pub fn create_request(&self) -> PullChangesRequest {
+        let Provenance {
+            key,
+            identity,
+            snapshot_timestamp,
+        } = **self.reader.provenance.load();
+        let ClusterIdentity { cluster_id, epoch } = identity.unwrap_or_default();
+        PullChangesRequest {
+            layout: key.layout,
+            shard: key.shard,
+            cluster_id,
+            epoch,
+            after_timestamp: self.reader.store.get_applied_timestamp().0,
+            snapshot_timestamp: snapshot_timestamp.0,
+            cursor: self.cursor,
+        }
+    }
+
+    /// Forgets the pages of a snapshot that were not applied, after a failed request.
+    pub fn abandon_snapshot(&mut self) {
+        (self.pending, self.cursor) = (PendingBatch::default(), 0);
+    }
+
+    /// Applies the response to [`create_request`](Self::create_request). After an error the copy
+    /// must be removed.
+    pub fn apply_response(&mut self, response: PullChangesResponse) -> Result<()> {
+        let timestamp = Timestamp(response.timestamp);
+        let snapshot_timestamp = response
+            .snapshot
+            .as_ref()
+            .map(|page| Timestamp(page.timestamp));
+        self.pending.changes.extend(response.changes);
+        if let Some(page) = response.snapshot {
+            if std::mem::replace(&mut self.cursor, page.cursor) == 0 {
+                tracing::info!(request = ?self.create_request(), page.timestamp, "receiving a snapshot");
+                self.reader.has_caught_up.store(false, Ordering::Relaxed);
+                self.snapshot_base = self.reader.store.get_applied_timestamp();
+                self.pending.collections = Some(page.collections);
+            }
+            self.pending.retained_rows.push(page.retained_rows);
+            if timestamp == Timestamp::ZERO {
+                return Ok(());
+            }
+        }
+        let identity = ClusterIdentity {
+            cluster_id: response.cluster_id,
+            epoch: response.epoch,
+        };
+        self.update_provenance(identity, snapshot_timestamp);
+        let ends_snapshot = snapshot_timestamp == Some(timestamp);
+        self.apply_pending(timestamp, ends_snapshot)?;
+        if ends_snapshot || self.store.is_checkpoint_due() {
+            self.store
+                .start_checkpoint(self.encode_provenance(), report_checkpoint);
+        }
+        if !(response.has_more
+            || response.is_lagging
+            || self.reader.has_caught_up.load(Ordering::Relaxed))
+        {
+            let lag = timestamp.saturating_duration_since(self.reader.get_watermark().0);
+            self.reader
+                .has_caught_up
+                .store(lag <= MAX_CAUGHT_UP_LAG, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+
+    fn update_provenance(&self, identity: ClusterIdentity, snapshot_timestamp: Option<Timestamp>) {
+        let old = **self.reader.provenance.load();
+        let new = Provenance {
+            identity: Some(identity),
+            snapshot_timestamp: snapshot_timestamp.unwrap_or(old.snapshot_timestamp),
+            ..old
+        };
+        if new != old {
+            self.reader.provenance.store(Arc::new(new));
+        }
+    }
+
+    fn apply_pending(&mut self, timestamp: Timestamp, ends_snapshot: bool) -> Result<()> {
+        let batch = std::mem::take(&mut self.pending);
+        let applied = self.reader.store.get_applied_timestamp();
+        let is_snapshot_edge = ends_snapshot || batch.collections.is_some();
+        let snapshot = is_snapshot_edge.then(|| self.reader.store.pin_latest());
+        let mut changes = Vec::new();
+        if let Some(snapshot) = &snapshot {
+            if ends_snapshot {
+                changes = list_deletes(
+                    snapshot,
+                    &batch.retained_rows,
+                    self.snapshot_base,
+                    timestamp,
+                )?;
+            }
+            if let Some(collections) = &batch.collections {
+                changes.extend(list_catalog_changes(snapshot, collections)?);
+            }
+        }
+        for bytes in &batch.changes {
+            read_records(bytes, |change: ResolvedChange<'_>| {
+                // Another log node's segments can begin before the applied timestamp.
+                if change.timestamp > applied {
+                    changes.push(change);
+                }
+            })?;
+        }
+        let size_bytes = batch.changes.iter().map(Bytes::len).sum();
+        self.store.apply_resolved(timestamp, &changes, size_bytes)
+    }
+
+    fn encode_provenance(&self) -> Vec<u8> {
+        postcard::to_stdvec(&**self.reader.provenance.load()).expect("a provenance is serializable")
+    }
+
+    /// Saves the rows, which blocks.
+    pub fn write_checkpoint(&mut self) {
+        report_checkpoint(self.store.write_checkpoint(self.encode_provenance()));
+    }
+
+    /// Stops the threads, which blocks. Afterwards nothing writes to the directory.
+    pub fn close(self) {
+        self.reader.engine.shutdown();
+    }
+}
+
+/// A failed checkpoint only makes the next start slower.
+fn report_checkpoint<T>(result: Result<T, StoreError>) {
+    if let Err(error @ (StoreError::Io(_) | StoreError::Corrupt(_))) = result {
+        tracing::warn!(%error, "could not save the rows of a shard");
+    }
+}
+
+pub(super) fn remove_directory(directory: &Path) -> io::Result<()> {
+    match fs::remove_dir_all(directory) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
+    }
+}

@@ -1,0 +1,110 @@
+//! Remembers the shard of each row version, so that a log node computes it once.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU16, Ordering};
+
+use parking_lot::Mutex;
+use tidegate_core::CollectionId;
+use tidegate_kernels::SegmentedArray;
+use tidegate_store::{Row, TableView};
+
+use crate::{Layout, MAX_SHARD_COUNT};
+
+const _: () = assert!(MAX_SHARD_COUNT < u16::MAX as u32);
+
+/// The assignments of all collections under one layout.
+pub(super) struct LayoutAssignment {
+    pub layout: Arc<Layout>,
+    tables: Mutex<BTreeMap<CollectionId, TableAssignment>>,
+}
+
+impl LayoutAssignment {
+    pub fn new(layout: Arc<Layout>) -> Self {
+        Self {
+            layout,
+            tables: Mutex::default(),
+        }
+    }
+
+    /// Returns the assignment of `table`, which covers all its slots.
+    pub fn get_table(&self, table: TableView<'_>) -> TableAssignment {
+        let collection = table.get_collection().id;
+        let mut tables = self.tables.lock();
+        let assignment = tables.entry(collection).or_insert_with(|| TableAssignment {
+            collection,
+            layout: Arc::clone(&self.layout),
+            shards: Arc::new(SegmentedArray::new(1)),
+        });
+        assignment
+            .shards
+            .reserve_rows(table.get_slot_count() as usize);
+        assignment.clone()
+    }
+
+    pub fn remove_table(&self, collection: CollectionId) {
+        self.tables.lock().remove(&collection);
+    }
+}
+
+/// The shard of each slot of one collection, where it is known.
+///
+/// The publisher sets or clears the entry of every new version before it publishes the version's
+/// timestamp. So an entry is right for each version that a published snapshot can see.
+#[derive(Clone)]
+pub(super) struct TableAssignment {
+    collection: CollectionId,
+    layout: Arc<Layout>,
+    /// The shard plus one, or zero.
+    shards: Arc<SegmentedArray<AtomicU16>>,
+}
+
+impl TableAssignment {
+    #[inline]
+    fn get_entry(&self, slot: u32) -> &AtomicU16 {
+        &self.shards.get_row(slot as usize)[0]
+    }
+
+    #[inline]
+    pub fn find_shard(&self, slot: u32) -> Option<u32> {
+        u32::from(self.get_entry(slot).load(Ordering::Relaxed)).checked_sub(1)
+    }
+
+    /// Computes and records the shard of `row`, which is in `slot`.
+    #[inline]
+    pub fn assign_row(&self, slot: u32, row: &Row<'_>) -> u32 {
+        let shard = self
+            .layout
+            .assign_row(self.collection, row.id, || row.vector.read());
+        self.get_entry(slot)
+            .store(shard as u16 + 1, Ordering::Relaxed);
+        shard
+    }
+
+    /// Returns the rows in `slots`, prefetching what [`assign_row`](Self::assign_row) reads.
+    pub fn read_rows<'a>(
+        &self,
+        table: TableView<'a>,
+        slots: impl Iterator<Item = u32> + 'a,
+    ) -> impl Iterator<Item = (u32, Row<'a>)> {
+        let needs_vector = self
+            .layout
+            .get_placement(self.collection)
+            .depends_on_vector();
+        table.read_rows(slots.inspect(move |&slot| {
+            if needs_vector {
+                table.prefetch_vector(slot);
+            }
+        }))
+    }
+
+    #[inline]
+    pub fn clear_slot(&self, slot: u32) {
+        self.get_entry(slot).store(0, Ordering::Relaxed);
+    }
+
+    #[inline]
+    pub fn prefetch_slot(&self, slot: u32) {
+        self.shards.prefetch_row(slot as usize);
+    }
+}

@@ -1,0 +1,166 @@
+//! Divides the store's changes among the shards of one layout.
+
+use std::sync::Arc;
+
+use tidegate_core::command::Upsert;
+use tidegate_core::{CollectionId, Timestamp};
+use tidegate_store::{
+    CatalogChange, ChangeBatch, Effect, ResolvedChange, Row, Snapshot, Subscription, TableChanges,
+};
+
+use super::assignment::LayoutAssignment;
+use super::ring::Segment;
+use crate::encoding::append_record;
+
+/// A buffer that grew beyond this in a burst is freed.
+const MAX_IDLE_BUFFER_BYTES: usize = 256 << 10;
+
+/// Returns the change that inserts `row`.
+#[inline]
+pub(super) fn describe_upsert<'a>(collection: CollectionId, row: &Row<'a>) -> ResolvedChange<'a> {
+    ResolvedChange {
+        timestamp: row.commit_timestamp,
+        collection,
+        effect: Effect::Upsert(Upsert::new(row.id, row.vector.read(), row.attributes)),
+    }
+}
+
+/// Collects the next [`Segment`] of one layout.
+pub(super) struct Encoder {
+    pub assignment: Arc<LayoutAssignment>,
+    /// One for each shard.
+    buffers: Vec<Vec<u8>>,
+    size_bytes: usize,
+    max_size_bytes: usize,
+    /// Whether changes were left out.
+    is_incomplete: bool,
+}
+
+impl Encoder {
+    pub fn new(assignment: Arc<LayoutAssignment>, max_size_bytes: usize) -> Self {
+        Self {
+            buffers: vec![Vec::new(); assignment.layout.get_shard_count() as usize],
+            assignment,
+            size_bytes: 0,
+            max_size_bytes,
+            is_incomplete: false,
+        }
+    }
+
+    pub fn get_size_bytes(&self) -> usize {
+        self.size_bytes
+    }
+
+    /// Gives up the current segment, which makes the following batches nearly free.
+    pub fn abandon_segment(&mut self) {
+        self.is_incomplete = true;
+    }
+
+    /// Adds `batch`, at whose timestamp `snapshot` retains every unreleased version. Returns `None`
+    /// if the subscription has ended.
+    pub fn add_batch(
+        &mut self,
+        batch: &ChangeBatch,
+        snapshot: &Snapshot,
+        subscription: &Subscription,
+    ) -> Option<()> {
+        for event in &batch.catalog_events {
+            let effect = match &event.change {
+                CatalogChange::Defined => Effect::Define(Box::new((*event.collection).clone())),
+                CatalogChange::Dropped(changes) => {
+                    if let Some(changes) = changes {
+                        let last_timestamp = Timestamp(event.timestamp.0 - 1);
+                        self.add_rows(changes, &subscription.pin_retained_at(last_timestamp)?);
+                    }
+                    self.assignment.remove_table(event.collection.id);
+                    Effect::Drop
+                }
+            };
+            let change = ResolvedChange {
+                timestamp: event.timestamp,
+                collection: event.collection.id,
+                effect,
+            };
+            (0..self.buffers.len() as u32).for_each(|shard| self.append(shard, &change));
+        }
+        batch
+            .tables
+            .iter()
+            .for_each(|changes| self.add_rows(changes, snapshot));
+        Some(())
+    }
+
+    /// Merges the new and the expired versions by timestamp. An overwrite becomes a delete for the
+    /// old version's shard, followed by an upsert.
+    fn add_rows(&mut self, changes: &TableChanges, snapshot: &Snapshot) {
+        const RETAINED: &str = "the subscription retains what it has not released";
+        let collection = changes.collection;
+        let table = snapshot.get_table(collection).expect(RETAINED);
+        let assignment = self.assignment.get_table(table);
+        let expired_slots = changes.expired.iter().copied();
+        let mut expired_rows = table
+            .read_rows(expired_slots.inspect(|&slot| assignment.prefetch_slot(slot)))
+            .map(|(slot, row)| {
+                (
+                    table.get_lifetime(slot).expect(RETAINED).expiry_timestamp,
+                    slot,
+                    row,
+                )
+            })
+            .peekable();
+        let mut add_deletes = |encoder: &mut Self, last_timestamp: Timestamp| {
+            while !encoder.is_incomplete
+                && let Some((timestamp, slot, row)) =
+                    expired_rows.next_if(|&(timestamp, ..)| timestamp <= last_timestamp)
+            {
+                let shard = assignment.find_shard(slot);
+                let shard = shard.unwrap_or_else(|| assignment.assign_row(slot, &row));
+                let effect = Effect::Delete(row.id);
+                encoder.append(
+                    shard,
+                    &ResolvedChange {
+                        timestamp,
+                        collection,
+                        effect,
+                    },
+                );
+            }
+        };
+        let mut assigned_count = 0;
+        for (slot, row) in table.read_rows_with_vectors(changes.inserted.iter().copied()) {
+            add_deletes(self, row.commit_timestamp);
+            if self.is_incomplete {
+                break;
+            }
+            self.append(
+                assignment.assign_row(slot, &row),
+                &describe_upsert(collection, &row),
+            );
+            assigned_count += 1;
+        }
+        add_deletes(self, Timestamp::MAX);
+        for &slot in &changes.inserted[assigned_count..] {
+            assignment.clear_slot(slot);
+        }
+    }
+
+    #[inline]
+    fn append(&mut self, shard: u32, change: &ResolvedChange<'_>) {
+        let buffer = &mut self.buffers[shard as usize];
+        let old_length = buffer.len();
+        append_record(buffer, change);
+        self.size_bytes += buffer.len() - old_length;
+        self.is_incomplete |= self.size_bytes > self.max_size_bytes;
+    }
+
+    /// Ends the segment at `timestamp`. Returns `None` if it is incomplete.
+    pub fn finish_segment(&mut self, timestamp: Timestamp) -> Option<Segment> {
+        let segment = (!self.is_incomplete).then(|| Segment::new(timestamp, &self.buffers));
+        for buffer in &mut self.buffers {
+            buffer.clear();
+            buffer.shrink_to(MAX_IDLE_BUFFER_BYTES);
+        }
+        (self.size_bytes, self.is_incomplete) = (0, false);
+        segment
+    }
+}

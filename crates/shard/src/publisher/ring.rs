@@ -1,0 +1,111 @@
+//! The recent changes of one layout, encoded once for all copies of each shard.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use tidegate_core::Timestamp;
+use tidegate_proto::PullChangesResponse;
+
+/// A copy that was away for longer takes a snapshot, so a light load does not fill the ring.
+const MAX_SEGMENT_AGE: Duration = Duration::from_secs(60);
+
+/// The changes of consecutive store batches, in one allocation.
+pub(super) struct Segment {
+    /// The end of the last batch.
+    timestamp: Timestamp,
+    creation_time: Instant,
+    bytes: Bytes,
+    /// Shard `i` has the bytes from `offsets[i]` to `offsets[i + 1]`.
+    offsets: Box<[usize]>,
+}
+
+impl Segment {
+    /// `buffers` holds the changes of each shard.
+    pub fn new(timestamp: Timestamp, buffers: &[Vec<u8>]) -> Self {
+        let ends = buffers.iter().scan(0, |end, buffer| {
+            *end += buffer.len();
+            Some(*end)
+        });
+        Self {
+            timestamp,
+            creation_time: Instant::now(),
+            bytes: buffers.concat().into(),
+            offsets: std::iter::once(0).chain(ends).collect(),
+        }
+    }
+
+    fn get_memory_bytes(&self) -> usize {
+        size_of::<Self>() + self.bytes.len() + size_of_val(&*self.offsets)
+    }
+}
+
+pub(super) struct Ring {
+    /// The segments hold every change after this timestamp.
+    floor: Timestamp,
+    segments: VecDeque<Segment>,
+    memory_bytes: usize,
+}
+
+impl Ring {
+    pub fn new(floor: Timestamp) -> Self {
+        Self {
+            floor,
+            segments: VecDeque::new(),
+            memory_bytes: 0,
+        }
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        self.memory_bytes
+    }
+
+    /// Appends `segment`, and evicts the oldest ones beyond `capacity_bytes`.
+    pub fn push(&mut self, segment: Segment, capacity_bytes: usize) {
+        let now = segment.creation_time;
+        if !segment.bytes.is_empty() {
+            self.memory_bytes += segment.get_memory_bytes();
+            self.segments.push_back(segment);
+        }
+        while let Some(oldest) = self.segments.pop_front_if(|oldest| {
+            self.memory_bytes > capacity_bytes || now - oldest.creation_time > MAX_SEGMENT_AGE
+        }) {
+            self.memory_bytes -= oldest.get_memory_bytes();
+            self.floor = oldest.timestamp;
+        }
+    }
+
+    /// Returns the changes to `shard` from `after` toward `newest`, the published timestamp: whole
+    /// segments, until they reach `max_bytes`. Returns `None` if some were evicted.
+    pub fn read(
+        &self,
+        shard: u32,
+        after: Timestamp,
+        newest: Timestamp,
+        max_bytes: usize,
+    ) -> Option<PullChangesResponse> {
+        if after < self.floor {
+            return None;
+        }
+        let mut response = PullChangesResponse {
+            timestamp: newest.0,
+            ..Default::default()
+        };
+        let mut size_bytes = 0;
+        let start = self
+            .segments
+            .partition_point(|segment| segment.timestamp <= after);
+        for segment in self.segments.range(start..) {
+            let range = segment.offsets[shard as usize]..segment.offsets[shard as usize + 1];
+            size_bytes += range.len();
+            if !range.is_empty() {
+                response.changes.push(segment.bytes.slice(range));
+            }
+            if size_bytes >= max_bytes && segment.timestamp < newest {
+                (response.timestamp, response.has_more) = (segment.timestamp.0, true);
+                break;
+            }
+        }
+        Some(response)
+    }
+}
