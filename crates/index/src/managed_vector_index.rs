@@ -22,6 +22,9 @@ use crate::pipeline::tracked_index::{DerivedIndex, TrackedIndex};
 use crate::slot_set::SlotSet;
 use crate::vector_index::{UpdateContext, VectorIndex, VectorSource};
 
+/// Every search scores every row of the tail, so rows leave it in small batches.
+const MIN_BATCH_ROWS: usize = 48;
+
 /// Returns an empty index.
 pub(crate) fn create_index(kind: IndexKind, settings: CollectionSettings) -> Box<dyn VectorIndex> {
     let CollectionSettings { dimension, metric } = settings;
@@ -144,6 +147,10 @@ impl DerivedIndex for ManagedVectorIndex {
 
     fn accepts_partial_batches(&self) -> bool {
         true
+    }
+
+    fn get_min_batch_rows(&self) -> usize {
+        MIN_BATCH_ROWS
     }
 
     fn remove(&self, slots: &[u32], table: TableView<'_>, thread_pool: Option<&ThreadPool>) {

@@ -86,7 +86,7 @@ pub trait VectorIndex: Send + Sync {
     /// Adds `slots`, none of which is in the index.
     ///
     /// A search that starts after this call returns can find each of them until it is removed,
-    /// even while concurrent maintenance moves it. Batches hold about 256 slots under a steady
+    /// even while concurrent maintenance moves it. Batches hold 50 to 250 slots under a steady
     /// load, and up to 65,536 with a thread pool.
     fn insert(&self, slots: &[u32], context: UpdateContext<'_>);
 

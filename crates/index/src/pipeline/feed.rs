@@ -15,7 +15,6 @@ use tidegate_core::{CollectionId, Timestamp};
 use tidegate_filter::Filter;
 use tidegate_store::{ChangeBatch, ChangeListener, Store, Subscription};
 
-use super::tracked_index::BATCH_ROWS;
 use crate::attribute::AttributeReader;
 use crate::collection::CollectionIndexes;
 use crate::context::EngineContext;
@@ -274,12 +273,12 @@ impl ChangeListener for ChangeFeed {
                 .get(&changes.collection)
                 .filter(|_| !changes.inserted.is_empty())
             {
-                let mut longest_backlog = 0;
+                let mut is_batch_due = false;
                 for index in indexes.iter() {
-                    longest_backlog = longest_backlog
-                        .max(index.backlog.push(&changes.inserted, previous_timestamp));
+                    is_batch_due |= index.backlog.push(&changes.inserted, previous_timestamp)
+                        >= index.structure.get_min_batch_rows();
                 }
-                if longest_backlog >= BATCH_ROWS {
+                if is_batch_due {
                     is_work_due = true;
                     let watermark = indexes.get_watermark(Timestamp::MAX);
                     self.stalled_watermark

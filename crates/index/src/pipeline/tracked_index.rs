@@ -11,7 +11,7 @@ use tidegate_store::TableView;
 use super::backlog::Backlog;
 use crate::slot_set::SlotSet;
 
-/// The backlog at which rows move from the tail to the main structure.
+/// The backlog at which rows move from the tail to the main structure, by default.
 pub(crate) const BATCH_ROWS: usize = 256;
 /// A smaller backlog is indexed after this delay, so that expired rows behind it can be reclaimed.
 const MAX_BATCH_DELAY: Duration = Duration::from_millis(500);
@@ -43,6 +43,11 @@ pub(crate) trait DerivedIndex: Send + Sync {
     fn insert(&self, slots: &[u32], table: TableView<'_>, thread_pool: Option<&ThreadPool>);
 
     fn accepts_partial_batches(&self) -> bool;
+
+    /// Returns the backlog at which a batch is due.
+    fn get_min_batch_rows(&self) -> usize {
+        BATCH_ROWS
+    }
 
     fn remove(&self, slots: &[u32], table: TableView<'_>, thread_pool: Option<&ThreadPool>);
 
@@ -193,7 +198,7 @@ impl<I: DerivedIndex + ?Sized> TrackedIndex<I> {
         let workload = match self.backlog.get_row_count() {
             _ if is_building || progress.is_maintenance_due => Workload::Due,
             0 => Workload::Idle,
-            BATCH_ROWS.. if row_count > 0 => Workload::Due,
+            count if count >= self.structure.get_min_batch_rows() && row_count > 0 => Workload::Due,
             _ => Workload::Deferred,
         };
         (workload, row_count)
@@ -224,7 +229,7 @@ impl<I: DerivedIndex + ?Sized> TrackedIndex<I> {
     fn index_backlog(&self, progress: &mut Progress, step: Step<'_>) -> usize {
         match self.backlog.get_row_count() {
             0 => return 0,
-            BATCH_ROWS.. => {}
+            count if count >= self.structure.get_min_batch_rows() => {}
             _ if progress
                 .waiting_since
                 .get_or_insert_with(Instant::now)
@@ -258,7 +263,7 @@ impl<I: DerivedIndex + ?Sized> TrackedIndex<I> {
         progress.waiting_since = None;
         progress.is_maintenance_due = true;
         let duration = start_time.elapsed();
-        if !is_parallel && slots.len() >= BATCH_ROWS {
+        if !is_parallel && slots.len() >= self.structure.get_min_batch_rows() {
             progress.row_duration = (progress.row_duration * 3 + duration / slots.len() as u32) / 4;
         }
         if slots.len() >= MIN_BATCH_LIMIT {

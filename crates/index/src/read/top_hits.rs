@@ -13,8 +13,8 @@ use tidegate_store::TableView;
 
 use crate::vector_index::Reranker;
 
-/// How many rows ahead to prefetch. A core tracks only a few dozen cache misses.
-pub(crate) const PREFETCH_DISTANCE: usize = 12;
+/// How many rows ahead to prefetch. Each row also misses the TLB, so many must overlap.
+pub(crate) const PREFETCH_DISTANCE: usize = 32;
 
 /// A row and its distance from the query. The nearer row is the lesser.
 #[derive(Clone, Copy, Debug, PartialEq)]
