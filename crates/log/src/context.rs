@@ -190,6 +190,16 @@ impl Context {
         }
     }
 
+    pub(crate) fn list_members(&self) -> Vec<crate::Member> {
+        let members = self.view.borrow().list_members();
+        // The node knows no cluster, or is a one-replica database, whose address may have changed.
+        let replica = self.get_replica();
+        if members.iter().all(|member| member.replica == replica) {
+            return vec![self.config.member.clone()];
+        }
+        members
+    }
+
     pub(crate) fn get_status(&self) -> LogStatus {
         let view = self.view.borrow().clone();
         let replica = self.get_replica();
@@ -200,13 +210,8 @@ impl Context {
                 Some(_) if !view.is_voter(replica) => Some(RecoveryCause::CatchingUp),
                 Some(_) => None,
             });
-        let mut members = view.list_members();
-        // The node knows no cluster, or is a one-replica database, whose address may have changed.
-        if members.iter().all(|member| member.replica == replica) {
-            members = vec![self.config.member.clone()];
-        }
         let mut status = LogStatus {
-            members,
+            members: self.list_members(),
             leader: view.leader,
             term: 0,
             is_voter: recovery_cause.is_none(),

@@ -44,6 +44,12 @@ impl Freshness {
         self.find_proof_since(read_boot_time().saturating_sub(max_staleness))
     }
 
+    pub(crate) fn get_newest(&self) -> Option<(Timestamp, Duration)> {
+        let proof = *self.proofs.load().last()?;
+        let age = read_boot_time().saturating_sub(proof.requested_at);
+        Some((proof.timestamp, age))
+    }
+
     pub(crate) async fn confirm(&self, deadline: Instant) -> Result<Timestamp> {
         let (sender, receiver) = oneshot::channel();
         self.waiters.lock().push(sender);

@@ -8,9 +8,10 @@ use bytes::Bytes;
 use tidegate_core::{ClusterIdentity, Error, Result, Timestamp};
 use tidegate_store::StoreWriter;
 
-use crate::config::{LogConfig, ReplicaId};
+use crate::config::{LogConfig, Member, ReplicaId};
 use crate::context::Context;
 use crate::faults::LogFaults;
+use crate::identity::EpochStart;
 use crate::runtime::LogThread;
 use crate::status::{LogStatus, NodeReport, PeerReport};
 use crate::transport::MembershipChange;
@@ -92,6 +93,22 @@ impl ReplicatedLog {
     /// The log renews the proof twice a second. [`Self::confirm_commit_timestamp`] renews it too.
     pub fn get_freshness_floor(&self, max_staleness: Duration) -> Option<Timestamp> {
         self.context.freshness.get_floor(max_staleness)
+    }
+
+    /// Returns the newest confirmed commit timestamp and its age. It is at or above that of every
+    /// write acknowledged longer ago.
+    pub fn get_newest_confirmation(&self) -> Option<(Timestamp, Duration)> {
+        self.context.freshness.get_newest()
+    }
+
+    /// Returns the applied epoch starts, oldest first.
+    pub fn list_epoch_starts(&self) -> Arc<Vec<EpochStart>> {
+        self.context.identity.list_epoch_starts()
+    }
+
+    /// Returns the members, ordered by replica.
+    pub fn list_members(&self) -> Vec<Member> {
+        self.context.list_members()
     }
 
     /// Returns the identity to put in new tokens, or `None` until the node belongs to a cluster.

@@ -9,10 +9,11 @@ use tidegate_core::{ClusterIdentity, Error, ErrorCode, Result, Timestamp};
 
 /// The start of an epoch other than the first.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct EpochStart {
-    pub(crate) epoch: u32,
+pub struct EpochStart {
+    /// The epoch's number.
+    pub epoch: u32,
     /// The last timestamp of the log that the epoch recovered.
-    pub(crate) recovered_timestamp: Timestamp,
+    pub recovered_timestamp: Timestamp,
 }
 
 #[derive(Default)]
@@ -46,6 +47,10 @@ impl Identity {
             .load()
             .last()
             .map_or(0, |start| start.epoch)
+    }
+
+    pub(crate) fn list_epoch_starts(&self) -> Arc<Vec<EpochStart>> {
+        self.epoch_starts.load_full()
     }
 
     pub(crate) fn set_epoch_starts(&self, epoch_starts: &[EpochStart]) {

@@ -54,5 +54,6 @@ mod write_limit;
 pub use config::{ClusterSecret, LogConfig, Member, ReplicaId, format_node_id, parse_node_id};
 pub use faults::LogFaults;
 pub use handle::ReplicatedLog;
+pub use identity::EpochStart;
 pub use status::{LogStatus, NodeReport, PeerReport, RecoveryCause, TransferProgress};
 pub use transport::PEER_PREAMBLE;

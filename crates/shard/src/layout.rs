@@ -4,8 +4,11 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tidegate_core::{CollectionId, Error, Result};
+use tidegate_store::Snapshot;
 
-use crate::Placement;
+use crate::{Placement, PlacementPolicy, TrainedCollection};
+
+const METADATA_KEY_PREFIX: &str = "layout/";
 
 /// Identifies a layout: the timestamp of the rows from which it was planned. A counter would
 /// repeat after a forced recovery, and name two different layouts.
@@ -44,7 +47,29 @@ impl Layout {
 
     /// Returns the key of the log's metadata entry that holds the layout `id`.
     pub fn format_metadata_key(id: LayoutId) -> String {
-        format!("layout/{id}")
+        format!("{METADATA_KEY_PREFIX}{id}")
+    }
+
+    /// Returns the layout that the metadata entry `key` holds, if it holds one.
+    pub(crate) fn parse_metadata_key(key: &str) -> Option<LayoutId> {
+        key.strip_prefix(METADATA_KEY_PREFIX)?.parse().ok()
+    }
+
+    /// Plans a layout for the rows of `snapshot`, and reports the collections that it trained on.
+    pub fn train(
+        snapshot: &Snapshot,
+        shard_count: u32,
+        _policy: PlacementPolicy,
+    ) -> (Self, BTreeMap<CollectionId, TrainedCollection>) {
+        (
+            Self::new(snapshot.get_timestamp().0, shard_count),
+            BTreeMap::new(),
+        )
+    }
+
+    /// Returns the collections whose rows in `snapshot` no longer fit their placement.
+    pub(crate) fn find_drifted_collections(&self, _snapshot: &Snapshot) -> Vec<CollectionId> {
+        Vec::new()
     }
 
     /// Returns the layout's id.

@@ -6,8 +6,10 @@ mod hosted;
 mod layout;
 mod map;
 mod placement;
+mod planner;
 mod probing;
 mod publisher;
+mod topology;
 
 pub use hosted::{ChangeSource, HostedShard, HostedShardConfig, HostedShardStatus};
 pub use layout::{Layout, LayoutId, ShardKey};
@@ -16,5 +18,7 @@ pub use map::{
     ShardCopy, ShardMap, ShardSettings, TrainedCollection,
 };
 pub use placement::Placement;
+pub use planner::{NodeObservation, ShardUsage};
 pub use probing::{Probe, ProbeQuery, Prober, ShardList};
 pub use publisher::{LogState, Publisher, PublisherOptions};
+pub use topology::{MapState, Overview, Topology};

@@ -80,10 +80,12 @@ pub struct ShardCopy {
     pub key: ShardKey,
     /// The stage of this copy.
     pub state: CopyState,
+    /// Whether it is removed as soon as the copies that replace it serve.
+    pub is_outgoing: bool,
 }
 
 /// A node that hosts shards.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IndexNode {
     /// Unique in the cluster, and the same after a restart.
     pub id: String,

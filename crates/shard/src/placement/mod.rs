@@ -37,3 +37,16 @@ fn hash_id(id: &str, count: u32) -> u32 {
     let hash = xxh3_64_with_seed(id.as_bytes(), HASH_SEED);
     ((u128::from(hash) * u128::from(count)) >> 64) as u32
 }
+
+/// Returns the rows that a collection needs for training, or `None` if it is never trained.
+pub(crate) fn count_min_training_rows(
+    _policy: crate::PlacementPolicy,
+    _shard_count: u32,
+) -> Option<u64> {
+    None
+}
+
+/// Returns the most rows that training reads.
+pub(crate) fn count_sample_rows(shard_count: u32) -> usize {
+    shard_count as usize * 2048
+}

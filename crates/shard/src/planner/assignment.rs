@@ -1,0 +1,314 @@
+//! Adds the copies that each replica lacks, and removes the outgoing ones once that is safe.
+//!
+//! A replica repairs only itself. When a zone fails its replicas have no node to move anything to,
+//! and the other replicas lack nothing.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::time::Duration;
+
+use super::Round;
+use super::pool::{Pool, PoolNode};
+use super::timers::Condition;
+use crate::{CopyState, IndexNode, LayoutSummary, ShardKey};
+
+/// Nodes that start together are given their copies together.
+pub(super) const JOIN_DELAY: Duration = Duration::from_secs(1);
+/// The time that a node has to restart before busy nodes take over its copies.
+const REPAIR_DELAY: Duration = Duration::from_secs(60);
+/// The time between rounds of relief for hot nodes.
+const RELIEF_INTERVAL: Duration = Duration::from_secs(2);
+/// The time for every node to receive a map and finish the searches that used the previous one.
+pub(super) const DRAIN_DELAY: Duration = Duration::from_secs(3);
+/// The share of a node's memory that its copies may take.
+pub(super) const MEMORY_FRACTION: f64 = 0.75;
+
+/// The nodes of one replica, as positions in the map.
+#[derive(Default)]
+struct Replica {
+    number: u32,
+    /// Live and not leaving.
+    usable_nodes: Vec<usize>,
+    /// Down, and expected back.
+    awaited_nodes: Vec<usize>,
+    /// Whether nodes have just joined or failed, so that more are likely to.
+    is_changing: bool,
+}
+
+impl Round<'_> {
+    pub(super) fn assign_copies(&mut self) {
+        let replicas = self.list_replicas();
+        if replicas.iter().any(|replica| replica.is_changing) {
+            self.set_activity(|| "waiting for more index nodes to join".into());
+        }
+        let (active, next) = (self.map.active.clone(), self.map.next.clone());
+        if let Some(active) = &active {
+            self.assign_layout(active, &replicas, next.is_some());
+        }
+        if let Some(next) = &next {
+            let incomplete_replicas = self.assign_layout(next, &replicas, false);
+            if let Some(active) = &active {
+                self.vacate_replica(active, next, &incomplete_replicas, replicas.len());
+            }
+        }
+    }
+
+    fn list_replicas(&mut self) -> Vec<Replica> {
+        let mut replicas: BTreeMap<u32, Replica> = BTreeMap::new();
+        for (index, node) in self.map.nodes.iter().enumerate() {
+            let replica = replicas.entry(node.replica).or_default();
+            replica.number = node.replica;
+            if node.is_down {
+                replica.awaited_nodes.push(index);
+            } else if !node.is_leaving {
+                replica.usable_nodes.push(index);
+            }
+        }
+        replicas.retain(|_, replica| !replica.usable_nodes.is_empty());
+        for replica in replicas.values_mut() {
+            let usable_count = replica.usable_nodes.len();
+            // The survivors of a large outage could not carry the copies of the others.
+            if replica.awaited_nodes.len() <= usable_count.div_ceil(2) {
+                (replica.awaited_nodes)
+                    .retain(|&index| self.measure_silence(&self.map.nodes[index]) < REPAIR_DELAY);
+            }
+            let size = Condition::ReplicaSize(replica.number, usable_count);
+            replica.is_changing = self.timers.measure(size) < JOIN_DELAY;
+        }
+        replicas.into_values().collect()
+    }
+
+    /// Returns the replicas that lack the memory for one copy of every shard. A layout that
+    /// `is_superseded` gets only the copies without which searches would fail.
+    fn assign_layout<'r>(
+        &mut self,
+        layout: &LayoutSummary,
+        replicas: &'r [Replica],
+        is_superseded: bool,
+    ) -> Vec<&'r Replica> {
+        let is_active = self.map.active.as_ref() == Some(layout);
+        let mut live_counts = self.count_live_copies(layout);
+        let mut incomplete_replicas = Vec::new();
+        for replica in replicas {
+            let awaited_counts = count_copies(&self.map.nodes, &replica.awaited_nodes, layout);
+            let is_frozen = is_superseded || replica.is_changing;
+            let may_balance = is_active && !is_frozen && replica.awaited_nodes.is_empty();
+            let is_relief_due = may_balance
+                && self.create_pool(layout, replica).is_stable()
+                && self
+                    .timers
+                    .measure(Condition::ReplicaStable(replica.number))
+                    >= RELIEF_INTERVAL;
+            let mut pool = self.create_pool(layout, replica);
+            // If memory runs out, the replicas together still cover every shard.
+            let mut shards: Vec<_> = (0..live_counts.len()).collect();
+            shards.sort_by_key(|&shard| live_counts[shard]);
+            let mut is_complete = true;
+            for copy_count in 1..=pool.min_copy_count {
+                for &shard in &shards {
+                    let is_urgent = is_active && live_counts[shard] == 0;
+                    if pool.holders[shard].len() >= copy_count || is_frozen && !is_urgent {
+                        continue;
+                    }
+                    let is_awaited =
+                        pool.holders[shard].len() + awaited_counts[shard] >= copy_count;
+                    let Some(node) = pool.find_emptiest_node(shard) else {
+                        is_complete &= copy_count > 1 || is_awaited;
+                        continue;
+                    };
+                    if is_urgent || !is_awaited || pool.nodes[node].shards.is_empty() {
+                        pool.add_copy(node, shard);
+                        live_counts[shard] += 1;
+                    }
+                }
+            }
+            if !is_frozen {
+                pool.spread_copies();
+            }
+            if may_balance && pool.is_stable() {
+                pool.remove_surplus_copies();
+            }
+            if is_relief_due {
+                pool.relieve_hot_nodes();
+            }
+            incomplete_replicas.extend((!is_complete).then_some(replica));
+        }
+        if let Some(shard) = live_counts.iter().position(|&count| count == 0)
+            && self.map.retired.is_none()
+        {
+            let megabytes = self.estimate_copy_bytes(layout) >> 20;
+            self.set_activity(|| {
+                format!("waiting for an index node with {megabytes} MiB free for shard {shard}")
+            });
+        }
+        incomplete_replicas
+    }
+
+    /// Makes room for `next` where it does not fit beside `active`, one replica at a time, until
+    /// half of the replicas can hold it. The other replicas answer the searches meanwhile.
+    fn vacate_replica(
+        &mut self,
+        active: &LayoutSummary,
+        next: &LayoutSummary,
+        incomplete_replicas: &[&Replica],
+        replica_count: usize,
+    ) {
+        let is_covered = !self.count_live_copies(next).contains(&0);
+        let complete_count = replica_count - incomplete_replicas.len();
+        if is_covered && complete_count >= replica_count / 2 || self.has_outgoing_copies(active) {
+            return;
+        }
+        let ready_nodes: Vec<_> = self.list_live_nodes().collect();
+        for replica in incomplete_replicas {
+            let mut is_elsewhere = vec![false; active.shard_count as usize];
+            let other_nodes = ready_nodes.iter().map(|&index| &self.map.nodes[index]);
+            for node in other_nodes.filter(|node| node.replica != replica.number) {
+                for copy in node
+                    .copies
+                    .iter()
+                    .filter(|copy| copy.key.layout == active.id)
+                {
+                    is_elsewhere[copy.key.shard as usize] |= copy.state == CopyState::Serving;
+                }
+            }
+            let mut pool = self.create_pool(active, replica);
+            if is_elsewhere.contains(&false) || pool.holders.iter().all(Vec::is_empty) {
+                continue;
+            }
+            for (shard, holders) in pool.holders.clone().into_iter().enumerate() {
+                holders
+                    .into_iter()
+                    .for_each(|node| pool.remove_copy(node, shard));
+            }
+            return;
+        }
+    }
+
+    /// Drains each outgoing copy whose replacements serve, and drops it after [`DRAIN_DELAY`].
+    pub(super) fn release_copies(&mut self) {
+        let mut served_shards = HashSet::new();
+        let mut is_replaced: HashMap<(u32, ShardKey), bool> = HashMap::new();
+        for node in self.list_live_nodes().map(|index| &self.map.nodes[index]) {
+            for copy in node.copies.iter().filter(|copy| !copy.is_outgoing) {
+                let is_serving = copy.state == CopyState::Serving;
+                served_shards.extend(is_serving.then_some(copy.key));
+                *is_replaced.entry((node.replica, copy.key)).or_insert(true) &= is_serving;
+            }
+        }
+        let changing_replicas: Vec<_> = (self.list_replicas().into_iter())
+            .filter_map(|replica| replica.is_changing.then_some(replica.number))
+            .collect();
+        let retired_id = self.map.retired.as_ref().map(|layout| layout.id);
+        for node in &mut self.map.nodes {
+            node.copies.retain_mut(|copy| {
+                if !copy.is_outgoing || Some(copy.key.layout) == retired_id {
+                    return true;
+                }
+                let is_served = served_shards.contains(&copy.key);
+                match copy.state {
+                    CopyState::Building => return false,
+                    CopyState::Draining if is_served => {
+                        let draining = Condition::Draining(node.id.clone(), copy.key);
+                        return self.timers.measure(draining) < DRAIN_DELAY;
+                    }
+                    CopyState::Draining => copy.state = CopyState::Serving,
+                    CopyState::Serving => {
+                        let is_replaced = is_replaced.get(&(node.replica, copy.key)).copied();
+                        let is_changing = changing_replicas.contains(&node.replica);
+                        if is_replaced.unwrap_or(is_served && !is_changing) {
+                            copy.state = CopyState::Draining;
+                        }
+                    }
+                }
+                true
+            });
+        }
+    }
+
+    /// Returns the positions of the nodes that have a recent report.
+    pub(super) fn list_live_nodes(&self) -> impl Iterator<Item = usize> {
+        let is_live = |index: &usize| {
+            let id = &self.map.nodes[*index].id;
+            self.observation.find_live_node(id).is_some()
+        };
+        (0..self.map.nodes.len()).filter(is_live)
+    }
+
+    pub(super) fn has_outgoing_copies(&self, layout: &LayoutSummary) -> bool {
+        let live_nodes = self.map.nodes.iter().filter(|node| !node.is_down);
+        (live_nodes.flat_map(|node| &node.copies))
+            .any(|copy| copy.key.layout == layout.id && copy.is_outgoing)
+    }
+
+    fn count_live_copies(&self, layout: &LayoutSummary) -> Vec<usize> {
+        let nodes = &self.map.nodes;
+        let indexes: Vec<_> = (0..nodes.len())
+            .filter(|&index| !nodes[index].is_down)
+            .collect();
+        count_copies(nodes, &indexes, layout)
+    }
+
+    fn estimate_copy_bytes(&self, layout: &LayoutSummary) -> u64 {
+        self.observation.sum_memory_bytes() / u64::from(layout.shard_count)
+    }
+
+    fn estimate_free_bytes(&self, node: &IndexNode) -> u64 {
+        let observed = self.observation.nodes.get(&node.id);
+        let limit_bytes = match observed.map(|node| node.report.memory_limit_bytes) {
+            None => 0,
+            Some(0) => u64::MAX,
+            Some(limit_bytes) => (limit_bytes as f64 * MEMORY_FRACTION) as u64,
+        };
+        let used_bytes = self.map.list_layouts().map(|layout| {
+            let copies = node
+                .copies
+                .iter()
+                .filter(|copy| copy.key.layout == layout.id);
+            copies.count() as u64 * self.estimate_copy_bytes(layout)
+        });
+        limit_bytes.saturating_sub(used_bytes.sum())
+    }
+
+    fn create_pool(&mut self, layout: &LayoutSummary, replica: &Replica) -> Pool<'_> {
+        let mut holders = vec![Vec::new(); layout.shard_count as usize];
+        let mut nodes = Vec::new();
+        for &map_index in &replica.usable_nodes {
+            let node = &self.map.nodes[map_index];
+            let shards: Vec<_> = list_shards(node, layout).collect();
+            shards
+                .iter()
+                .for_each(|&shard| holders[shard].push(nodes.len()));
+            nodes.push(PoolNode {
+                map_index,
+                shards,
+                free_bytes: self.estimate_free_bytes(node),
+            });
+        }
+        let copy_count = self.map.settings.copy_count;
+        Pool {
+            layout: layout.id,
+            holders,
+            copy_bytes: self.estimate_copy_bytes(layout),
+            min_copy_count: nodes.len().min(copy_count.unwrap_or(1) as usize),
+            keeps_spares: copy_count.is_some(),
+            search_shares: self.load.get_shares(layout),
+            nodes,
+            map_nodes: &mut self.map.nodes,
+        }
+    }
+}
+
+/// Returns the shards of `layout` that `node` hosts and keeps.
+fn list_shards(node: &IndexNode, layout: &LayoutSummary) -> impl Iterator<Item = usize> {
+    (node.copies.iter())
+        .filter(|copy| copy.key.layout == layout.id && !copy.is_outgoing)
+        .map(|copy| copy.key.shard as usize)
+}
+
+/// Counts the copies of each shard on the nodes at `indexes`.
+fn count_copies(nodes: &[IndexNode], indexes: &[usize], layout: &LayoutSummary) -> Vec<usize> {
+    let mut counts = vec![0; layout.shard_count as usize];
+    for &index in indexes {
+        list_shards(&nodes[index], layout).for_each(|shard| counts[shard] += 1);
+    }
+    counts
+}

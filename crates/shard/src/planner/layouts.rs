@@ -1,0 +1,241 @@
+//! When to plan a new layout, switch to it, and drop the old one.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::Round;
+use super::assignment::{DRAIN_DELAY, JOIN_DELAY, MEMORY_FRACTION};
+use super::timers::Condition;
+use crate::placement::{count_min_training_rows, count_sample_rows};
+use crate::{CopyState, LayoutId, LayoutSummary, MAX_SHARD_COUNT, PlacementPolicy, ShardMap};
+
+/// The automatic shard count follows the number of nodes once that has been constant for this long.
+const RESIZE_DELAY: Duration = Duration::from_secs(10);
+/// The automatic shard count changes only by at least this factor.
+const RESIZE_RATIO: f64 = 1.5;
+/// A collection is trained again when it has grown by this factor, until its sample is full.
+const GROWTH_RATIO: u64 = 4;
+/// Training waits until the row count has grown by less than about 5% for this long, so that a bulk
+/// load is indexed twice and not once for each quadrupling.
+const GROWTH_PAUSE: Duration = Duration::from_secs(3);
+const MAX_TRAINING_DELAY: Duration = Duration::from_secs(120);
+/// The largest shard may have this multiple of the mean rows.
+const MAX_IMBALANCE: f64 = 1.5;
+/// Smaller shards are cheap however uneven they are.
+const MIN_IMBALANCED_ROWS: u64 = 5000;
+/// Imbalance and drift replace a layout only after it has been active for this long.
+const MIN_LAYOUT_LIFETIME: Duration = Duration::from_secs(60);
+/// The least time that a switch waits for the slower half of the copies.
+const MIN_STRAGGLER_DELAY: Duration = Duration::from_secs(10);
+
+/// What a new layout must be.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct LayoutRequest {
+    pub shard_count: u32,
+    pub placement: PlacementPolicy,
+    pub rebalance_count: u32,
+    pub reason: &'static str,
+}
+
+impl ShardMap {
+    /// Returns whether `layout` is what the operator asks for.
+    fn is_requested(&self, layout: &LayoutSummary) -> bool {
+        (self.settings.shard_count).is_none_or(|count| count == layout.shard_count)
+            && self.settings.placement == layout.placement
+            && self.rebalance_count == layout.rebalance_count
+    }
+
+    /// Starts building `layout`, unless it divides the rows exactly as the active one does.
+    pub(crate) fn adopt_layout(&mut self, layout: LayoutSummary) {
+        match &mut self.active {
+            _ if self.next.is_some() => {}
+            Some(active) if active.id >= layout.id => {}
+            Some(active)
+                if (active.shard_count, active.rebalance_count)
+                    == (layout.shard_count, layout.rebalance_count)
+                    && !active.has_neighborhoods()
+                    && !layout.has_neighborhoods() =>
+            {
+                active.placement = layout.placement;
+                active.trained_collections = layout.trained_collections;
+            }
+            _ => self.next = Some(layout),
+        }
+    }
+
+    /// Stops building the next layout if `is_obsolete` accepts it.
+    pub(crate) fn discard_next_layout_if(&mut self, is_obsolete: impl Fn(&LayoutSummary) -> bool) {
+        if let Some(next) = self.next.take_if(|next| is_obsolete(next)) {
+            self.remove_copies(next.id);
+        }
+    }
+
+    fn remove_copies(&mut self, layout: LayoutId) {
+        for node in &mut self.nodes {
+            node.copies.retain(|copy| copy.key.layout != layout);
+        }
+    }
+}
+
+impl LayoutSummary {
+    fn has_neighborhoods(&self) -> bool {
+        let mut collections = self.trained_collections.values();
+        collections.any(|collection| collection.is_neighborhood)
+    }
+}
+
+impl Round<'_> {
+    pub(super) fn drop_obsolete_layouts(&mut self) {
+        let map = &mut self.map;
+        let is_expired = |retired: &mut LayoutSummary| {
+            self.timers.measure(Condition::Retired(retired.id)) >= DRAIN_DELAY
+        };
+        let is_superseded = map
+            .next
+            .as_ref()
+            .is_some_and(|next| !map.is_requested(next));
+        map.discard_next_layout_if(|_| is_superseded);
+        if let Some(retired) = map.retired.take_if(is_expired) {
+            map.remove_copies(retired.id);
+        }
+    }
+
+    /// Switches when every copy serves. It waits for the slower half of a shard's copies only as
+    /// long again as the faster half took, so a stuck node cannot block the switch.
+    pub(super) fn activate_next_layout(&mut self) {
+        let Some(next) = &self.map.next else { return };
+        let mut counts = vec![(0, 0); next.shard_count as usize];
+        for node in self.list_live_nodes().map(|index| &self.map.nodes[index]) {
+            for copy in node.copies.iter().filter(|copy| copy.key.layout == next.id) {
+                let (serving_count, total_count) = &mut counts[copy.key.shard as usize];
+                *serving_count += usize::from(copy.state == CopyState::Serving);
+                *total_count += 1;
+            }
+        }
+        let build_time = self.timers.measure(Condition::Building(next.id));
+        if (counts.iter()).any(|&(serving, total)| serving == 0 || 2 * serving < total) {
+            return;
+        }
+        let straggler_time = self.timers.measure(Condition::HalfBuilt(next.id));
+        let is_vacating =
+            (self.map.active.as_ref()).is_some_and(|active| self.has_outgoing_copies(active));
+        let is_complete = counts.iter().all(|(serving, total)| serving == total)
+            && !is_vacating
+            && self.activity.is_none();
+        let is_overdue =
+            straggler_time >= MIN_STRAGGLER_DELAY.max(build_time.saturating_sub(straggler_time));
+        if (is_complete || is_overdue) && self.map.retired.is_none() {
+            self.map.retired = std::mem::replace(&mut self.map.active, self.map.next.take());
+        }
+    }
+
+    pub(super) fn request_layout(&mut self) -> Option<LayoutRequest> {
+        let mut replica_sizes: BTreeMap<u32, usize> = BTreeMap::new();
+        for node in self.map.nodes.iter().filter(|node| !node.is_leaving) {
+            *replica_sizes.entry(node.replica).or_default() += 1;
+        }
+        let mut replica_sizes: Vec<_> = replica_sizes.into_values().collect();
+        replica_sizes.sort_unstable();
+        let size = Condition::ClusterSize(replica_sizes.iter().sum());
+        let constant_time = self.timers.measure(size);
+        let settings = self.map.settings;
+        // One index node that is started by mistake must not take over a cluster's searches.
+        let required_count = match (&self.map.active, settings.shard_count) {
+            (None, None) => self.observation.log_nodes.len() / 2 + 1,
+            _ => 1,
+        };
+        if replica_sizes.len() < required_count {
+            self.set_activity(|| format!("waiting for index nodes in {required_count} replicas"));
+            return None;
+        }
+        let node_count = replica_sizes[replica_sizes.len() / 2] as u32;
+        let shard_count =
+            (settings.shard_count).unwrap_or_else(|| self.choose_shard_count(node_count));
+        let (reason, is_due) = match (self.map.active.clone(), &self.map.next) {
+            (_, Some(_)) => return None,
+            (None, _) => ("the first index nodes joined", constant_time >= JOIN_DELAY),
+            (Some(active), _) if !self.map.is_requested(&active) => ("an operator asked", true),
+            (Some(active), _) if active.shard_count != shard_count => {
+                ("the cluster changed size", constant_time >= RESIZE_DELAY)
+            }
+            (Some(active), _) => self.find_training_reason(&active)?,
+        };
+        self.set_activity(|| {
+            format!("planning a layout of {shard_count} shards, because {reason}")
+        });
+        (is_due && self.map.retired.is_none()).then_some(LayoutRequest {
+            shard_count,
+            placement: settings.placement,
+            rebalance_count: self.map.rebalance_count,
+            reason,
+        })
+    }
+
+    /// Each further shard adds probes to a search, and each further copy repeats the indexing. The
+    /// sum is lowest near the square root chosen here (journal/shard-map.md).
+    fn choose_shard_count(&self, node_count: u32) -> u32 {
+        let copy_count = (self.map.settings.copy_count)
+            .unwrap_or((f64::from(node_count).sqrt() / 3.0).round().max(1.0) as u32);
+        let limits = self.observation.nodes.values();
+        let limits = limits.map(|node| node.report.memory_limit_bytes);
+        // A copy leaves room for one of the next layout.
+        let count_for_memory = limits.filter(|&bytes| bytes > 0).min().map_or(1, |bytes| {
+            let copy_bytes = bytes as f64 * MEMORY_FRACTION / 2.0;
+            (self.observation.sum_memory_bytes() as f64 / copy_bytes).ceil() as u32
+        });
+        let max_count = node_count.min(MAX_SHARD_COUNT);
+        let min_count = count_for_memory.clamp(1, max_count);
+        let best_count = (node_count / copy_count).clamp(min_count, max_count);
+        let is_adequate = |&count: &u32| {
+            let ratio = f64::from(count.max(best_count)) / f64::from(count.min(best_count));
+            ratio < RESIZE_RATIO && count <= max_count
+        };
+        let active = self.map.active.as_ref();
+        (active.filter(|active| self.map.is_requested(active)))
+            .map(|active| active.shard_count)
+            .filter(is_adequate)
+            .unwrap_or(best_count)
+    }
+
+    /// Returns why the rows no longer fit `active`, and whether it is time to act.
+    fn find_training_reason(&mut self, active: &LayoutSummary) -> Option<(&'static str, bool)> {
+        let lifetime = self.timers.measure(Condition::Active(active.id));
+        let min_row_count = count_min_training_rows(active.placement, active.shard_count)?;
+        let collections = &self.observation.collections;
+        let has_grown = collections.iter().any(|collection| {
+            match active.trained_collections.get(&collection.id) {
+                None => collection.row_count >= min_row_count,
+                Some(trained) => {
+                    trained.row_count < count_sample_rows(active.shard_count) as u64
+                        && collection.row_count >= GROWTH_RATIO * trained.row_count
+                }
+            }
+        });
+        let row_count: u64 = collections
+            .iter()
+            .map(|collection| collection.row_count)
+            .sum();
+        let largest_count = (self.observation.summarize_shards(active).iter())
+            .fold(0, |count, shard| shard.row_count.max(count));
+        let mean_count = row_count as f64 / f64::from(active.shard_count);
+        let is_imbalanced = active.has_neighborhoods()
+            && largest_count >= MIN_IMBALANCED_ROWS
+            && largest_count as f64 > MAX_IMBALANCE * mean_count;
+        let (reason, min_lifetime) = if has_grown {
+            ("a collection has grown", Duration::ZERO)
+        } else if is_imbalanced {
+            ("the shards are uneven", MIN_LAYOUT_LIFETIME)
+        } else if collections.iter().any(|collection| collection.has_drifted) {
+            ("the vectors have drifted", MIN_LAYOUT_LIFETIME)
+        } else {
+            return None;
+        };
+        let bucket = (row_count as f64).log(1.05) as u32;
+        let has_paused = self.timers.measure(Condition::RowCount(bucket)) >= GROWTH_PAUSE;
+        let is_overdue = self.timers.measure(Condition::TrainingDue) >= MAX_TRAINING_DELAY;
+        Some((
+            reason,
+            (has_paused || is_overdue) && lifetime >= min_lifetime,
+        ))
+    }
+}

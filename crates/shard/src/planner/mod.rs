@@ -1,0 +1,116 @@
+//! Decides the next shard map from the current one and the index nodes' reports.
+//!
+//! It does no I/O and reads no clock. Everything that a change in progress needs is in the map, so
+//! a new leader resumes it; the planner's own state only delays decisions.
+
+mod assignment;
+mod balance;
+mod layouts;
+mod load;
+mod membership;
+mod observation;
+mod pool;
+#[cfg(test)]
+mod tests;
+mod timers;
+
+use std::time::Duration;
+
+pub(crate) use layouts::LayoutRequest;
+pub(crate) use observation::{CollectionObservation, Observation};
+pub use observation::{NodeObservation, ShardUsage};
+
+use self::load::LoadMeter;
+use self::timers::Timers;
+use crate::{CopyState, ShardMap};
+
+/// A node whose newest report is older counts as down. It exceeds the time that an index node
+/// needs to switch to another log node.
+pub(crate) const DOWN_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// What the leader must do.
+#[derive(Debug)]
+pub(crate) struct Decision {
+    /// To be committed if it differs from the current map.
+    pub map: ShardMap,
+    /// To be trained, stored, and then named in the map.
+    pub layout_request: Option<LayoutRequest>,
+    /// What the cluster is doing or waiting for. `None` means that it has settled.
+    pub activity: Option<String>,
+}
+
+/// The state of one term of leadership.
+#[derive(Default)]
+pub(crate) struct Planner {
+    timers: Timers,
+    load: LoadMeter,
+}
+
+/// One decision in the making.
+struct Round<'a> {
+    map: ShardMap,
+    observation: &'a Observation,
+    timers: &'a mut Timers,
+    load: &'a LoadMeter,
+    activity: Option<String>,
+}
+
+impl Planner {
+    /// Decides at `now`, the time since this node became the leader.
+    pub(crate) fn decide(
+        &mut self,
+        map: &ShardMap,
+        observation: &Observation,
+        now: Duration,
+    ) -> Decision {
+        self.timers.advance(now);
+        self.load.update(map, observation, now);
+        let mut round = Round {
+            map: map.clone(),
+            observation,
+            timers: &mut self.timers,
+            load: &self.load,
+            activity: None,
+        };
+        round.update_membership();
+        round.drop_obsolete_layouts();
+        round.assign_copies();
+        round.release_copies();
+        if round.map == *map {
+            round.activate_next_layout();
+        }
+        let layout_request = round.request_layout();
+        round.describe_copies();
+        if round.map != *map {
+            round.set_activity(|| "changing the shard map".into());
+        }
+        Decision {
+            map: round.map,
+            layout_request,
+            activity: round.activity,
+        }
+    }
+}
+
+impl Round<'_> {
+    /// Keeps the first activity of the round.
+    fn set_activity(&mut self, describe: impl FnOnce() -> String) {
+        self.activity.get_or_insert_with(describe);
+    }
+
+    fn describe_copies(&mut self) {
+        let live_nodes = self.map.nodes.iter().filter(|node| !node.is_down);
+        let (mut building_count, mut outgoing_count) = (0, 0);
+        for copy in live_nodes.flat_map(|node| &node.copies) {
+            building_count += usize::from(copy.state == CopyState::Building);
+            outgoing_count += usize::from(copy.is_outgoing);
+        }
+        if building_count > 0 {
+            self.set_activity(|| format!("building {building_count} copies"));
+        } else if outgoing_count > 0 {
+            self.set_activity(|| format!("removing {outgoing_count} copies"));
+        } else if self.map.next.is_some() || self.map.retired.is_some() {
+            self.set_activity(|| "switching to the new layout".into());
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! What the leader knows besides the map.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use smallvec::SmallVec;
+use tidegate_core::CollectionId;
+use tidegate_log::Member;
+use tidegate_proto::{CopyReport, IndexNodeReport};
+
+use super::DOWN_TIMEOUT;
+use crate::{LayoutSummary, ShardKey};
+
+/// The newest report of an index node.
+#[derive(Clone, Debug)]
+pub struct NodeObservation {
+    /// The report.
+    pub report: Arc<IndexNodeReport>,
+    /// The time since the node sent it.
+    pub age: Duration,
+    /// Shard searches per second, for each of the report's copies.
+    pub search_rates: SmallVec<[f32; 4]>,
+}
+
+impl NodeObservation {
+    /// Returns whether the node's heartbeats still arrive.
+    pub fn is_live(&self) -> bool {
+        self.age < DOWN_TIMEOUT
+    }
+
+    pub(crate) fn find_copy(&self, key: ShardKey) -> Option<&CopyReport> {
+        (self.report.copies.iter())
+            .find(|copy| copy.layout == key.layout && copy.shard == key.shard)
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct CollectionObservation {
+    pub id: CollectionId,
+    pub row_count: u64,
+    /// The estimated memory of all its rows on index nodes.
+    pub memory_bytes: u64,
+    /// Whether its rows no longer fit the cells of the active layout.
+    pub has_drifted: bool,
+}
+
+/// The rows and the searches of one shard.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ShardUsage {
+    /// The most that a ready copy reports.
+    pub row_count: u64,
+    /// Of all copies together.
+    pub searches_per_second: f64,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Observation {
+    pub log_nodes: Vec<Member>,
+    /// By node id. It includes nodes that the map does not list yet.
+    pub nodes: BTreeMap<String, NodeObservation>,
+    pub collections: Vec<CollectionObservation>,
+}
+
+impl Observation {
+    pub(crate) fn find_live_node(&self, id: &str) -> Option<&NodeObservation> {
+        self.nodes.get(id).filter(|node| node.is_live())
+    }
+
+    /// Returns the estimated memory of one copy of every shard.
+    pub(super) fn sum_memory_bytes(&self) -> u64 {
+        let collections = self.collections.iter();
+        collections.map(|collection| collection.memory_bytes).sum()
+    }
+
+    /// Returns what the ready copies of each shard of `layout` report.
+    pub(crate) fn summarize_shards(&self, layout: &LayoutSummary) -> Vec<ShardUsage> {
+        let mut shards = vec![ShardUsage::default(); layout.shard_count as usize];
+        for node in self.nodes.values().filter(|node| node.is_live()) {
+            for (copy, &rate) in node.report.copies.iter().zip(&node.search_rates) {
+                if copy.layout == layout.id
+                    && copy.is_ready
+                    && let Some(shard) = shards.get_mut(copy.shard as usize)
+                {
+                    shard.row_count = shard.row_count.max(copy.row_count);
+                    shard.searches_per_second += f64::from(rate);
+                }
+            }
+        }
+        shards
+    }
+}

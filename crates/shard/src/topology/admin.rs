@@ -1,0 +1,128 @@
+//! What operators see and change.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use tidegate_core::validation::quote;
+use tidegate_core::{Error, ErrorCode, Result};
+
+use super::state::COMMIT_TIMEOUT;
+use super::{MapState, Topology};
+use crate::planner::Observation;
+use crate::{
+    LayoutSummary, MAX_COPY_COUNT, MAX_SHARD_COUNT, NodeObservation, ShardMap, ShardSettings,
+    ShardUsage,
+};
+
+/// The map with the reports that belong to it.
+pub struct Overview {
+    /// The applied map.
+    pub state: Arc<MapState>,
+    /// What the cluster is doing or waiting for. `None` means that it has settled.
+    pub activity: Option<String>,
+    observation: Observation,
+}
+
+impl Overview {
+    /// Returns the usage of each shard of `layout`.
+    pub fn summarize_shards(&self, layout: &LayoutSummary) -> Vec<ShardUsage> {
+        self.observation.summarize_shards(layout)
+    }
+
+    /// Returns the report of the node `id` if its heartbeats still arrive.
+    pub fn find_live_node(&self, id: &str) -> Option<&NodeObservation> {
+        self.observation.find_live_node(id)
+    }
+}
+
+impl Topology {
+    /// Returns this node's view of the shards. It needs no peer.
+    pub fn get_overview(&self) -> Overview {
+        let state = self.get_map();
+        let status = self.shared.planner_status.lock().clone();
+        let activity = if self.shared.log.get_leader().is_none() {
+            Some("waiting for a leader".into())
+        } else if status.map_version != state.version {
+            Some("changing the shard map".into())
+        } else {
+            status.activity
+        };
+        Overview {
+            state,
+            activity,
+            observation: self.shared.observe_nodes(),
+        }
+    }
+
+    /// Returns the names of the collections that `layout` places by neighborhood.
+    pub fn list_neighborhood_collections(&self, layout: &LayoutSummary) -> Vec<String> {
+        let snapshot = self.shared.store.pin_latest();
+        (layout.trained_collections.iter())
+            .filter(|(_, trained)| trained.is_neighborhood)
+            .filter_map(|(&id, _)| Some(snapshot.get_table(id)?.get_collection().name.clone()))
+            .collect()
+    }
+
+    /// Commits the settings that `change` leaves. The planner carries them out afterwards.
+    pub async fn change_settings(&self, change: impl Fn(&mut ShardSettings)) -> Result<()> {
+        self.change_map(|map| {
+            change(&mut map.settings);
+            validate_count("shards", map.settings.shard_count, MAX_SHARD_COUNT)?;
+            validate_count("copies", map.settings.copy_count, MAX_COPY_COUNT)
+        })
+        .await
+    }
+
+    /// Asks for a new layout, trained on the current rows.
+    pub async fn request_rebalance(&self) -> Result<()> {
+        self.change_map(|map| {
+            if map.nodes.is_empty() {
+                let message = "the cluster has no index nodes, so it has nothing to rebalance";
+                return Err(Error::new(ErrorCode::FailedPrecondition, message));
+            }
+            map.rebalance_count = map.rebalance_count.wrapping_add(1);
+            Ok(())
+        })
+        .await
+    }
+
+    /// Moves the copies of the index node `id` to others. The map forgets it once it has stopped.
+    pub async fn remove_index_node(&self, id: &str) -> Result<()> {
+        self.change_map(|map| {
+            let index = map.search_node(id).map_err(|_| {
+                let message = format!("index node {} does not exist", quote(id));
+                Error::new(ErrorCode::NotFound, message)
+            })?;
+            map.nodes[index].is_leaving = true;
+            Ok(())
+        })
+        .await
+    }
+
+    async fn change_map(&self, change: impl Fn(&mut ShardMap) -> Result<()>) -> Result<()> {
+        let deadline = Instant::now() + COMMIT_TIMEOUT;
+        while Instant::now() < deadline {
+            let state = self.get_map();
+            let mut map = state.map.clone();
+            change(&mut map)?;
+            match self.shared.commit_map(&state, &map).await {
+                Err(error) if error.code == ErrorCode::FailedPrecondition => {
+                    self.shared.wait_for_version(state.version + 1).await;
+                }
+                result => return result,
+            }
+        }
+        Err(Error::unavailable(
+            "this node's shard map stayed behind the log's",
+        ))
+    }
+}
+
+fn validate_count(name: &str, count: Option<u32>, max_count: u32) -> Result<()> {
+    match count {
+        Some(count) if !(1..=max_count).contains(&count) => Err(Error::invalid_argument(format!(
+            "{name} must be between 1 and {max_count}, got {count}"
+        ))),
+        _ => Ok(()),
+    }
+}

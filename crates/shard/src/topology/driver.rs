@@ -1,0 +1,199 @@
+//! Runs the planner on the leader, and commits its decisions.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tidegate_core::{CollectionId, CollectionSettings, Error, Result, Timestamp};
+use tidegate_store::TableView;
+use tokio::task::JoinSet;
+
+use super::{MapState, PlannerStatus, Shared};
+use crate::planner::{CollectionObservation, LayoutRequest, Observation, Planner};
+use crate::{Layout, LayoutSummary, ShardMap};
+
+const DRIFT_CHECK_INTERVAL: Duration = Duration::from_secs(60);
+/// A stored layout that no map names is kept this long, because a map may be about to.
+const UNUSED_LAYOUT_LIFETIME: Duration = Duration::from_secs(30);
+
+/// The state of one term of leadership.
+struct Term {
+    started_at: Instant,
+    planner: Planner,
+    /// Trains and stores at most one layout.
+    training: JoinSet<Result<LayoutSummary>>,
+    /// A stored layout that the map does not name yet.
+    stored_layout: Option<LayoutSummary>,
+    drift_check: JoinSet<Vec<CollectionId>>,
+    drift_checked_at: Instant,
+    drifted_collections: Vec<CollectionId>,
+}
+
+pub(super) async fn run(shared: Arc<Shared>) {
+    let mut term = None;
+    loop {
+        shared.wait_for_round().await;
+        if shared.log.get_leader() != Some(shared.replica) {
+            term = None;
+        } else if let Err(error) = term.get_or_insert_with(Term::new).run_round(&shared).await {
+            tracing::debug!(%error, "the shard map was not changed");
+        }
+    }
+}
+
+impl Term {
+    fn new() -> Self {
+        Self {
+            started_at: Instant::now(),
+            planner: Planner::default(),
+            training: JoinSet::new(),
+            stored_layout: None,
+            drift_check: JoinSet::new(),
+            drift_checked_at: Instant::now(),
+            drifted_collections: Vec::new(),
+        }
+    }
+
+    async fn run_round(&mut self, shared: &Arc<Shared>) -> Result<()> {
+        let state = shared.get_state();
+        let mut map = state.map.clone();
+        // Another leader removed it as unused just before this map was committed.
+        map.discard_next_layout_if(|next| state.find_layout(next.id).is_none());
+        if let Some(Ok(result)) = self.training.try_join_next() {
+            self.stored_layout = Some(result?);
+        }
+        if let Some(layout) = &self.stored_layout {
+            map.adopt_layout(layout.clone());
+        }
+        self.check_drift(shared, &state);
+        let observation = self.observe_cluster(shared);
+        let decision = (self.planner).decide(&map, &observation, self.started_at.elapsed());
+        let is_changed = decision.map != state.map;
+        *shared.planner_status.lock() = PlannerStatus {
+            map_version: if is_changed { 0 } else { state.version },
+            activity: decision.activity,
+        };
+        if is_changed {
+            shared.commit_map(&state, &decision.map).await?;
+            if decision.map.active != state.map.active {
+                tracing::info!(layout = ?decision.map.active, "the active layout changed");
+            }
+        }
+        if self.stored_layout.take().is_none() && self.training.is_empty() {
+            if let Some(request) = decision.layout_request {
+                self.training
+                    .spawn(create_layout(Arc::clone(shared), request));
+            } else {
+                delete_unused_layout(shared).await?;
+            }
+        }
+        Ok(())
+    }
+
+    fn check_drift(&mut self, shared: &Shared, state: &MapState) {
+        if let Some(Ok(collections)) = self.drift_check.try_join_next() {
+            self.drifted_collections = collections;
+        }
+        let active = (state.map.active.as_ref()).and_then(|active| state.find_layout(active.id));
+        let Some(layout) = active.filter(|_| state.map.next.is_none()).cloned() else {
+            self.drift_check = JoinSet::new();
+            self.drifted_collections.clear();
+            self.drift_checked_at = Instant::now();
+            return;
+        };
+        if self.drift_checked_at.elapsed() >= DRIFT_CHECK_INTERVAL && self.drift_check.is_empty() {
+            self.drift_checked_at = Instant::now();
+            let snapshot = shared.store.pin_latest();
+            (self.drift_check).spawn_blocking(move || layout.find_drifted_collections(&snapshot));
+        }
+    }
+
+    fn observe_cluster(&self, shared: &Shared) -> Observation {
+        let observe_collection = |table: TableView<'_>| {
+            let (collection, row_count) = (table.get_collection(), table.get_row_count() as u64);
+            CollectionObservation {
+                id: collection.id,
+                row_count,
+                memory_bytes: row_count * estimate_row_bytes(collection.settings),
+                has_drifted: self.drifted_collections.contains(&collection.id),
+            }
+        };
+        let snapshot = shared.store.pin_latest();
+        Observation {
+            log_nodes: shared.log.list_members(),
+            collections: snapshot.list_tables().map(observe_collection).collect(),
+            ..shared.observe_nodes()
+        }
+    }
+}
+
+impl Shared {
+    pub(super) fn observe_nodes(&self) -> Observation {
+        let reports = self.reports.lock();
+        let nodes = reports.list(Instant::now());
+        Observation {
+            nodes: nodes
+                .map(|node| (node.report.node_id.clone(), node))
+                .collect(),
+            ..Observation::default()
+        }
+    }
+}
+
+/// Returns the memory that a row takes on an index node (docs/sizing.md).
+fn estimate_row_bytes(settings: CollectionSettings) -> u64 {
+    const FIXED_BYTES: u64 = 300;
+    /// The store keeps longer vectors on disk.
+    const MAX_RESIDENT_DIMENSION: usize = 256;
+    let bytes_per_component = if settings.dimension <= MAX_RESIDENT_DIMENSION {
+        6
+    } else {
+        1
+    };
+    FIXED_BYTES + bytes_per_component * settings.dimension as u64
+}
+
+async fn create_layout(shared: Arc<Shared>, request: LayoutRequest) -> Result<LayoutSummary> {
+    tracing::info!(request.shard_count, request.reason, "planning a layout");
+    let snapshot = shared.store.pin_latest();
+    let train = move || {
+        let (layout, trained_collections) =
+            Layout::train(&snapshot, request.shard_count, request.placement);
+        let summary = LayoutSummary {
+            id: layout.get_id(),
+            shard_count: request.shard_count,
+            placement: request.placement,
+            rebalance_count: request.rebalance_count,
+            trained_collections,
+        };
+        (summary, layout.encode())
+    };
+    let (summary, bytes) = tokio::task::spawn_blocking(train)
+        .await
+        .map_err(|error| Error::unavailable(format!("training stopped: {error}")))?;
+    let key = Layout::format_metadata_key(summary.id);
+    shared
+        .commit_metadata(&key, Timestamp::ZERO, Some(&bytes))
+        .await?;
+    Ok(summary)
+}
+
+async fn delete_unused_layout(shared: &Shared) -> Result<()> {
+    let unused = {
+        let (snapshot, state) = (shared.store.pin_latest(), shared.get_state());
+        let map_entry = snapshot.get_metadata(ShardMap::METADATA_KEY);
+        let is_map_current = map_entry.is_some_and(|entry| entry.timestamp.0 == state.version);
+        snapshot.list_metadata().find_map(|(key, entry)| {
+            let id = Layout::parse_metadata_key(key)?;
+            let age = snapshot
+                .get_timestamp()
+                .saturating_duration_since(entry.timestamp);
+            let is_used = state.map.list_layouts().any(|layout| layout.id == id);
+            (is_map_current && !is_used && age >= UNUSED_LAYOUT_LIFETIME)
+                .then(|| (key.to_owned(), entry.timestamp))
+        })
+    };
+    if let Some((key, timestamp)) = unused {
+        shared.commit_metadata(&key, timestamp, None).await?;
+    }
+    Ok(())
+}

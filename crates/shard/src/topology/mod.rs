@@ -1,0 +1,251 @@
+//! A log node's part in the control of a sharded cluster: it follows the shard map, answers
+//! heartbeats, exchanges reports with the leader, and runs the planner while it leads.
+
+mod admin;
+mod driver;
+mod reports;
+mod state;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tidegate_core::{Error, ErrorCode, Result};
+use tidegate_log::{ReplicaId, ReplicatedLog};
+use tidegate_proto::{
+    Confirmation, EpochStart, ExchangeReportsRequest, ExchangeReportsResponse, GetLayoutRequest,
+    GetLayoutResponse, HeartbeatRequest, HeartbeatResponse, LogNode,
+};
+use tidegate_store::Store;
+use tokio::sync::{Notify, watch};
+use tokio::task::JoinSet;
+
+pub use self::admin::Overview;
+use self::reports::Reports;
+pub use self::state::MapState;
+use crate::{Layout, NodeObservation};
+
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
+const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The planner's last assessment of a version of the map.
+#[derive(Clone, Default)]
+struct PlannerStatus {
+    map_version: u64,
+    activity: Option<String>,
+}
+
+struct Shared {
+    replica: ReplicaId,
+    log: ReplicatedLog,
+    store: Arc<Store>,
+    state: watch::Sender<Arc<MapState>>,
+    reports: Mutex<Reports>,
+    report_received: Notify,
+    planner_status: Mutex<PlannerStatus>,
+}
+
+/// Its background tasks stop when it is dropped, and are idle in a cluster without index nodes.
+pub struct Topology {
+    shared: Arc<Shared>,
+    _tasks: JoinSet<()>,
+}
+
+impl Topology {
+    /// Starts on the current runtime. `exchange` sends a request to the given log node.
+    pub fn start<F>(
+        replica: ReplicaId,
+        log: ReplicatedLog,
+        store: Arc<Store>,
+        exchange: impl Fn(LogNode, ExchangeReportsRequest) -> F + Send + Sync + 'static,
+    ) -> Self
+    where
+        F: Future<Output = Result<ExchangeReportsResponse>> + Send + 'static,
+    {
+        let metadata_changes = store.subscribe_metadata();
+        let state = MapState::default().load_newer(&store.pin_latest());
+        let shared = Arc::new(Shared {
+            replica,
+            log,
+            store,
+            state: watch::Sender::new(Arc::new(state.unwrap_or_default())),
+            reports: Mutex::default(),
+            report_received: Notify::new(),
+            planner_status: Mutex::default(),
+        });
+        let mut tasks = JoinSet::new();
+        tasks.spawn(state::follow_map(Arc::clone(&shared), metadata_changes));
+        tasks.spawn(send_reports(Arc::clone(&shared), exchange));
+        tasks.spawn(driver::run(Arc::clone(&shared)));
+        Self {
+            shared,
+            _tasks: tasks,
+        }
+    }
+
+    /// Returns the applied map with its layouts, and every later one.
+    pub fn watch_map(&self) -> watch::Receiver<Arc<MapState>> {
+        self.shared.state.subscribe()
+    }
+
+    /// Returns the applied map with its layouts.
+    pub fn get_map(&self) -> Arc<MapState> {
+        self.shared.get_state()
+    }
+
+    /// Returns the newest report of each index node, whichever log node it polls, ordered by id.
+    pub fn list_index_nodes(&self) -> Vec<NodeObservation> {
+        self.shared.reports.lock().list(Instant::now()).collect()
+    }
+
+    /// Records an index node's report, and tells it what it needs to serve.
+    pub async fn answer_heartbeat(&self, request: HeartbeatRequest) -> Result<HeartbeatResponse> {
+        let Shared { log, store, .. } = &*self.shared;
+        let Some(identity) = log.get_cluster_identity() else {
+            let message = "the log node has not joined a cluster yet";
+            return Err(Error::new(ErrorCode::NotReady, message));
+        };
+        if let Some(report) = request.report {
+            reports::validate_report(&report, &self.get_map().map)?;
+            self.shared
+                .reports
+                .lock()
+                .record_own(report, Instant::now());
+            self.shared.report_received.notify_waiters();
+        }
+        let confirmation = if request.needs_new_confirmation {
+            let deadline = Instant::now() + CONFIRMATION_TIMEOUT;
+            Some((
+                log.confirm_commit_timestamp(deadline).await?,
+                Duration::ZERO,
+            ))
+        } else {
+            log.get_newest_confirmation()
+        };
+        // Read after the confirmation, so that its epoch is among them.
+        let epoch_starts = log.list_epoch_starts();
+        let state = self.get_map();
+        let is_map_known = state.version == request.map_version;
+        Ok(HeartbeatResponse {
+            cluster_id: identity.cluster_id,
+            epoch_starts: (epoch_starts.iter())
+                .map(|start| EpochStart {
+                    epoch: start.epoch,
+                    recovered_timestamp: start.recovered_timestamp.0,
+                })
+                .collect(),
+            confirmation: confirmation.map(|(timestamp, age)| Confirmation {
+                timestamp: timestamp.0,
+                age_micros: age.as_micros() as u64,
+            }),
+            map_version: state.version,
+            map: if is_map_known {
+                Vec::new()
+            } else {
+                state.encoded_map.to_vec()
+            },
+            log_nodes: self.shared.list_log_nodes(),
+            leader_replica: log.get_leader(),
+            applied_timestamp: store.get_applied_timestamp().0,
+        })
+    }
+
+    /// Returns an encoded layout.
+    pub fn get_layout(&self, request: &GetLayoutRequest) -> Result<GetLayoutResponse> {
+        let snapshot = self.shared.store.pin_latest();
+        let Some(entry) = snapshot.get_metadata(&Layout::format_metadata_key(request.layout))
+        else {
+            let message = format!("the log node does not have layout {}", request.layout);
+            return Err(Error::new(ErrorCode::NotReady, message));
+        };
+        Ok(GetLayoutResponse {
+            layout: entry.value.to_vec(),
+        })
+    }
+
+    /// Takes another log node's reports, and returns those of all index nodes.
+    pub fn exchange_reports(&self, request: ExchangeReportsRequest) -> ExchangeReportsResponse {
+        let status = self.shared.planner_status.lock().clone();
+        let now = Instant::now();
+        let mut reports = self.shared.reports.lock();
+        reports.merge(request.reports, now);
+        self.shared.report_received.notify_waiters();
+        ExchangeReportsResponse {
+            reports: reports.export_all(now),
+            map_version: status.map_version,
+            activity: status.activity,
+        }
+    }
+}
+
+impl Shared {
+    fn get_state(&self) -> Arc<MapState> {
+        Arc::clone(&self.state.borrow())
+    }
+
+    fn list_log_nodes(&self) -> Vec<LogNode> {
+        (self.log.list_members().into_iter())
+            .map(|member| LogNode {
+                replica: member.replica,
+                url: member.url,
+                zone: member.zone,
+            })
+            .collect()
+    }
+
+    /// Waits for the next round of exchanging reports or planning. Reports and maps grow with the
+    /// cluster, so a large one has fewer rounds.
+    async fn wait_for_round(&self) {
+        let mut states = self.state.subscribe();
+        let report_received = self.report_received.notified();
+        if self.reports.lock().count_nodes() == 0 {
+            tokio::select! {
+                _ = states.wait_for(|state| state.version > 0) => {}
+                () = report_received => {}
+            }
+        }
+        let node_count = self.reports.lock().count_nodes() as u64;
+        tokio::time::sleep(Duration::from_millis(node_count.clamp(100, 1000))).await;
+    }
+}
+
+/// Gives the leader this node's reports. Its answer has all of them, so that any log node can list
+/// the index nodes, and the next leader starts informed.
+async fn send_reports<F>(
+    shared: Arc<Shared>,
+    exchange: impl Fn(LogNode, ExchangeReportsRequest) -> F,
+) where
+    F: Future<Output = Result<ExchangeReportsResponse>>,
+{
+    loop {
+        shared.wait_for_round().await;
+        let state = shared.get_state();
+        shared
+            .reports
+            .lock()
+            .remove_unlisted(&state.map, Instant::now());
+        let leader = shared
+            .log
+            .get_leader()
+            .filter(|&leader| leader != shared.replica);
+        let mut log_nodes = shared.list_log_nodes().into_iter();
+        let Some(leader) = log_nodes.find(|node| Some(node.replica) == leader) else {
+            continue;
+        };
+        let sent_at = Instant::now();
+        let reports = shared.reports.lock().export_own(sent_at);
+        let response = exchange(leader, ExchangeReportsRequest { reports });
+        match tokio::time::timeout(EXCHANGE_TIMEOUT, response).await {
+            Ok(Ok(response)) => {
+                // Ages count from the send, so a report never gets younger on a round trip.
+                shared.reports.lock().merge(response.reports, sent_at);
+                *shared.planner_status.lock() = PlannerStatus {
+                    map_version: response.map_version,
+                    activity: response.activity,
+                };
+            }
+            Ok(Err(error)) => tracing::debug!(%error, "the leader did not take the reports"),
+            Err(_) => tracing::debug!("the leader did not answer the reports in time"),
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! Reading the map and its layouts from the store, and writing them through the log.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tidegate_core::command::{MetadataUpdate, Operation};
+use tidegate_core::{Command, Result, Timestamp};
+use tidegate_store::Snapshot;
+use tokio::sync::watch;
+
+use super::Shared;
+use crate::{Layout, LayoutId, ShardMap};
+
+pub(super) const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// One version of the shard map.
+#[derive(Debug, Default)]
+pub struct MapState {
+    /// The commit timestamp of the map, or 0 if the log has none.
+    pub version: u64,
+    /// Empty if `version` is 0.
+    pub map: ShardMap,
+    /// The layouts that the map names.
+    pub layouts: Vec<Arc<Layout>>,
+    pub(super) encoded_map: Arc<[u8]>,
+}
+
+impl MapState {
+    /// Returns the layout `id` if the map names it.
+    pub fn find_layout(&self, id: LayoutId) -> Option<&Arc<Layout>> {
+        self.layouts.iter().find(|layout| layout.get_id() == id)
+    }
+
+    /// Returns the state in `snapshot`, unless it equals this one or cannot be read.
+    pub(super) fn load_newer(&self, snapshot: &Snapshot) -> Option<Self> {
+        let Some(entry) = snapshot.get_metadata(ShardMap::METADATA_KEY) else {
+            return (self.version > 0).then(Self::default);
+        };
+        if entry.timestamp.0 == self.version {
+            return None;
+        }
+        let log_error = |error: &_| tracing::error!(%error, "cannot read the shard map");
+        let map = ShardMap::decode(&entry.value).inspect_err(log_error).ok()?;
+        let load_layout = |id| {
+            let entry = snapshot.get_metadata(&Layout::format_metadata_key(id))?;
+            Layout::decode(&entry.value)
+                .inspect_err(log_error)
+                .ok()
+                .map(Arc::new)
+        };
+        let layouts = (map.list_layouts())
+            .filter_map(|summary| {
+                self.find_layout(summary.id)
+                    .cloned()
+                    .or_else(|| load_layout(summary.id))
+            })
+            .collect();
+        Some(Self {
+            version: entry.timestamp.0,
+            map,
+            layouts,
+            encoded_map: Arc::clone(&entry.value),
+        })
+    }
+}
+
+pub(super) async fn follow_map(shared: Arc<Shared>, mut metadata_changes: watch::Receiver<()>) {
+    while metadata_changes.changed().await.is_ok() {
+        if let Some(state) = shared.get_state().load_newer(&shared.store.pin_latest()) {
+            shared.state.send_replace(Arc::new(state));
+        }
+    }
+}
+
+impl Shared {
+    /// Sets or, without a `value`, deletes the entry `key` if it is still at `expected_timestamp`.
+    pub(super) async fn commit_metadata(
+        &self,
+        key: &str,
+        expected_timestamp: Timestamp,
+        value: Option<&[u8]>,
+    ) -> Result<Timestamp> {
+        let command = Command {
+            request_id: None,
+            collection: "",
+            operation: Operation::SetMetadata(MetadataUpdate {
+                key,
+                expected_timestamp,
+                value,
+            }),
+        };
+        let deadline = Instant::now() + COMMIT_TIMEOUT;
+        self.log.propose(command.encode().into(), deadline).await
+    }
+
+    /// Replaces the map of `previous`, and waits until this node has the result. It fails with
+    /// `FAILED_PRECONDITION` if another change came first.
+    pub(super) async fn commit_map(&self, previous: &MapState, map: &ShardMap) -> Result<()> {
+        let (key, version) = (ShardMap::METADATA_KEY, Timestamp(previous.version));
+        let timestamp = self
+            .commit_metadata(key, version, Some(&map.encode()))
+            .await?;
+        self.wait_for_version(timestamp.0).await;
+        Ok(())
+    }
+
+    /// Waits, at most [`COMMIT_TIMEOUT`], for a map of at least `version`.
+    pub(super) async fn wait_for_version(&self, version: u64) {
+        let mut states = self.state.subscribe();
+        let state = states.wait_for(|state| state.version >= version);
+        // With an older map, the caller's next change fails its precondition.
+        let _ = tokio::time::timeout(COMMIT_TIMEOUT, state).await;
+    }
+}
