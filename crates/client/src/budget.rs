@@ -10,13 +10,15 @@ const INITIAL_CREDIT: f64 = 100.0;
 /// Covers the requests in flight to a zone when it fails at 150,000 requests per second.
 const MAX_CREDIT: f64 = 10_000.0;
 
+/// Allows extra attempts for a tenth of the requests.
 #[derive(Debug)]
-pub(crate) struct RetryBudget {
+pub struct RetryBudget {
     credit: f64,
     refilled_at: Instant,
 }
 
 impl RetryBudget {
+    /// Creates a budget with some initial credit.
     pub fn new(now: Instant) -> Self {
         Self {
             credit: INITIAL_CREDIT,
@@ -24,6 +26,7 @@ impl RetryBudget {
         }
     }
 
+    /// Earns the credit of one request.
     pub fn record_request(&mut self) {
         self.credit = (self.credit + CREDIT_PER_REQUEST).min(MAX_CREDIT);
     }

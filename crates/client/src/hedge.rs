@@ -11,8 +11,9 @@ const LATENCY_FACTOR: u32 = 3;
 /// Each sample moves the estimated median by the inverse of this number.
 const STEP_DIVISOR: u32 = 32;
 
+/// The delay after which a read is hedged.
 #[derive(Debug)]
-pub(crate) struct HedgeDelay {
+pub struct HedgeDelay {
     /// Tracks `LATENCY_FACTOR` times the median, and is at least `MIN_DELAY`.
     delay: Duration,
 }
@@ -24,6 +25,7 @@ impl Default for HedgeDelay {
 }
 
 impl HedgeDelay {
+    /// Records the latency of an answered read.
     pub fn record_latency(&mut self, latency: Duration) {
         let step = self.delay / STEP_DIVISOR;
         self.delay = if latency * LATENCY_FACTOR > self.delay {
@@ -33,6 +35,7 @@ impl HedgeDelay {
         };
     }
 
+    /// Returns the current delay.
     pub fn get_delay(&self) -> Duration {
         self.delay
     }

@@ -37,9 +37,11 @@ mod router;
 mod session;
 mod subset;
 
+pub use budget::RetryBudget;
 pub use client::{Client, ClientOptions, ClientStatistics, Route};
 pub use connection::{Connection, NodeHealth, PendingResponse};
 pub use endpoint::{ConnectionOptions, CredentialArgs, open_channel};
+pub use hedge::HedgeDelay;
 pub use session::{Session, TokenCell};
 pub use subset::FleetPosition;
 pub use tidegate_core::{Error, ErrorCode, Metric, Result};

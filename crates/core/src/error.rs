@@ -5,6 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::Watermark;
+use crate::limits::MAX_RESPONSE_BYTES;
 use crate::validation::quote;
 
 /// A result whose error is one of the public API's.
@@ -149,6 +150,13 @@ impl Error {
             ErrorCode::NotFound,
             format!("collection {} does not exist", quote(name)),
         )
+    }
+
+    /// Creates the error for a response above [`MAX_RESPONSE_BYTES`].
+    pub fn response_too_large() -> Self {
+        Self::invalid_argument(format!(
+            "the response would exceed the limit of {MAX_RESPONSE_BYTES} bytes; request fewer rows"
+        ))
     }
 
     /// Sets the watermark.

@@ -84,6 +84,13 @@ impl SessionToken {
         }
     }
 
+    /// Returns a token from `identity` that covers `timestamp`, and `sent` if there is one.
+    pub fn extend(sent: Option<Self>, identity: ClusterIdentity, timestamp: Timestamp) -> Self {
+        let mut token = sent.unwrap_or_else(|| Self::new(identity, timestamp));
+        token.advance(identity, timestamp);
+        token
+    }
+
     /// Returns the cluster and epoch that issued the token.
     pub fn get_identity(&self) -> ClusterIdentity {
         self.identity

@@ -31,8 +31,9 @@ struct Proof {
     timestamp: Timestamp,
 }
 
+/// A node's recent confirmations, and the reads that wait for a new one.
 #[derive(Default)]
-pub(crate) struct Freshness {
+pub struct Freshness {
     /// Oldest first.
     proofs: ArcSwap<Vec<Proof>>,
     waiters: Mutex<Vec<oneshot::Sender<Timestamp>>>,
@@ -40,7 +41,8 @@ pub(crate) struct Freshness {
 }
 
 impl Freshness {
-    pub(crate) fn get_floor(&self, max_staleness: Duration) -> Option<Timestamp> {
+    /// See [`crate::ReplicatedLog::get_freshness_floor`].
+    pub fn get_floor(&self, max_staleness: Duration) -> Option<Timestamp> {
         self.find_proof_since(read_boot_time().saturating_sub(max_staleness))
     }
 
@@ -50,7 +52,8 @@ impl Freshness {
         Some((proof.timestamp, age))
     }
 
-    pub(crate) async fn confirm(&self, deadline: Instant) -> Result<Timestamp> {
+    /// See [`crate::ReplicatedLog::confirm_commit_timestamp`].
+    pub async fn confirm(&self, deadline: Instant) -> Result<Timestamp> {
         let (sender, receiver) = oneshot::channel();
         self.waiters.lock().push(sender);
         self.waiter_added.notify_one();
@@ -69,8 +72,35 @@ impl Freshness {
         proofs.get(index).map(|proof| proof.timestamp)
     }
 
-    /// Only the log's thread calls this, so the update does not race.
-    fn record_proof(&self, proof: Proof) {
+    /// Answers each waiter with a call of `request_proof` that starts after the waiter arrived.
+    pub async fn answer_waiters<Request: Future<Output = Option<Timestamp>>>(
+        &self,
+        request_proof: impl Fn() -> Request,
+    ) {
+        let mut waiters = Vec::new();
+        loop {
+            waiters.append(&mut self.waiters.lock());
+            waiters.retain(|waiter| !waiter.is_closed());
+            if waiters.is_empty() {
+                self.waiter_added.notified().await;
+            } else if let Some(timestamp) = request_proof().await {
+                for waiter in mem::take(&mut waiters) {
+                    // The waiter may have timed out.
+                    let _ = waiter.send(timestamp);
+                }
+            } else {
+                tokio::time::sleep(RETRY_INTERVAL).await;
+            }
+        }
+    }
+
+    /// Records that `timestamp` covers every write acknowledged before `requested_at` on the boot
+    /// clock. Only one thread may call this at a time.
+    pub fn record_proof(&self, requested_at: Duration, timestamp: Timestamp) {
+        let proof = Proof {
+            requested_at,
+            timestamp,
+        };
         let mut proofs = Vec::clone(&self.proofs.load());
         match proofs[..] {
             [.., last] if last.requested_at >= proof.requested_at => return,
@@ -100,24 +130,10 @@ pub(crate) async fn renew_proofs(context: Arc<Context>) {
     }
 }
 
-/// Answers each waiter with a request that is sent after the waiter arrived.
+/// Asks the leader on behalf of the reads that wait for a confirmation.
 pub(crate) async fn answer_waiters(context: Arc<Context>) {
-    let freshness = &context.freshness;
-    let mut waiters = Vec::new();
-    loop {
-        waiters.append(&mut freshness.waiters.lock());
-        waiters.retain(|waiter| !waiter.is_closed());
-        if waiters.is_empty() {
-            freshness.waiter_added.notified().await;
-        } else if let Some(timestamp) = request_proof(&context, true).await {
-            for waiter in mem::take(&mut waiters) {
-                // The waiter may have timed out.
-                let _ = waiter.send(timestamp);
-            }
-        } else {
-            tokio::time::sleep(RETRY_INTERVAL).await;
-        }
-    }
+    let request = || request_proof(&context, true);
+    context.freshness.answer_waiters(request).await;
 }
 
 async fn request_proof(context: &Arc<Context>, is_urgent: bool) -> Option<Timestamp> {
@@ -131,10 +147,9 @@ async fn request_proof(context: &Arc<Context>, is_urgent: bool) -> Option<Timest
     if confirmation.epoch != context.identity.get_applied_epoch() {
         return None;
     }
-    context.freshness.record_proof(Proof {
-        requested_at,
-        timestamp: confirmation.timestamp,
-    });
+    context
+        .freshness
+        .record_proof(requested_at, confirmation.timestamp);
     Some(confirmation.timestamp)
 }
 
@@ -148,10 +163,7 @@ mod tests {
         let find = |ms| freshness.find_proof_since(Duration::from_millis(ms));
         assert_eq!(find(0), None);
         for ms in (1_000..3_000).chain([1_500]) {
-            freshness.record_proof(Proof {
-                requested_at: Duration::from_millis(ms),
-                timestamp: Timestamp(ms),
-            });
+            freshness.record_proof(Duration::from_millis(ms), Timestamp(ms));
         }
         assert_eq!(find(0), Some(Timestamp(1_000)));
         assert_eq!(find(1_450), Some(Timestamp(1_500)));

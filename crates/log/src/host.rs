@@ -44,7 +44,7 @@ pub(crate) fn get_simulator() -> Option<&'static dyn Simulator> {
 }
 
 /// Returns the time since boot. Unlike [`std::time::Instant`], it advances during a suspend.
-pub(crate) fn read_boot_time() -> Duration {
+pub fn read_boot_time() -> Duration {
     #[cfg(target_os = "linux")]
     const CLOCK: ClockId = ClockId::Boottime;
     #[cfg(not(target_os = "linux"))]

@@ -16,8 +16,9 @@ pub struct EpochStart {
     pub recovered_timestamp: Timestamp,
 }
 
+/// What a node knows of its cluster's history.
 #[derive(Default)]
-pub(crate) struct Identity {
+pub struct Identity {
     cluster_id: OnceLock<u64>,
     /// The applied epoch starts, oldest first.
     epoch_starts: ArcSwap<Vec<EpochStart>>,
@@ -26,7 +27,8 @@ pub(crate) struct Identity {
 }
 
 impl Identity {
-    pub(crate) fn get(&self) -> Option<ClusterIdentity> {
+    /// Returns the identity to put in new tokens, or `None` outside a cluster.
+    pub fn get(&self) -> Option<ClusterIdentity> {
         Some(ClusterIdentity {
             cluster_id: self.get_cluster_id()?,
             epoch: (self.get_applied_epoch()).max(self.result_epoch.load(Ordering::Acquire)),
@@ -38,11 +40,12 @@ impl Identity {
     }
 
     /// Joins `cluster_id` unless the node has a cluster. Returns whether it now belongs to it.
-    pub(crate) fn adopt_cluster_id(&self, cluster_id: u64) -> bool {
+    pub fn adopt_cluster_id(&self, cluster_id: u64) -> bool {
         *self.cluster_id.get_or_init(|| cluster_id) == cluster_id
     }
 
-    pub(crate) fn get_applied_epoch(&self) -> u32 {
+    /// Returns the newest epoch whose start the node knows.
+    pub fn get_applied_epoch(&self) -> u32 {
         self.epoch_starts
             .load()
             .last()
@@ -53,7 +56,8 @@ impl Identity {
         self.epoch_starts.load_full()
     }
 
-    pub(crate) fn set_epoch_starts(&self, epoch_starts: &[EpochStart]) {
+    /// Replaces the known epoch starts, which are oldest first.
+    pub fn set_epoch_starts(&self, epoch_starts: &[EpochStart]) {
         self.epoch_starts.store(Arc::new(epoch_starts.to_vec()));
     }
 
@@ -61,7 +65,8 @@ impl Identity {
         self.result_epoch.fetch_max(epoch, Ordering::AcqRel);
     }
 
-    pub(crate) fn check_token(&self, token: ClusterIdentity, timestamp: Timestamp) -> Result<()> {
+    /// See [`crate::ReplicatedLog::check_token`].
+    pub fn check_token(&self, token: ClusterIdentity, timestamp: Timestamp) -> Result<()> {
         let Some(cluster_id) = self.get_cluster_id() else {
             let message = "the node has not joined a cluster yet";
             return Err(Error::new(ErrorCode::NotReady, message));

@@ -53,7 +53,8 @@ mod write_limit;
 
 pub use config::{ClusterSecret, LogConfig, Member, ReplicaId, format_node_id, parse_node_id};
 pub use faults::LogFaults;
+pub use freshness::Freshness;
 pub use handle::ReplicatedLog;
-pub use identity::EpochStart;
+pub use identity::{EpochStart, Identity};
 pub use status::{LogStatus, NodeReport, PeerReport, RecoveryCause, TransferProgress};
 pub use transport::PEER_PREAMBLE;

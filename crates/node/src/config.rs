@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use tidegate_client::ConnectionOptions;
-use tidegate_log::{ClusterSecret, LogConfig, Member};
+use tidegate_log::{ClusterSecret, LogConfig, Member, format_node_id};
 
 /// What a node holds.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -15,6 +15,8 @@ pub enum NodeRole {
     Index {
         /// Unique in the cluster. The node's id is `i` followed by this number.
         number: u32,
+        /// Whether the node joins `member.replica`. If not, the cluster chooses one in its zone.
+        has_fixed_replica: bool,
     },
 }
 
@@ -42,6 +44,31 @@ pub struct NodeConfig {
 }
 
 impl NodeConfig {
+    /// Returns the node's id.
+    pub fn format_node_id(&self) -> String {
+        match self.role {
+            NodeRole::Log => format_node_id(self.member.replica),
+            NodeRole::Index { number, .. } => format!("i{number}"),
+        }
+    }
+
+    pub(crate) fn has_fixed_replica(&self) -> bool {
+        !matches!(
+            self.role,
+            NodeRole::Index {
+                has_fixed_replica: false,
+                ..
+            }
+        )
+    }
+
+    pub(crate) fn build_shard_connection_options(&self) -> ConnectionOptions {
+        ConnectionOptions {
+            api_key: self.shard_api_key.clone(),
+            ..self.forwarding.clone()
+        }
+    }
+
     pub(crate) fn build_log_config(&self) -> LogConfig {
         LogConfig {
             seed_urls: self.seed_urls.clone(),

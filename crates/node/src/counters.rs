@@ -2,6 +2,8 @@
 
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
+use tidegate_shard::coordinator::CoordinatorMetrics;
+
 /// A count of events.
 #[derive(Debug, Default)]
 pub(crate) struct Counter(AtomicU64);
@@ -70,4 +72,8 @@ pub struct NodeMetrics {
     pub wait_queue_length: usize,
     /// Admitted reads that wait for a worker thread.
     pub worker_queue_length: usize,
+    /// Searches that wait for their shards.
+    pub coordinated_search_count: usize,
+    /// The requests that coordinated searches have made.
+    pub coordinator: CoordinatorMetrics,
 }

@@ -10,7 +10,7 @@ use tidegate_proto::{DumpHeader, DumpRequest, DumpResponse, DumpedCollection, On
 use tidegate_store::{Snapshot, TableView};
 use tokio::sync::OwnedSemaphorePermit;
 
-use crate::Node;
+use crate::LogNode;
 use crate::gate::{Admission, Demand};
 use crate::reads::copy_row;
 
@@ -33,7 +33,7 @@ pub struct Dump {
     _permit: OwnedSemaphorePermit,
 }
 
-impl Node {
+impl LogNode {
     /// Starts a dump once this node satisfies the request's read options.
     pub async fn start_dump(&self, request: DumpRequest) -> Result<Dump> {
         let mut demand = Demand::parse(&request.options.unwrap_or_default())?;
@@ -47,12 +47,13 @@ impl Node {
             .map_err(|_| {
                 let message = format!(
                     "node {} already runs {MAX_CONCURRENT_DUMPS} dumps",
-                    self.node_id
+                    self.reader.node_id
                 );
                 Error::overloaded(message, RETRY_AFTER_MS)
             })?;
         let forward = |_: Duration| async { Err(Error::unavailable("a dump is never forwarded")) };
         let _: Admission<_, ()> = self
+            .reader
             .gate
             .admit(&demand, ReadTarget::Catalog, forward)
             .await?;

@@ -1,45 +1,50 @@
-//! Sends a read that this node cannot serve to another replica.
+//! Sends a read that this node cannot serve to another replica, and passes the requests of
+//! an index node on to a log node.
 //!
 //! Routing, credits, hedging and the retry budget are the client's. The client is created by the
 //! first forward and is silent while idle, so a healthy cluster has no forwarding traffic.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidegate_client::{Client, ClientOptions, Route};
+use tidegate_client::{Client, ClientOptions, ConnectionOptions, Route};
 use tidegate_core::{Error, ErrorCode, Result};
-use tidegate_log::{Member, ReplicaId, ReplicatedLog, format_node_id};
-use tidegate_proto::ReadOperation;
+use tidegate_proto::{ReadOperation, WriteOperation, WriteResponse};
 
 use crate::NodeConfig;
 
 #[derive(Default)]
 struct State {
     client: Option<Client>,
-    blocked_replicas: BTreeSet<ReplicaId>,
+    blocked_node_ids: Vec<String>,
 }
 
 /// Forwards the reads of one node.
 pub(crate) struct Forwarder {
-    member: Member,
+    node_id: String,
+    url: String,
     seed_urls: Vec<String>,
     options: ClientOptions,
-    log: ReplicatedLog,
+    list_member_urls: Box<dyn Fn() -> Vec<String> + Send + Sync>,
     state: Mutex<State>,
 }
 
 impl Forwarder {
-    pub(crate) fn new(config: &NodeConfig, log: ReplicatedLog) -> Self {
+    pub(crate) fn new(
+        config: &NodeConfig,
+        connection: ConnectionOptions,
+        list_member_urls: impl Fn() -> Vec<String> + Send + Sync + 'static,
+    ) -> Self {
         Self {
-            member: config.member.clone(),
+            node_id: config.format_node_id(),
+            url: config.member.url.clone(),
             seed_urls: config.seed_urls.clone(),
             // No zone is set: if most of a zone lagged, its other nodes would get all of the load.
             options: ClientOptions {
-                connection: config.forwarding.clone(),
+                connection,
                 ..ClientOptions::default()
             },
-            log,
+            list_member_urls: Box::new(list_member_urls),
             state: Mutex::default(),
         }
     }
@@ -53,27 +58,27 @@ impl Forwarder {
         let options = request.get_options_mut();
         options.is_forwarded = true;
         options.timeout_ms = Some(timeout.as_millis() as u32);
-        let client = self.get_client()?;
-        match tokio::time::timeout(timeout, client.read(request, &Route::Any)).await {
-            Err(_) => Err(Error::unavailable("no replica answered the forwarded read")),
-            // The refused credentials are this node's, not the caller's.
-            Ok(Err(error))
-                if matches!(
-                    error.code,
-                    ErrorCode::Unauthenticated | ErrorCode::PermissionDenied
-                ) =>
-            {
-                Err(Error::unavailable(error.message))
-            }
-            Ok(answer) => answer,
-        }
+        let answer = tokio::time::timeout(timeout, self.pass_read(request)).await;
+        answer.map_err(|_| Error::unavailable("no replica answered the forwarded read"))?
     }
 
-    /// Stops forwarding to `replicas`, for fault injection.
-    pub(crate) fn set_blocked_replicas(&self, replicas: BTreeSet<ReplicaId>) {
+    /// Returns a log node's answer to `request`, whose options it leaves unchanged.
+    pub(crate) async fn pass_read<R: ReadOperation>(&self, request: R) -> Result<R::Response> {
+        let answer = self.get_client()?.read(request, &Route::Any).await;
+        answer.map_err(hide_credential_error)
+    }
+
+    /// Has a log node commit `request`.
+    pub(crate) async fn pass_write<W: WriteOperation>(&self, request: W) -> Result<WriteResponse> {
+        let answer = self.get_client()?.write(request, &Route::Any).await;
+        answer.map_err(hide_credential_error)
+    }
+
+    /// Stops the requests to the nodes `node_ids`, for fault injection.
+    pub(crate) fn set_blocked_nodes(&self, node_ids: Vec<String>) {
         let mut state = self.state.lock();
-        state.blocked_replicas = replicas;
-        self.apply_blocked_replicas(&state);
+        state.blocked_node_ids = node_ids;
+        self.apply_blocked_nodes(&state);
     }
 
     fn get_client(&self) -> Result<Client> {
@@ -81,33 +86,33 @@ impl Forwarder {
         if let Some(client) = &state.client {
             return Ok(client.clone());
         }
-        let mut urls: Vec<_> = self
-            .log
-            .get_status()
-            .members
-            .into_iter()
-            .map(|member| member.url)
-            .collect();
+        let mut urls = (self.list_member_urls)();
         if urls.is_empty() {
             urls.clone_from(&self.seed_urls);
         }
-        urls.retain(|url| *url != self.member.url);
+        urls.retain(|url| *url != self.url);
         let client = Client::new(urls, self.options.clone()).map_err(|error| {
             Error::unavailable(format!("no replica to forward to: {}", error.message))
         })?;
         state.client = Some(client.clone());
-        self.apply_blocked_replicas(&state);
+        self.apply_blocked_nodes(&state);
         Ok(client)
     }
 
-    fn apply_blocked_replicas(&self, state: &State) {
+    fn apply_blocked_nodes(&self, state: &State) {
         if let Some(client) = &state.client {
-            let replicas = state
-                .blocked_replicas
-                .iter()
-                .copied()
-                .chain([self.member.replica]);
-            client.set_blocked_nodes(replicas.map(format_node_id).collect());
+            let node_ids = state.blocked_node_ids.iter().chain([&self.node_id]);
+            client.set_blocked_nodes(node_ids.cloned().collect());
         }
+    }
+}
+
+/// The refused credentials are this node's, not the caller's.
+pub(crate) fn hide_credential_error(error: Error) -> Error {
+    match error.code {
+        ErrorCode::Unauthenticated | ErrorCode::PermissionDenied => {
+            Error::unavailable(error.message)
+        }
+        _ => error,
     }
 }

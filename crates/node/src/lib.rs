@@ -1,8 +1,11 @@
-//! One Tidegate replica, without its network front end.
+//! One Tidegate node, without its network front end.
 //!
-//! [`Node`] assembles the log, the row store and the indexes, and executes the requests of
-//! `tidegate-proto`. A write is validated, encoded and proposed to the log. A read passes through
-//! the [`gate`], which is the only code that opens a view of the indexes.
+//! A [`Node`] executes the requests of `tidegate-proto`. A [`LogNode`] assembles the log, the row
+//! store and the indexes. A write is validated, encoded and proposed to the log. A read passes
+//! through the [`gate`], which decides the lowest watermark at which it may be answered.
+//!
+//! In a sharded cluster the vector indexes are on [`IndexNode`]s instead, and a node of either
+//! role coordinates the searches that it receives.
 
 mod config;
 mod counters;
@@ -10,17 +13,24 @@ mod dump;
 mod executor;
 mod forwarding;
 pub mod gate;
+mod index_node;
+mod log_node;
 mod monitor;
 mod node;
+mod reader;
 mod reads;
 mod replay;
 mod replica;
 mod response_memory;
+mod sharded;
+mod sharding;
 mod status;
 mod writes;
 
 pub use config::{NodeConfig, NodeRole};
 pub use counters::NodeMetrics;
 pub use dump::Dump;
-pub use node::Node;
+pub use index_node::IndexNode;
+pub use log_node::LogNode;
+pub use node::{Node, NodeFaults};
 pub use response_memory::ResponseCharge;

@@ -1,18 +1,16 @@
 //! Periodically measures a node's load and lag, and reports them to its peers.
 
 use std::sync::Weak;
-use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use tidegate_core::Timestamp;
 use tidegate_log::NodeReport;
 
-use crate::Node;
+use crate::LogNode;
+use crate::reader::RateSample;
 use crate::replay::ReplayProgress;
 
 const INTERVAL: Duration = Duration::from_millis(100);
-/// Time constant of the smoothed read rate.
-const RATE_SMOOTHING: Duration = Duration::from_millis(500);
 /// The indexes count as behind when an applied entry has not been searchable for this long. It is
 /// well below the default read timeout, so a search that follows a bulk write succeeds.
 const MAX_INDEX_DELAY: Duration = Duration::from_millis(250);
@@ -20,24 +18,13 @@ const MAX_INDEX_DELAY: Duration = Duration::from_millis(250);
 const MIN_BACKLOG_ROWS: u64 = 1000;
 
 /// Runs until the node is dropped.
-pub(crate) async fn run(node: Weak<Node>) {
-    let mut measured_at = Instant::now();
-    let mut admitted_reads = 0;
-    let mut reads_per_second = 0.0;
+pub(crate) async fn run(node: Weak<LogNode>) {
+    let mut rate_sample = RateSample::default();
     // An applied timestamp that the watermark has yet to reach, and when it was observed.
-    let mut marker = (Timestamp::ZERO, measured_at);
+    let mut marker = (Timestamp::ZERO, Instant::now());
     while let Some(node) = node.upgrade() {
         let now = Instant::now();
-        let elapsed = (now - measured_at).max(INTERVAL);
-        measured_at = now;
-        let metrics = node.gate.get_metrics();
-        let total = metrics.reads_served + metrics.reads_waited;
-        let rate = (total - admitted_reads) as f64 / elapsed.as_secs_f64();
-        admitted_reads = total;
-        reads_per_second +=
-            (rate - reads_per_second) * elapsed.div_duration_f64(RATE_SMOOTHING).min(1.0);
-        node.reads_per_second
-            .store(reads_per_second as u32, Ordering::Relaxed);
+        node.reader.measure_read_rate(&mut rate_sample, INTERVAL);
 
         let replica = &node.replica;
         let watermark = replica.engine.get_watermark();
@@ -61,7 +48,7 @@ pub(crate) async fn run(node: Weak<Node>) {
             is_index_behind: now - marker.1 > MAX_INDEX_DELAY
                 && replica.engine.get_status().backlog_rows >= MIN_BACKLOG_ROWS,
             lag_ms: replica.get_lag_ms(),
-            load: reads_per_second as u32,
+            load: node.reader.get_reads_per_second(),
         });
         drop(node);
         tokio::time::sleep(INTERVAL).await;

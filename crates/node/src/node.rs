@@ -1,132 +1,130 @@
-//! Assembly and lifecycle of a node, and the dispatch of requests.
+//! A node in either role.
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
 use std::time::Duration;
 
-use parking_lot::Mutex;
-use tidegate_core::{Error, Result, SessionToken, Timestamp};
-use tidegate_log::{LogFaults, Member, ReplicatedLog, format_node_id};
-use tidegate_proto::{Operation, request, response};
-use tokio::sync::Semaphore;
+use tidegate_core::{Error, Result};
+use tidegate_log::{LogFaults, ReplicatedLog, format_node_id};
+use tidegate_proto::{NodeState, Operation, StatusResponse, request, response};
 
-use crate::counters::{Counter, Limiter};
-use crate::dump::MAX_CONCURRENT_DUMPS;
-use crate::executor::Executor;
-use crate::forwarding::Forwarder;
-use crate::gate::Gate;
-use crate::reads::LocalRead;
-use crate::replay::ReplayProgress;
-use crate::replica::Replica;
-use crate::writes::{LogWrite, MAX_THROTTLED_WRITES};
-use crate::{NodeConfig, monitor};
+use crate::{IndexNode, LogNode, NodeConfig, NodeMetrics, NodeRole};
 
-/// One replica. Its methods may be called from any tokio runtime.
-pub struct Node {
-    pub(crate) node_id: String,
-    pub(crate) member: Member,
-    pub(crate) replica: Replica,
-    pub(crate) gate: Gate<Replica>,
-    pub(crate) executor: Executor,
-    pub(crate) forwarder: Forwarder,
-    pub(crate) throttled_writes: Limiter,
-    pub(crate) dump_permits: Arc<Semaphore>,
-    pub(crate) shed_reads: Counter,
-    pub(crate) reads_per_second: AtomicU32,
-    pub(crate) replay: Mutex<Option<ReplayProgress>>,
+/// A running node. Its methods may be called from any tokio runtime.
+#[derive(Clone)]
+pub enum Node {
+    /// Holds the log and the rows, and the indexes too unless the cluster is sharded.
+    Log(Arc<LogNode>),
+    /// Hosts shards.
+    Index(Arc<IndexNode>),
+}
+
+/// The injected faults of a node.
+#[derive(Clone, Debug, Default)]
+pub struct NodeFaults {
+    /// An index node sends nothing to blocked replicas, and adds the delays to `indexing_delay`.
+    pub log: LogFaults,
+    /// Ids of the index nodes to which this node sends no request.
+    pub blocked_index_nodes: Vec<String>,
+    /// Holds every index's watermark back.
+    pub indexing_delay: Duration,
+}
+
+impl NodeFaults {
+    pub(crate) fn list_blocked_nodes(&self) -> Vec<String> {
+        let replicas = (self.log.blocked_inbound).union(&self.log.blocked_outbound);
+        (replicas.copied().map(format_node_id))
+            .chain(self.blocked_index_nodes.iter().cloned())
+            .collect()
+    }
+}
+
+macro_rules! dispatch {
+    ($node:expr, $name:ident => $call:expr) => {
+        match $node {
+            Node::Log($name) => $call,
+            Node::Index($name) => $call,
+        }
+    };
 }
 
 impl Node {
     /// Opens the data directory and starts the node. It then catches up in the background.
-    pub async fn start(config: NodeConfig) -> io::Result<Arc<Self>> {
-        let node = tokio::task::spawn_blocking(move || {
-            let replica = Replica::start(&config)?;
-            io::Result::Ok(Arc::new(Self {
-                node_id: format_node_id(config.member.replica),
-                gate: Gate::new(replica.clone()),
-                executor: Executor::start(config.thread_count)?,
-                forwarder: Forwarder::new(&config, replica.log.clone()),
-                throttled_writes: Limiter::new(MAX_THROTTLED_WRITES),
-                dump_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_DUMPS)),
-                shed_reads: Counter::default(),
-                reads_per_second: AtomicU32::new(0),
-                replay: Mutex::default(),
-                member: config.member,
-                replica,
-            }))
-        })
-        .await??;
-        tokio::spawn(monitor::run(Arc::downgrade(&node)));
-        Ok(node)
+    pub async fn start(config: NodeConfig) -> io::Result<Self> {
+        match config.role {
+            NodeRole::Log => LogNode::start(config).await.map(Self::Log),
+            NodeRole::Index { .. } => IndexNode::start(config).map(Self::Index),
+        }
     }
 
-    /// Executes any request. [`Self::read`] and [`Self::commit`] are the typed forms.
+    /// Executes any request.
     pub async fn execute(&self, request: request::Body) -> response::Body {
-        use request::Body;
-        match request {
-            Body::Search(request) => self.execute_read(request).await,
-            Body::BatchSearch(request) => self.execute_read(request).await,
-            Body::Count(request) => self.execute_read(request).await,
-            Body::Scan(request) => self.execute_read(request).await,
-            Body::Get(request) => self.execute_read(request).await,
-            Body::GetCollection(request) => self.execute_read(request).await,
-            Body::ListCollections(request) => self.execute_read(request).await,
-            Body::Write(request) => self.execute_write(request).await,
-            Body::CreateCollection(request) => self.execute_write(request).await,
-            Body::DeleteCollection(request) => self.execute_write(request).await,
-            Body::RebuildIndex(request) => self.execute_write(request).await,
-            Body::Status(_) => response::Body::Status(self.get_status()),
-            _ => response::Body::Error(Error::unavailable("the cluster is not sharded").into()),
+        dispatch!(self, node => node.execute(request).await)
+    }
+
+    /// Returns whether the node is caught up and within the default staleness bound.
+    pub fn is_ready(&self) -> bool {
+        dispatch!(self, node => node.is_ready())
+    }
+
+    /// Returns the state that accompanies every response frame.
+    pub fn get_state(&self) -> NodeState {
+        dispatch!(self, node => node.get_state())
+    }
+
+    /// Returns the node's role, watermarks and view of the cluster.
+    pub fn get_status(&self) -> StatusResponse {
+        dispatch!(self, node => node.get_status())
+    }
+
+    /// Returns how far the watermark is behind a recently confirmed commit timestamp.
+    pub fn get_lag_ms(&self) -> u32 {
+        match self {
+            Self::Log(node) => node.replica.get_lag_ms(),
+            Self::Index(node) => node.get_lag_ms(),
+        }
+    }
+
+    /// Returns the read counts and queue lengths.
+    pub fn get_metrics(&self) -> NodeMetrics {
+        dispatch!(self, node => node.reader.get_metrics())
+    }
+
+    /// Replaces the injected faults.
+    pub fn set_faults(&self, faults: NodeFaults) {
+        dispatch!(self, node => {
+            node.reader.set_blocked_nodes(faults.list_blocked_nodes());
+            node.set_faults(faults);
+        });
+    }
+
+    /// Hands over leadership if the node leads, and stops the node.
+    pub async fn shutdown(&self) {
+        dispatch!(self, node => node.shutdown().await);
+    }
+
+    /// Returns the node as a log node, or `UNAVAILABLE` if it is an index node.
+    pub fn get_log_node(&self) -> Result<&LogNode> {
+        match self {
+            Self::Log(node) => Ok(node),
+            Self::Index(node) => Err(refuse_role(&node.reader.node_id, "a log node")),
         }
     }
 
     /// Returns the log, for peer connections, founding and membership changes.
-    pub fn get_log(&self) -> &ReplicatedLog {
-        &self.replica.log
-    }
-
-    /// Replaces the injected faults. `indexing_delay` holds every index's watermark back.
-    pub fn set_faults(&self, log_faults: LogFaults, indexing_delay: Duration) {
-        self.forwarder
-            .set_blocked_replicas(&log_faults.blocked_inbound | &log_faults.blocked_outbound);
-        self.replica.engine.set_indexing_delay(indexing_delay);
-        self.replica.log.set_faults(log_faults);
-    }
-
-    /// Hands over leadership and stops the log and the indexes.
-    pub async fn shutdown(&self) {
-        self.replica.log.shutdown().await;
-        let engine = Arc::clone(&self.replica.engine);
-        if let Err(error) = tokio::task::spawn_blocking(move || engine.shutdown()).await {
-            tracing::error!(%error, "the indexes did not shut down");
-        }
-    }
-
-    /// Returns a token that covers `sent` and `timestamp`, or `None` outside a cluster.
-    pub(crate) fn extend_token(
-        &self,
-        sent: Option<SessionToken>,
-        timestamp: Timestamp,
-    ) -> Option<SessionToken> {
-        let identity = self.replica.log.get_cluster_identity()?;
-        let mut token = sent.unwrap_or_else(|| SessionToken::new(identity, timestamp));
-        token.advance(identity, timestamp);
-        Some(token)
-    }
-
-    async fn execute_read<R: LocalRead>(&self, request: R) -> response::Body {
-        wrap_result::<R>(self.read(request).await)
-    }
-
-    async fn execute_write<W: LogWrite>(&self, request: W) -> response::Body {
-        wrap_result::<W>(self.commit(request).await)
+    pub fn get_log(&self) -> Result<&ReplicatedLog> {
+        Ok(&self.get_log_node()?.replica.log)
     }
 }
 
-fn wrap_result<O: Operation>(result: Result<O::Response>) -> response::Body {
+/// Returns the error for a request that only a node of `expected_role` answers.
+pub(crate) fn refuse_role(node_id: &str, expected_role: &str) -> Error {
+    Error::unavailable(format!("node {node_id} is not {expected_role}"))
+}
+
+pub(crate) fn wrap_result<O: Operation>(result: Result<O::Response>) -> response::Body {
     result.map_or_else(
-        |error: Error| response::Body::Error(error.into()),
+        |error| response::Body::Error(error.into()),
         O::wrap_response,
     )
 }

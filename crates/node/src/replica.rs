@@ -5,7 +5,7 @@ use std::time::Duration;
 use std::{fs, io};
 
 use tidegate_core::limits::DEFAULT_MAX_STALENESS_MS;
-use tidegate_core::{Result, SessionToken, Timestamp, Watermark};
+use tidegate_core::{ClusterIdentity, Result, SessionToken, Timestamp, Watermark};
 use tidegate_index::{EngineOptions, IndexEngine, ReadTarget, ReadView};
 use tidegate_log::ReplicatedLog;
 use tidegate_store::{Store, StoreOptions, StoreWriter};
@@ -14,6 +14,7 @@ use tokio::time::Instant;
 
 use crate::NodeConfig;
 use crate::gate::GateSource;
+use crate::sharded::CoordinatorSource;
 
 /// Lag is measured against a confirmation of at most this age, which includes the newest one.
 const CONFIRMATION_AGE: Duration = Duration::from_millis(700);
@@ -132,5 +133,13 @@ impl GateSource for Replica {
 
     fn draw_jitter(&self) -> f64 {
         rand::random()
+    }
+}
+
+impl CoordinatorSource for Replica {
+    const NO_INDEXES: ReadTarget<'static> = ReadTarget::Catalog;
+
+    fn get_cluster_identity(&self) -> Option<ClusterIdentity> {
+        self.log.get_cluster_identity()
     }
 }

@@ -9,6 +9,7 @@ mod grpc;
 mod http;
 mod metrics;
 mod payload;
+mod proxy;
 mod router;
 mod security;
 mod server;

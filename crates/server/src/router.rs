@@ -5,18 +5,21 @@ use std::sync::Arc;
 use axum::extract::Request;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
-use futures::FutureExt;
 use futures::future::{BoxFuture, Either, ready};
+use futures::{FutureExt, TryFutureExt};
 use tidegate_core::Error;
+use tidegate_node::Node;
 use tower::ServiceExt;
 
 use crate::grpc::{self, GrpcRouter};
 use crate::http::{self, HttpError};
+use crate::proxy;
 use crate::security::OriginPolicy;
 use crate::service::Service;
 
 /// The entry point of every client request.
 pub(crate) struct Router {
+    service: Arc<Service>,
     origin_policy: OriginPolicy,
     http: axum::Router,
     grpc: GrpcRouter,
@@ -25,6 +28,7 @@ pub(crate) struct Router {
 impl Router {
     pub(crate) fn new(service: &Arc<Service>, origin_policy: OriginPolicy) -> anyhow::Result<Self> {
         Ok(Self {
+            service: service.clone(),
             origin_policy,
             http: http::create_router(service.clone()),
             grpc: GrpcRouter::new(service.clone())?,
@@ -43,16 +47,32 @@ impl Router {
                 .check_request(request.uri(), request.headers())
                 .err()
         });
-        let response: BoxFuture<_> = match (refusal, is_grpc) {
-            (None, false) => {
+        let response: BoxFuture<_> = match (refusal, &self.service.node) {
+            (Some(error), _) => ready(create_error_response(error, is_grpc)).boxed(),
+            (None, Node::Index(node)) if proxy::needs_log_node(request.uri().path()) => {
+                let (service, node) = (self.service.clone(), node.clone());
+                let pass = async move {
+                    service.authenticate(request.headers())?;
+                    proxy::pass_request(&node, request).await
+                };
+                let convert_error = move |error| create_error_response(error, is_grpc);
+                pass.unwrap_or_else(convert_error).boxed()
+            }
+            (None, _) if is_grpc => self.grpc.route(request),
+            (None, _) => {
                 let response = self.http.clone().oneshot(request);
                 return Either::Left(response.map(IntoResponse::into_response));
             }
-            (None, true) => self.grpc.route(request),
-            (Some(error), false) => ready(HttpError::from(error).into_response()).boxed(),
-            (Some(error), true) => ready(grpc::create_error_response(error)).boxed(),
         };
         Either::Right(response)
+    }
+}
+
+fn create_error_response(error: Error, is_grpc: bool) -> Response {
+    if is_grpc {
+        grpc::create_error_response(error)
+    } else {
+        HttpError::from(error).into_response()
     }
 }
 

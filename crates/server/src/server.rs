@@ -93,13 +93,15 @@ impl Server {
     }
 
     /// Returns the node.
-    pub fn get_node(&self) -> &Arc<Node> {
+    pub fn get_node(&self) -> &Node {
         &self.service.node
     }
 
     /// Hands over leadership, finishes the requests in progress and stops the node.
     pub async fn shutdown(self) {
-        self.service.node.get_log().hand_over_leadership().await;
+        if let Ok(log) = self.service.node.get_log() {
+            log.hand_over_leadership().await;
+        }
         self.connections.close();
         self.service.shutdown.cancel();
         let drained = tokio::time::timeout(DRAIN_TIMEOUT, self.connections.wait()).await;

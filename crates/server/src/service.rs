@@ -20,7 +20,7 @@ use crate::transport::ThreadPool;
 
 /// The state that all connections share.
 pub(crate) struct Service {
-    pub node: Arc<Node>,
+    pub node: Node,
     pub pool: Arc<ThreadPool>,
     pub api_keys: ApiKeys,
     pub is_fault_injection_enabled: bool,

@@ -68,7 +68,10 @@ pub async fn run(args: ServeArgs) -> anyhow::Result<()> {
     let config = ServerConfig {
         tls: settings.get_tls_files()?,
         node: NodeConfig {
-            role: index_node.map_or(NodeRole::Log, |number| NodeRole::Index { number }),
+            role: index_node.map_or(NodeRole::Log, |number| NodeRole::Index {
+                number,
+                has_fixed_replica: settings.member.replica.is_some(),
+            }),
             shard_api_key: None,
             data_directory,
             member: member.clone(),

@@ -7,7 +7,8 @@ use tidegate_core::validation::{
     quote, validate_range, validate_vector, validate_vector_for_collection,
 };
 use tidegate_core::{
-    CollectionSettings, Error, ErrorCode, IndexKind, Metric, Result, RowKey, Timestamp, Watermark,
+    CollectionId, CollectionSettings, Error, ErrorCode, IndexKind, Metric, Result, RowKey,
+    Timestamp, Watermark,
 };
 use tidegate_filter::Filter;
 use tidegate_kernels::ExactQuery;
@@ -29,6 +30,8 @@ const MAX_CHEAP_FILTER_OPERANDS: usize = 32;
 /// A collection's name and settings.
 #[derive(Clone, Copy, Debug)]
 pub struct CollectionInfo<'a> {
+    /// Differs between collections that had the same name.
+    pub id: CollectionId,
     /// The name.
     pub name: &'a str,
     /// The dimension and the metric.
@@ -42,9 +45,9 @@ pub struct CollectionInfo<'a> {
 /// A similarity search.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SearchQuery<'a> {
-    /// The query vector. It is ignored if `id` is set.
+    /// The query vector. If it is empty, that of the row `id` is used.
     pub vector: &'a [f32],
-    /// Searches near the stored row with this id, and leaves that row out.
+    /// A row to leave out.
     pub id: Option<&'a str>,
     /// The number of hits.
     pub k: usize,
@@ -56,6 +59,8 @@ pub struct SearchQuery<'a> {
     pub score_threshold: Option<f32>,
     /// Rows to score exactly, whatever the approximate index finds.
     pub own_rows: &'a [RowKey],
+    /// Considers no rows but `own_rows`.
+    pub is_own_rows_only: bool,
 }
 
 /// One result of a search. All fields come from the same version of the row.
@@ -144,7 +149,7 @@ impl ReadView {
         let is_long_scan = |row_count: usize| {
             row_count.saturating_mul(dimension.max(64) * size_of::<f32>()) > MAX_CHEAP_READ_BYTES
         };
-        if !is_long_scan(table.get_slot_count() as usize) {
+        if query.is_own_rows_only || !is_long_scan(table.get_slot_count() as usize) {
             return false;
         }
         let vectors = self.create_planner(query, table).vectors;
@@ -211,7 +216,9 @@ impl ReadView {
                 .offer_query(exact_query.get_vector());
         }
         hits.submit_rows(query.own_rows);
-        self.create_planner(query, table).search(&mut hits);
+        if !query.is_own_rows_only {
+            self.create_planner(query, table).search(&mut hits);
+        }
 
         let mut neighbors = hits.into_neighbors();
         if let Some(threshold) = query.score_threshold {
@@ -296,16 +303,16 @@ fn validate_query<'a>(
         )));
     }
     let collection = table.get_collection();
-    let Some(id) = query.id else {
+    let slot = query.id.and_then(|id| table.find_by_id(id));
+    let Some(id) = query.id.filter(|_| query.vector.is_empty()) else {
         validate_vector("vector", query.vector)?;
         validate_vector_for_collection(
             "vector",
             query.vector.iter().copied(),
             collection.settings,
         )?;
-        return Ok((query.vector, None));
+        return Ok((query.vector, slot));
     };
-    let slot = table.find_by_id(id);
     let vector = slot
         .and_then(|slot| table.get_vector(slot))
         .ok_or_else(|| {
@@ -330,6 +337,7 @@ fn get_score(metric: Metric, distance: f32) -> f32 {
 fn describe_collection(table: TableView<'_>) -> CollectionInfo<'_> {
     let collection = table.get_collection();
     CollectionInfo {
+        id: collection.id,
         name: &collection.name,
         settings: collection.settings,
         index_kind: collection.index_kind.unwrap_or_default(),

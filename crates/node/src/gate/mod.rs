@@ -150,6 +150,10 @@ impl<S: GateSource> Gate<S> {
         Box::pin(self.admit_lagging(demand, target, forward)).await
     }
 
+    pub(crate) fn get_source(&self) -> &S {
+        &self.source
+    }
+
     /// Returns the gate's counts and queue length.
     pub fn get_metrics(&self) -> NodeMetrics {
         NodeMetrics {

@@ -4,21 +4,19 @@ mod collections;
 mod rows;
 mod search;
 
-use std::time::Duration;
-
 use prost::Message;
 use smallvec::SmallVec;
-use tidegate_core::limits::MAX_RESPONSE_BYTES;
-use tidegate_core::{Error, ErrorCode, Result, RowKey, SessionToken, Watermark};
+use tidegate_core::limits::{MAX_OWN_ROWS, MAX_RESPONSE_BYTES};
+use tidegate_core::{ClusterIdentity, Error, ErrorCode, Result, RowKey, SessionToken, Watermark};
 use tidegate_filter::Filter;
 use tidegate_index::{ReadTarget, ReadView};
 use tidegate_proto::{ReadOperation, ReadReceipt};
 
 pub(crate) use self::rows::copy_row;
+pub(crate) use self::search::{SearchRead, collect_hits, select_target};
 use crate::gate::{Admission, Demand};
-use crate::{Node, ResponseCharge};
-
-const SHED_RETRY_AFTER_MS: std::ops::Range<u32> = 20..100;
+use crate::reader::Reader;
+use crate::{LogNode, ResponseCharge};
 
 /// A read that can be answered from a view.
 pub trait LocalRead: ReadOperation {
@@ -45,15 +43,13 @@ pub trait LocalRead: ReadOperation {
 
 /// Counts the payload of a response, so that no request can exhaust the node's memory.
 #[derive(Default)]
-struct ResponseSize(usize);
+pub(crate) struct ResponseSize(usize);
 
 impl ResponseSize {
     fn add(&mut self, byte_count: usize) -> Result<()> {
         self.0 += byte_count;
         if self.0 > MAX_RESPONSE_BYTES {
-            return Err(Error::invalid_argument(format!(
-                "the response would exceed the limit of {MAX_RESPONSE_BYTES} bytes; request fewer rows"
-            )));
+            return Err(Error::response_too_large());
         }
         Ok(())
     }
@@ -64,53 +60,61 @@ pub(crate) fn parse_filter(json: &str) -> Result<Option<Filter>> {
     (!json.is_empty()).then(|| Filter::parse(json)).transpose()
 }
 
-impl Node {
+/// Returns the keys of the rows that the token of `demand` names.
+pub(crate) fn collect_own_rows(demand: &Demand) -> SmallVec<[RowKey; MAX_OWN_ROWS]> {
+    (demand.token.iter())
+        .flat_map(SessionToken::iter_own_rows)
+        .collect()
+}
+
+impl LogNode {
     /// Answers a read from the local indexes or, if they lag, through another replica.
-    pub async fn read<R: LocalRead>(&self, mut request: R) -> Result<R::Response> {
+    pub(crate) async fn read<R: LocalRead>(&self, mut request: R) -> Result<R::Response> {
+        let reader = &self.reader;
         let demand = Demand::parse(request.get_options_mut())?;
         let parsed = request.parse()?;
-        let forward = |timeout: Duration| self.forwarder.forward(request.clone(), timeout);
-        let (view, watermark) = match self
+        let forward = |timeout| reader.forwarder.forward(request.clone(), timeout);
+        let admission = reader
             .gate
-            .admit(&demand, request.get_target(&parsed), forward)
-            .await?
-        {
+            .admit(&demand, request.get_target(&parsed), forward);
+        let (view, watermark) = match admission.await? {
             Admission::Local(view, watermark) => (view, watermark),
             Admission::Forwarded(response) => {
                 return ResponseCharge::admit(response.encoded_len()).map(|_| response);
             }
         };
 
-        let own_rows: SmallVec<[RowKey; 16]> = demand
-            .token
-            .iter()
-            .flat_map(SessionToken::iter_own_rows)
-            .collect();
+        let own_rows = collect_own_rows(&demand);
         let is_expensive = request.is_expensive(&parsed, &view);
-        let execute = move || {
-            let response = request.execute(&parsed, &view, &own_rows)?;
-            // The charge covers the response until the caller polls for it, which a stalled stream may never do.
-            let charge = ResponseCharge::admit(response.encoded_len())?;
-            Ok::<_, Error>((response, charge))
-        };
-        let Ok(result) = self
-            .executor
-            .run(is_expensive, demand.get_deadline().into_std(), execute)
-            .await
-        else {
-            self.shed_reads.increment();
-            return Err(Error::overloaded(
-                format!(
-                    "node {} has more reads than it can execute in time",
-                    self.node_id
-                ),
-                rand::random_range(SHED_RETRY_AFTER_MS),
-            ));
-        };
+        let execute = move || request.execute(&parsed, &view, &own_rows);
+        let deadline = demand.get_deadline().into_std();
+        let result = reader.execute(is_expensive, deadline, execute).await;
+        let identity = self
+            .replica
+            .log
+            .get_cluster_identity()
+            .ok_or_else(|| build_no_cluster_error(watermark))?;
+        reader.attach_receipt::<R>(result, demand.token, identity, watermark)
+    }
+}
 
-        let token = self.issue_read_token(demand.token, watermark)?;
+pub(crate) fn build_no_cluster_error(watermark: Watermark) -> Error {
+    let message = "this node does not belong to a cluster yet";
+    Error::new(ErrorCode::NotReady, message).with_watermark(watermark)
+}
+
+impl<S> Reader<S> {
+    /// Marks `result` as the answer at `watermark`, with a token that covers that and `sent`.
+    pub(crate) fn attach_receipt<R: ReadOperation>(
+        &self,
+        result: Result<R::Response>,
+        sent: Option<SessionToken>,
+        identity: ClusterIdentity,
+        watermark: Watermark,
+    ) -> Result<R::Response> {
+        let token = SessionToken::extend(sent, identity, watermark.0).encode();
         match result {
-            Ok((mut response, _charge)) => {
+            Ok(mut response) => {
                 *R::get_receipt_mut(&mut response) = ReadReceipt {
                     watermark: watermark.to_u64(),
                     token,
@@ -125,16 +129,5 @@ impl Node {
                 ..error.with_watermark(watermark)
             }),
         }
-    }
-
-    fn issue_read_token(&self, sent: Option<SessionToken>, watermark: Watermark) -> Result<String> {
-        let token = self.extend_token(sent, watermark.0).ok_or_else(|| {
-            Error::new(
-                ErrorCode::NotReady,
-                "this node does not belong to a cluster yet",
-            )
-            .with_watermark(watermark)
-        })?;
-        Ok(token.encode())
     }
 }

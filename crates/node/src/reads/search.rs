@@ -1,5 +1,6 @@
 //! Similarity searches, single and in batches.
 
+use smallvec::{SmallVec, smallvec};
 use tidegate_core::limits::{MAX_BATCH_SEARCHES, MAX_K};
 use tidegate_core::validation::{
     validate_collection_name, validate_id, validate_range, validate_vector,
@@ -10,28 +11,32 @@ use tidegate_index::{ReadTarget, ReadView, SearchQuery};
 use tidegate_proto::{
     BatchSearchRequest, BatchSearchResponse, Hit, SearchRequest, SearchResponse, SearchResult,
 };
+use tidegate_shard::coordinator::{Search, SearchError};
 
 use super::{LocalRead, ResponseSize, parse_filter};
 
 /// The largest batch of cheap searches that runs on an I/O thread.
 const MAX_INLINE_SEARCHES: usize = 16;
 
-/// The fields that a `SearchRequest` and a `Query` have in common.
-#[derive(Clone, Copy)]
-struct Search<'a> {
-    /// Lacks the parsed filter and the own rows.
-    query: SearchQuery<'a>,
-    filter: &'a str,
-    include_attributes: bool,
+/// A read that shards can answer.
+pub(crate) trait SearchRead: LocalRead {
+    fn get_collection(&self) -> &str;
+
+    fn list_searches<'a>(&'a self, parsed: &'a Self::Parsed) -> SmallVec<[Search<'a>; 1]>;
+
+    /// Builds the response, without its receipt, from the hits of each search.
+    fn build_response(&self, hits: Result<Vec<Vec<Hit>>, SearchError>) -> Result<Self::Response>;
 }
 
+/// Borrows the fields that a `SearchRequest` and a `Query` have in common.
 macro_rules! borrow_search {
-    ($message:expr) => {
+    ($message:expr, $filter:expr) => {
         Search {
             query: SearchQuery {
                 vector: &$message.vector,
                 id: Some($message.id.as_str()).filter(|id| !id.is_empty()),
                 k: $message.k as usize,
+                filter: $filter,
                 is_exact: $message.exact,
                 score_threshold: $message.score_threshold,
                 ..SearchQuery::default()
@@ -42,60 +47,58 @@ macro_rules! borrow_search {
     };
 }
 
-impl Search<'_> {
-    fn parse(self) -> Result<Option<Filter>> {
-        validate_range("k", self.query.k, 1, MAX_K)?;
-        match self.query.id {
-            None => validate_vector("vector", self.query.vector)?,
-            Some(id) if self.query.vector.is_empty() => validate_id("id", id)?,
-            Some(_) => {
-                return Err(Error::invalid_argument(
-                    "vector and id are both set; a search takes one of them",
-                ));
-            }
+fn parse_search(search: Search<'_>) -> Result<Option<Filter>> {
+    let query = search.query;
+    validate_range("k", query.k, 1, MAX_K)?;
+    match query.id {
+        None => validate_vector("vector", query.vector)?,
+        Some(id) if query.vector.is_empty() => validate_id("id", id)?,
+        Some(_) => {
+            return Err(Error::invalid_argument(
+                "vector and id are both set; a search takes one of them",
+            ));
         }
-        parse_filter(self.filter)
     }
-
-    fn is_expensive(self, filter: Option<&Filter>, view: &ReadView) -> bool {
-        view.is_expensive(&SearchQuery {
-            filter,
-            ..self.query
-        })
-    }
-
-    fn execute(
-        self,
-        filter: Option<&Filter>,
-        view: &ReadView,
-        own_rows: &[RowKey],
-        size: &mut ResponseSize,
-    ) -> Result<Vec<Hit>> {
-        let found = view.search(&SearchQuery {
-            filter,
-            own_rows,
-            ..self.query
-        })?;
-        let mut hits = Vec::with_capacity(found.len());
-        for hit in found {
-            let attributes = if self.include_attributes {
-                hit.attributes
-            } else {
-                ""
-            };
-            size.add(hit.id.len() + attributes.len())?;
-            hits.push(Hit {
-                id: hit.id.to_owned(),
-                score: hit.score,
-                commit_timestamp: hit.commit_timestamp.0,
-                attributes: attributes.to_owned(),
-            });
-        }
-        Ok(hits)
-    }
+    parse_filter(search.filter)
 }
 
-fn select_target(collection: &str, is_exact: bool, has_filter: bool) -> ReadTarget<'_> {
+fn execute_search(
+    search: Search<'_>,
+    view: &ReadView,
+    own_rows: &[RowKey],
+    size: &mut ResponseSize,
+) -> Result<Vec<Hit>> {
+    let found = view.search(&SearchQuery {
+        own_rows,
+        ..search.query
+    })?;
+    collect_hits(found, search.include_attributes, size)
+}
+
+pub(crate) fn collect_hits<'a>(
+    found: impl ExactSizeIterator<Item = tidegate_index::Hit<'a>>,
+    include_attributes: bool,
+    size: &mut ResponseSize,
+) -> Result<Vec<Hit>> {
+    let mut hits = Vec::with_capacity(found.len());
+    for hit in found {
+        let attributes = if include_attributes {
+            hit.attributes
+        } else {
+            ""
+        };
+        size.add(hit.id.len() + attributes.len())?;
+        hits.push(Hit {
+            id: hit.id.to_owned(),
+            score: hit.score,
+            commit_timestamp: hit.commit_timestamp.0,
+            attributes: attributes.to_owned(),
+        });
+    }
+    Ok(hits)
+}
+
+pub(crate) fn select_target(collection: &str, is_exact: bool, has_filter: bool) -> ReadTarget<'_> {
     if is_exact {
         ReadTarget::Rows(collection)
     } else {
@@ -118,7 +121,7 @@ impl LocalRead for SearchRequest {
 
     fn parse(&self) -> Result<Option<Filter>> {
         validate_collection_name(&self.collection)?;
-        borrow_search!(self).parse()
+        parse_search(borrow_search!(self, None))
     }
 
     fn get_target(&self, filter: &Option<Filter>) -> ReadTarget<'_> {
@@ -126,7 +129,7 @@ impl LocalRead for SearchRequest {
     }
 
     fn is_expensive(&self, filter: &Option<Filter>, view: &ReadView) -> bool {
-        borrow_search!(self).is_expensive(filter.as_ref(), view)
+        view.is_expensive(&borrow_search!(self, filter.as_ref()).query)
     }
 
     fn execute(
@@ -135,8 +138,8 @@ impl LocalRead for SearchRequest {
         view: &ReadView,
         own_rows: &[RowKey],
     ) -> Result<SearchResponse> {
-        let hits = borrow_search!(self).execute(
-            filter.as_ref(),
+        let hits = execute_search(
+            borrow_search!(self, filter.as_ref()),
             view,
             own_rows,
             &mut ResponseSize::default(),
@@ -162,8 +165,7 @@ impl LocalRead for BatchSearchRequest {
         let searches = self.searches.iter().enumerate();
         searches
             .map(|(index, search)| {
-                borrow_search!(search)
-                    .parse()
+                parse_search(borrow_search!(search, None))
                     .map_err(|error| name_search(index, error))
             })
             .collect()
@@ -181,8 +183,9 @@ impl LocalRead for BatchSearchRequest {
     fn is_expensive(&self, filters: &Self::Parsed, view: &ReadView) -> bool {
         let mut searches = self.searches.iter().zip(filters);
         searches.len() > MAX_INLINE_SEARCHES
-            || searches
-                .any(|(search, filter)| borrow_search!(search).is_expensive(filter.as_ref(), view))
+            || searches.any(|(search, filter)| {
+                view.is_expensive(&borrow_search!(search, filter.as_ref()).query)
+            })
     }
 
     fn execute(
@@ -199,13 +202,68 @@ impl LocalRead for BatchSearchRequest {
                 .zip(filters)
                 .enumerate()
                 .map(|(index, (search, filter))| {
-                    let hits =
-                        borrow_search!(search).execute(filter.as_ref(), view, own_rows, &mut size);
+                    let hits = execute_search(
+                        borrow_search!(search, filter.as_ref()),
+                        view,
+                        own_rows,
+                        &mut size,
+                    );
                     hits.map(|hits| SearchResult { hits })
                         .map_err(|error| name_search(index, error))
                 });
         Ok(BatchSearchResponse {
             results: results.collect::<Result<_>>()?,
+            receipt: None,
+        })
+    }
+}
+
+impl SearchRead for SearchRequest {
+    fn get_collection(&self) -> &str {
+        &self.collection
+    }
+
+    fn list_searches<'a>(&'a self, filter: &'a Option<Filter>) -> SmallVec<[Search<'a>; 1]> {
+        smallvec![borrow_search!(self, filter.as_ref())]
+    }
+
+    fn build_response(&self, hits: Result<Vec<Vec<Hit>>, SearchError>) -> Result<SearchResponse> {
+        Ok(SearchResponse {
+            hits: hits.map_err(|failure| failure.error)?.swap_remove(0),
+            receipt: None,
+        })
+    }
+}
+
+impl SearchRead for BatchSearchRequest {
+    fn get_collection(&self) -> &str {
+        &self.collection
+    }
+
+    fn list_searches<'a>(&'a self, filters: &'a Self::Parsed) -> SmallVec<[Search<'a>; 1]> {
+        (self.searches.iter().zip(filters))
+            .map(|(search, filter)| borrow_search!(search, filter.as_ref()))
+            .collect()
+    }
+
+    fn build_response(
+        &self,
+        hits: Result<Vec<Vec<Hit>>, SearchError>,
+    ) -> Result<BatchSearchResponse> {
+        let hits = hits.map_err(
+            |SearchError {
+                 search_index,
+                 error,
+             }| {
+                if error == Error::collection_not_found(&self.collection) {
+                    error
+                } else {
+                    name_search(search_index, error)
+                }
+            },
+        )?;
+        Ok(BatchSearchResponse {
+            results: hits.into_iter().map(|hits| SearchResult { hits }).collect(),
             receipt: None,
         })
     }

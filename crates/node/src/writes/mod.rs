@@ -11,7 +11,7 @@ use tidegate_core::validation::{parse_request_id, parse_timeout, parse_token};
 use tidegate_core::{Error, ErrorCode, Result, RowKey, SessionToken, Timestamp};
 use tidegate_proto::{WriteOperation, WriteResponse};
 
-use crate::Node;
+use crate::LogNode;
 use crate::gate::GateSource;
 
 /// The most writes that wait for backpressure to end. A bulk load with a few requests in flight is
@@ -30,9 +30,9 @@ pub trait LogWrite: WriteOperation {
     }
 }
 
-impl Node {
+impl LogNode {
     /// Commits a write. It returns after a quorum has flushed it to disk.
-    pub async fn commit<W: LogWrite>(&self, mut request: W) -> Result<WriteResponse> {
+    pub(crate) async fn commit<W: LogWrite>(&self, mut request: W) -> Result<WriteResponse> {
         let options = request.get_options_mut();
         let sent_token = parse_token(&options.token)?;
         let request_id = (!options.request_id.is_empty())
@@ -47,11 +47,10 @@ impl Node {
         let commit_timestamp = self
             .propose_with_backpressure(command, sent_token.as_ref(), deadline)
             .await?;
-        let mut token = self
-            .extend_token(sent_token, commit_timestamp)
-            .ok_or_else(|| {
-                Error::outcome_unknown("this node left the cluster while the write was in progress")
-            })?;
+        let identity = self.replica.log.get_cluster_identity().ok_or_else(|| {
+            Error::outcome_unknown("this node left the cluster while the write was in progress")
+        })?;
+        let mut token = SessionToken::extend(sent_token, identity, commit_timestamp);
         token.record_write(commit_timestamp, own_rows);
         Ok(WriteResponse {
             commit_timestamp: commit_timestamp.0,

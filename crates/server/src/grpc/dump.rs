@@ -30,6 +30,7 @@ pub(super) async fn serve_dump(service: Arc<Service>, role: Role, body: Body) ->
         let payload = read_unary_payload(&service, body).await?;
         service
             .node
+            .get_log_node()?
             .start_dump(decode_message("DumpRequest", payload.as_slice())?)
             .await
     };

@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidegate_core::Result;
 use tidegate_log::{LogFaults, ReplicaId, parse_node_id};
+use tidegate_node::NodeFaults;
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 
@@ -69,7 +70,8 @@ struct ProceedResponse {
     epoch: u32,
 }
 
-/// The faults of one node. An absent field turns its fault off.
+/// The faults of one node. An absent field turns its fault off. If either node of a blocked pair
+/// is an index node, only the requests that this node sends are stopped.
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct Faults {
@@ -107,7 +109,7 @@ fn parse_node_ids(node_ids: Vec<String>) -> Result<BTreeSet<ReplicaId>> {
     responses((status = OK, description = "The cluster accepts writes", body = Success)))]
 async fn found_cluster(mut call: Call) -> HttpResult<Json<Success>> {
     let FoundClusterRequest { urls } = call.parse_admin_body().await?;
-    call.service.node.get_log().found_cluster(urls.0).await?;
+    call.service.node.get_log()?.found_cluster(urls.0).await?;
     Ok(SUCCESS)
 }
 
@@ -117,7 +119,7 @@ async fn found_cluster(mut call: Call) -> HttpResult<Json<Success>> {
 async fn add_member(mut call: Call) -> HttpResult<Json<Success>> {
     let MemberRequest { url } = call.parse_admin_body().await?;
     tracing::info!(?url, "adding a member");
-    call.service.node.get_log().add_member(url).await?;
+    call.service.node.get_log()?.add_member(url).await?;
     Ok(SUCCESS)
 }
 
@@ -134,7 +136,7 @@ async fn replace_member(
     tracing::info!(node_id, ?url, "replacing a member");
     call.service
         .node
-        .get_log()
+        .get_log()?
         .replace_member(replica, url)
         .await?;
     Ok(SUCCESS)
@@ -150,7 +152,7 @@ async fn remove_member(
     call.check_admin_request().await?;
     let replica = parse_node_id(&node_id)?;
     tracing::info!(node_id, "removing a member");
-    call.service.node.get_log().remove_member(replica).await?;
+    call.service.node.get_log()?.remove_member(replica).await?;
     Ok(SUCCESS)
 }
 
@@ -167,7 +169,7 @@ async fn proceed_without_members(mut call: Call) -> HttpResult<Json<ProceedRespo
     let epoch = call
         .service
         .node
-        .get_log()
+        .get_log()?
         .proceed_without(replicas)
         .await?;
     Ok(Json(ProceedResponse { epoch }))
@@ -181,15 +183,24 @@ async fn proceed_without_members(mut call: Call) -> HttpResult<Json<ProceedRespo
 async fn set_faults(mut call: Call) -> HttpResult<Json<Success>> {
     let faults: Faults = call.parse_admin_body().await?;
     let convert_delay = |milliseconds: u32| Duration::from_millis(milliseconds.into());
-    let log_faults = LogFaults {
-        blocked_inbound: parse_node_ids(MemberList::into_elements(faults.blocked_inbound))?,
-        blocked_outbound: parse_node_ids(MemberList::into_elements(faults.blocked_outbound))?,
+    let mut blocked_index_nodes = Vec::new();
+    let mut parse_replicas = |node_ids: Option<MemberList>| {
+        let mut node_ids = MemberList::into_elements(node_ids);
+        blocked_index_nodes.extend(node_ids.extract_if(.., |id| id.starts_with('i')));
+        parse_node_ids(node_ids)
+    };
+    let log = LogFaults {
+        blocked_inbound: parse_replicas(faults.blocked_inbound)?,
+        blocked_outbound: parse_replicas(faults.blocked_outbound)?,
         peer_delay: convert_delay(faults.peer_delay_ms),
         log_delivery_delay: convert_delay(faults.log_delay_ms),
         clock_offset_ms: faults.clock_offset_ms,
         is_disk_full: faults.is_disk_full,
     };
-    let indexing_delay = convert_delay(faults.index_delay_ms);
-    call.service.node.set_faults(log_faults, indexing_delay);
+    call.service.node.set_faults(NodeFaults {
+        log,
+        blocked_index_nodes,
+        indexing_delay: convert_delay(faults.index_delay_ms),
+    });
     Ok(SUCCESS)
 }

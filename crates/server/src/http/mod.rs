@@ -10,6 +10,7 @@ mod openapi;
 mod options;
 mod rows;
 mod search;
+mod shards;
 pub(crate) mod status;
 mod status_page;
 mod write;
@@ -38,6 +39,7 @@ pub(crate) fn create_router(service: Arc<Service>) -> axum::Router {
         .merge(search::create_routes())
         .merge(status::create_routes())
         .merge(monitoring::create_routes())
+        .merge(shards::create_routes())
         .merge(admin::create_routes(service.is_fault_injection_enabled))
         .split_for_parts();
     let document = Bytes::from(openapi::finish_document(document));

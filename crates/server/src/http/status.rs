@@ -20,6 +20,9 @@ pub(super) fn create_routes() -> ApiRouter {
 pub struct NodeStatus {
     /// The answering node.
     pub node_id: String,
+    /// `combined`, or in a sharded cluster `log` or `index`.
+    #[serde(default)]
+    pub role: String,
     /// The node's failure domain.
     pub zone: String,
     /// Null until the node belongs to a cluster.
@@ -40,8 +43,46 @@ pub struct NodeStatus {
     pub watermark: Timestamp,
     /// The node's indexes.
     pub indexes: Vec<IndexStatus>,
-    /// All members, the answering node included.
+    /// The nodes that hold the log. An index node knows only their ids, URLs and zones.
     pub members: Vec<MemberStatus>,
+    /// The index nodes of a sharded cluster.
+    #[serde(default)]
+    pub index_nodes: Vec<IndexNodeStatus>,
+    /// The copies of shards on the answering node.
+    #[serde(default)]
+    pub shards: Vec<ShardStatus>,
+}
+
+/// An index node, as the answering node last heard of it.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct IndexNodeStatus {
+    /// The node's id.
+    pub node_id: String,
+    /// The node's advertised URL.
+    pub url: String,
+    /// The node's failure domain.
+    pub zone: String,
+    /// The replica that the node belongs to.
+    pub replica: u32,
+    /// Whether the node reports regularly and serves searches.
+    pub is_ready: bool,
+    /// The lowest watermark of the node's shards. Another index node reports 0.
+    pub watermark: Timestamp,
+}
+
+/// A copy of a shard on the answering node.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct ShardStatus {
+    /// The layout that defines the shard.
+    pub layout: Timestamp,
+    /// The shard's number in its layout.
+    pub shard: u32,
+    /// Whether the copy has caught up.
+    pub is_ready: bool,
+    /// The timestamp through which the copy reflects every commit.
+    pub watermark: Timestamp,
+    /// The rows of all collections in the copy.
+    pub row_count: u64,
 }
 
 /// One index of the answering node.
@@ -99,7 +140,15 @@ pub struct MemberStatus {
 
 impl From<proto::StatusResponse> for NodeStatus {
     fn from(status: proto::StatusResponse) -> Self {
+        let role = match status.role() {
+            proto::NodeRole::Combined => "combined",
+            proto::NodeRole::Log => "log",
+            proto::NodeRole::Index => "index",
+        };
         Self {
+            role: role.to_owned(),
+            index_nodes: convert_all(status.index_nodes),
+            shards: convert_all(status.shards),
             node_id: status.node_id,
             zone: status.zone,
             cluster_id: status.cluster_id,
@@ -112,6 +161,31 @@ impl From<proto::StatusResponse> for NodeStatus {
             watermark: Timestamp(status.watermark),
             indexes: convert_all(status.indexes),
             members: convert_all(status.members),
+        }
+    }
+}
+
+impl From<proto::IndexNodeStatus> for IndexNodeStatus {
+    fn from(node: proto::IndexNodeStatus) -> Self {
+        Self {
+            node_id: node.node_id,
+            url: node.url,
+            zone: node.zone,
+            replica: node.replica,
+            is_ready: node.is_ready,
+            watermark: Timestamp(node.watermark),
+        }
+    }
+}
+
+impl From<proto::ShardStatus> for ShardStatus {
+    fn from(copy: proto::ShardStatus) -> Self {
+        Self {
+            layout: Timestamp(copy.layout),
+            shard: copy.shard,
+            is_ready: copy.is_ready,
+            watermark: Timestamp(copy.watermark),
+            row_count: copy.row_count,
         }
     }
 }

@@ -9,8 +9,9 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 use tidegate_core::Timestamp;
+use tidegate_log::LogStatus;
 use tidegate_node::NodeMetrics;
-use tidegate_proto::{IndexStatus, StatusResponse};
+use tidegate_proto::{IndexStatus, NodeRole, StatusResponse};
 
 pub(crate) use self::requests::RequestMetrics;
 use crate::service::Service;
@@ -26,6 +27,12 @@ pub(crate) fn encode_metrics(service: &Service) -> String {
     register_node_gauges(&mut registry, service, &status);
     register_gate_metrics(&mut registry, service.node.get_metrics());
     register_index_gauges(&mut registry, &status);
+    if let Ok(log) = service.node.get_log() {
+        register_log_gauges(&mut registry, &log.get_status());
+    }
+    if status.role() != NodeRole::Combined {
+        register_coordinator_metrics(&mut registry, service.node.get_metrics());
+    }
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &registry)
         .expect("writing to a String cannot fail");
@@ -33,11 +40,6 @@ pub(crate) fn encode_metrics(service: &Service) -> String {
 }
 
 fn register_node_gauges(registry: &mut Registry, service: &Service, status: &StatusResponse) {
-    let log_status = service.node.get_log().get_status();
-    let own_member = status
-        .members
-        .iter()
-        .find(|member| member.node_id == status.node_id);
     let is_leader = status.leader_id.as_ref() == Some(&status.node_id);
     let gauges: [(&str, &str, f64); _] = [
         (
@@ -56,7 +58,6 @@ fn register_node_gauges(registry: &mut Registry, service: &Service, status: &Sta
             "1 if the node has heard from a leader recently",
             status.leader_id.is_some().into(),
         ),
-        ("term", "The Raft term", log_status.term as f64),
         (
             "members",
             "Replicas in the cluster",
@@ -65,22 +66,7 @@ fn register_node_gauges(registry: &mut Registry, service: &Service, status: &Sta
         (
             "watermark_lag_seconds",
             "How far the lowest watermark is behind the cluster's commit position",
-            own_member.map_or(0.0, |member| f64::from(member.lag_ms) / 1e3),
-        ),
-        (
-            "log_unapplied_entries",
-            "Committed entries that the node has not applied",
-            log_status.unapplied_entry_count as f64,
-        ),
-        (
-            "log_size_bytes",
-            "Size of the retained log",
-            log_status.log_bytes as f64,
-        ),
-        (
-            "pending_write_bytes",
-            "Size of the writes that wait for their result",
-            log_status.pending_write_bytes as f64,
+            f64::from(service.node.get_lag_ms()) / 1e3,
         ),
         (
             "request_memory_bytes",
@@ -96,6 +82,49 @@ fn register_node_gauges(registry: &mut Registry, service: &Service, status: &Sta
     for (name, help, value) in gauges {
         registry.register(name, help, ConstGauge::new(value));
     }
+}
+
+fn register_log_gauges(registry: &mut Registry, status: &LogStatus) {
+    let gauges = [
+        ("term", "The Raft term", status.term as f64),
+        (
+            "log_unapplied_entries",
+            "Committed entries that the node has not applied",
+            status.unapplied_entry_count as f64,
+        ),
+        (
+            "log_size_bytes",
+            "Size of the retained log",
+            status.log_bytes as f64,
+        ),
+        (
+            "pending_write_bytes",
+            "Size of the writes that wait for their result",
+            status.pending_write_bytes as f64,
+        ),
+    ];
+    for (name, help, value) in gauges {
+        registry.register(name, help, ConstGauge::new(value));
+    }
+}
+
+fn register_coordinator_metrics(registry: &mut Registry, metrics: NodeMetrics) {
+    let counts = metrics.coordinator;
+    let events = Family::<Labels<1>, Counter>::default();
+    for (event, count) in [
+        ("shard_request", counts.shard_requests),
+        ("row_request", counts.row_requests),
+        ("hedge", counts.hedges),
+        ("failover", counts.failovers),
+        ("restart", counts.restarts),
+    ] {
+        events.get_or_create(&[("event", event)]).inc_by(count);
+    }
+    registry.register(
+        "coordinator_events",
+        "What the searches over shards that this node coordinates have needed",
+        events,
+    );
 }
 
 fn register_gate_metrics(registry: &mut Registry, metrics: NodeMetrics) {
@@ -121,12 +150,13 @@ fn register_gate_metrics(registry: &mut Registry, metrics: NodeMetrics) {
     for (queue, length) in [
         ("watermark", metrics.wait_queue_length),
         ("worker", metrics.worker_queue_length),
+        ("shards", metrics.coordinated_search_count),
     ] {
         queues.get_or_create(&[("queue", queue)]).set(length as f64);
     }
     registry.register(
         "read_queue_length",
-        "Reads that wait for the watermark or for a worker",
+        "Reads that wait for the watermark, for a worker or for shards",
         queues,
     );
 }

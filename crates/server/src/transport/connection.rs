@@ -80,10 +80,8 @@ impl Acceptor {
             return Ok(());
         }
         if first_byte == [PEER_PREAMBLE] {
-            self.service
-                .node
-                .get_log()
-                .accept_peer_connection(stream.into_std()?);
+            let log = self.service.node.get_log().map_err(io::Error::other)?;
+            log.accept_peer_connection(stream.into_std()?);
             return Ok(());
         }
         if self.connections.is_closed() || self.connections.len() >= MAX_CONNECTION_COUNT {

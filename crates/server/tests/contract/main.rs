@@ -6,3 +6,4 @@ mod http_errors;
 mod http_operations;
 mod limits;
 mod security;
+mod sharding;

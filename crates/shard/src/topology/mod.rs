@@ -93,6 +93,11 @@ impl Topology {
         self.shared.get_state()
     }
 
+    /// Returns the members of the log.
+    pub fn list_log_nodes(&self) -> Vec<LogNode> {
+        self.shared.list_log_nodes()
+    }
+
     /// Returns the newest report of each index node, whichever log node it polls, ordered by id.
     pub fn list_index_nodes(&self) -> Vec<NodeObservation> {
         self.shared.reports.lock().list(Instant::now()).collect()

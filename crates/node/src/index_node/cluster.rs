@@ -1,0 +1,229 @@
+//! What an index node knows about its cluster, all of it from the answers to its heartbeats.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+use std::time::Duration;
+
+use arc_swap::ArcSwap;
+use futures::future::BoxFuture;
+use tidegate_core::{ClusterIdentity, Error, Result, SessionToken, Timestamp, Watermark};
+use tidegate_log::{EpochStart, Freshness, Identity};
+use tidegate_proto::{HeartbeatResponse, LogNode, PullChangesRequest, PullChangesResponse};
+use tidegate_shard::{ChangeSource, ShardMap};
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+use super::hosting::Hosting;
+use crate::gate::GateSource;
+use crate::sharded::{CoordinatorSource, LinkSettings, RemoteLink};
+
+/// The nodes of the cluster.
+#[derive(Clone, Default)]
+pub(super) struct Membership {
+    /// The epoch and the commit timestamp of `map`. A higher pair is newer.
+    pub version: (u32, u64),
+    pub map: Arc<ShardMap>,
+    pub log_nodes: Vec<LogNode>,
+}
+
+pub(super) struct ClusterView {
+    pub identity: Identity,
+    pub freshness: Freshness,
+    pub membership: watch::Sender<Membership>,
+    pub leader_id: ArcSwap<Option<String>>,
+    pub links: Arc<LinkSettings>,
+    /// Whether the coordinator has routes.
+    pub has_routes: AtomicBool,
+    /// Nearest first, and never empty. They are the seeds until a log node has answered.
+    log_nodes: ArcSwap<Vec<Arc<RemoteLink>>>,
+    /// Of the log node that gets the heartbeats, modulo the number of log nodes.
+    log_node_index: AtomicUsize,
+    newest_commit: AtomicU64,
+}
+
+impl ClusterView {
+    pub fn new(seed_urls: &[String], links: Arc<LinkSettings>) -> Self {
+        let create_link = |url: &String| Arc::new(RemoteLink::new("", url, &links));
+        Self {
+            identity: Identity::default(),
+            freshness: Freshness::default(),
+            membership: watch::Sender::default(),
+            leader_id: ArcSwap::default(),
+            has_routes: AtomicBool::new(false),
+            log_nodes: ArcSwap::from_pointee(seed_urls.iter().map(create_link).collect()),
+            log_node_index: AtomicUsize::new(0),
+            newest_commit: AtomicU64::new(0),
+            links,
+        }
+    }
+
+    fn get_log_node(&self, index: usize) -> Arc<RemoteLink> {
+        let log_nodes = self.log_nodes.load();
+        Arc::clone(&log_nodes[index % log_nodes.len()])
+    }
+
+    pub fn get_current_log_node(&self) -> Arc<RemoteLink> {
+        self.get_log_node(self.log_node_index.load(Ordering::Relaxed))
+    }
+
+    /// Moves on to the next log node, unless another task has already given up on `failed`.
+    pub fn skip_log_node(&self, failed: &Arc<RemoteLink>) {
+        if Arc::ptr_eq(failed, &self.get_current_log_node()) {
+            self.log_node_index.fetch_add(1, Ordering::Relaxed);
+        }
+    }
+
+    pub fn get_nearest_log_node(&self) -> Arc<RemoteLink> {
+        self.get_log_node(0)
+    }
+
+    pub fn return_to_nearest_log_node(&self) {
+        self.log_node_index.store(0, Ordering::Relaxed);
+    }
+
+    pub fn list_log_node_urls(&self) -> Vec<String> {
+        let log_nodes = self.log_nodes.load();
+        log_nodes.iter().map(|link| link.url.clone()).collect()
+    }
+
+    /// Returns the newest timestamp that a log node has reported as applied.
+    pub fn get_newest_commit(&self) -> Timestamp {
+        Timestamp(self.newest_commit.load(Ordering::Relaxed))
+    }
+
+    /// Records the answer to a heartbeat that was sent at `sent_at` on the boot clock. Only one
+    /// task may call this at a time.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the log node belongs to another cluster or to an earlier epoch.
+    pub fn record_answer(&self, answer: HeartbeatResponse, sent_at: Duration) -> Result<()> {
+        if !self.identity.adopt_cluster_id(answer.cluster_id) {
+            let message = format!("it belongs to another cluster, {:016x}", answer.cluster_id);
+            return Err(Error::unavailable(message));
+        }
+        let epoch = answer.epoch_starts.last().map_or(0, |start| start.epoch);
+        let known_epoch = self.identity.get_applied_epoch();
+        if epoch < known_epoch {
+            let message = format!("it is in epoch {epoch}, the cluster in epoch {known_epoch}");
+            return Err(Error::unavailable(message));
+        }
+        if epoch > known_epoch {
+            let starts = answer.epoch_starts.iter().map(|start| EpochStart {
+                epoch: start.epoch,
+                recovered_timestamp: Timestamp(start.recovered_timestamp),
+            });
+            self.identity.set_epoch_starts(&starts.collect::<Vec<_>>());
+            self.newest_commit.store(0, Ordering::Relaxed);
+        }
+        (self.newest_commit).fetch_max(answer.applied_timestamp, Ordering::Relaxed);
+        if let Some(confirmation) = answer.confirmation
+            && let Some(time) = sent_at.checked_sub(Duration::from_micros(confirmation.age_micros))
+        {
+            (self.freshness).record_proof(time, Timestamp(confirmation.timestamp));
+        }
+        let leader_id = answer.leader_replica.map(tidegate_log::format_node_id);
+        self.leader_id.store(Arc::new(leader_id));
+        self.update_membership(epoch, answer)
+    }
+
+    fn update_membership(&self, epoch: u32, answer: HeartbeatResponse) -> Result<()> {
+        let known = self.membership.borrow().clone();
+        let version = (epoch, answer.map_version);
+        let has_new_map = version > known.version && !answer.map.is_empty();
+        // A log node that lags may also have outdated members.
+        let has_new_members = answer.applied_timestamp >= self.get_newest_commit().0
+            && !answer.log_nodes.is_empty()
+            && answer.log_nodes != known.log_nodes;
+        let mut membership = known;
+        if has_new_map {
+            (membership.version, membership.map) =
+                (version, Arc::new(ShardMap::decode(&answer.map)?));
+        }
+        if has_new_members {
+            membership.log_nodes = answer.log_nodes;
+        }
+        if has_new_map || has_new_members {
+            self.order_log_nodes(&membership);
+            self.membership.send_replace(membership);
+        }
+        Ok(())
+    }
+
+    fn order_log_nodes(&self, membership: &Membership) {
+        let location = self.links.location.resolve_replica(&membership.map);
+        let previous = self.log_nodes.load();
+        let get_link = |(id, url): (String, String)| {
+            let known = (previous.iter()).find(|link| link.node_id == id && link.url == url);
+            let create = || Arc::new(RemoteLink::new(&id, &url, &self.links));
+            known.cloned().unwrap_or_else(create)
+        };
+        let sorted = location.sort_log_nodes(&membership.log_nodes);
+        if !sorted.is_empty() {
+            (self.log_nodes).store(Arc::new(sorted.into_iter().map(get_link).collect()));
+        }
+    }
+}
+
+impl ChangeSource for ClusterView {
+    fn pull_changes(
+        &self,
+        source_index: usize,
+        request: PullChangesRequest,
+    ) -> BoxFuture<'static, Result<PullChangesResponse>> {
+        self.get_log_node(source_index).send(request)
+    }
+}
+
+/// What the gate of an index node sees.
+///
+/// The node opens no view itself. It admits any timestamp, and the shards wait for that.
+pub(crate) struct SearchSource {
+    pub(super) cluster: Arc<ClusterView>,
+    pub(super) hosting: Arc<Hosting>,
+}
+
+impl GateSource for SearchSource {
+    type Target<'a> = ();
+    type View = ();
+
+    fn open_view(&self, (): (), minimum: Timestamp) -> Result<((), Watermark), Watermark> {
+        if self.cluster.has_routes.load(Ordering::Relaxed) {
+            Ok(((), Watermark(minimum)))
+        } else {
+            Err(Watermark::default())
+        }
+    }
+
+    fn get_watermark(&self) -> Watermark {
+        Watermark(self.cluster.get_newest_commit()).max(self.hosting.get_newest_watermark())
+    }
+
+    fn subscribe_watermarks(&self) -> watch::Receiver<()> {
+        self.hosting.subscribe_watermarks()
+    }
+
+    fn check_token(&self, token: &SessionToken) -> Result<()> {
+        (self.cluster.identity).check_token(token.get_identity(), token.get_timestamp())
+    }
+
+    fn get_freshness_floor(&self, max_staleness: Duration) -> Option<Timestamp> {
+        self.cluster.freshness.get_floor(max_staleness)
+    }
+
+    async fn confirm_commit_timestamp(&self, deadline: Instant) -> Result<Timestamp> {
+        self.cluster.freshness.confirm(deadline.into_std()).await
+    }
+
+    fn draw_jitter(&self) -> f64 {
+        rand::random()
+    }
+}
+
+impl CoordinatorSource for SearchSource {
+    const NO_INDEXES: () = ();
+
+    fn get_cluster_identity(&self) -> Option<ClusterIdentity> {
+        self.cluster.identity.get()
+    }
+}

@@ -1,0 +1,108 @@
+//! Polls one log node at a time, so control traffic grows only linearly with the cluster.
+
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use tidegate_core::{Error, ErrorCode, Result, Timestamp};
+use tidegate_log::host::read_boot_time;
+use tidegate_proto::{Confirmation, HeartbeatRequest};
+
+use super::IndexNode;
+use super::cluster::ClusterView;
+use crate::reader::RateSample;
+use crate::sharded::RemoteLink;
+
+pub(super) const INTERVAL: Duration = Duration::from_millis(250);
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+/// Leaves a large map time to arrive, and most of the default staleness bound for other log nodes.
+const TIMEOUT: Duration = Duration::from_secs(1);
+/// Leaves a strong read with the default timeout time to try other log nodes.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(300);
+/// A log node renews its confirmation twice a second, so one with an older one is cut off.
+const MAX_CONFIRMATION_AGE: Duration = Duration::from_millis(1500);
+/// How often a node that has failed over tests the nearest log node.
+const RETURN_INTERVAL: Duration = Duration::from_secs(3);
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Runs until the node is dropped.
+pub(super) async fn send_heartbeats(node: Weak<IndexNode>) {
+    let mut rate_sample = RateSample::default();
+    let mut return_time = Instant::now();
+    let mut warning_time = Instant::now();
+    while let Some(node) = node.upgrade() {
+        node.reader.measure_read_rate(&mut rate_sample, INTERVAL);
+        let (cluster, now) = (&node.cluster, Instant::now());
+        let is_returning = now >= return_time;
+        let log_node = if is_returning {
+            return_time = now + RETURN_INTERVAL;
+            cluster.get_nearest_log_node()
+        } else {
+            cluster.get_current_log_node()
+        };
+        let confirmation = node.send_heartbeat(&log_node, false, TIMEOUT).await;
+        let is_recent = |confirmation: &Confirmation| {
+            Duration::from_micros(confirmation.age_micros) <= MAX_CONFIRMATION_AGE
+        };
+        let is_healthy = matches!(&confirmation, Ok(Some(confirmation)) if is_recent(confirmation));
+        if !is_healthy {
+            cluster.skip_log_node(&log_node);
+        } else if is_returning {
+            cluster.return_to_nearest_log_node();
+        }
+        let delay = match confirmation {
+            Ok(_) => INTERVAL,
+            Err(error) => {
+                if error.code != ErrorCode::NotReady && now >= warning_time {
+                    warning_time = now + WARNING_INTERVAL;
+                    tracing::warn!(url = log_node.url, %error, "a heartbeat failed");
+                }
+                RETRY_INTERVAL
+            }
+        };
+        drop(node);
+        // The jitter keeps nodes that started together from polling together.
+        tokio::time::sleep(delay.mul_f64(rand::random_range(0.8..1.2))).await;
+    }
+}
+
+/// Gets a new confirmation for the reads that wait for one.
+pub(super) async fn confirm_reads(node: Weak<IndexNode>, cluster: Arc<ClusterView>) {
+    let confirm = || async {
+        let log_node = cluster.get_current_log_node();
+        let node = node.upgrade()?;
+        let answer = node.send_heartbeat(&log_node, true, CONFIRMATION_TIMEOUT);
+        match answer.await {
+            Ok(Some(confirmation)) if confirmation.age_micros == 0 => {
+                Some(Timestamp(confirmation.timestamp))
+            }
+            _ => {
+                cluster.skip_log_node(&log_node);
+                None
+            }
+        }
+    };
+    cluster.freshness.answer_waiters(confirm).await;
+}
+
+impl IndexNode {
+    async fn send_heartbeat(
+        &self,
+        log_node: &RemoteLink,
+        needs_new_confirmation: bool,
+        timeout: Duration,
+    ) -> Result<Option<Confirmation>> {
+        let (_, map_version) = self.cluster.membership.borrow().version;
+        let request = HeartbeatRequest {
+            report: Some(self.build_report()),
+            map_version,
+            needs_new_confirmation,
+        };
+        let sent_at = read_boot_time();
+        let answer = tokio::time::timeout(timeout, log_node.send(request)).await;
+        let answer =
+            answer.map_err(|_| Error::unavailable(format!("no answer in {timeout:?}")))??;
+        let confirmation = answer.confirmation;
+        self.cluster.record_answer(answer, sent_at)?;
+        Ok(confirmation)
+    }
+}

@@ -1,0 +1,213 @@
+//! Hosts the shards that the map assigns to this node, and keeps the coordinator's routes current.
+
+use std::path::PathBuf;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+use std::{fs, io};
+
+use arc_swap::ArcSwap;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tidegate_core::{Error, Result, Watermark};
+use tidegate_index::EngineOptions;
+use tidegate_proto::GetLayoutRequest;
+use tidegate_shard::{
+    CopyState, HostedShard, HostedShardConfig, Layout, LayoutId, ShardKey, ShardMap,
+};
+use tokio::sync::watch;
+
+use super::IndexNode;
+use super::cluster::ClusterView;
+use crate::NodeConfig;
+use crate::counters::Counter;
+use crate::sharded::create_route_builder;
+
+const LAYOUT_TIMEOUT: Duration = Duration::from_secs(10);
+const LAYOUT_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+
+pub(super) struct HostedCopy {
+    pub key: ShardKey,
+    pub shard: HostedShard,
+    pub search_count: Counter,
+}
+
+/// A hosted copy, and what the map says about it.
+pub(super) struct Assignment {
+    pub copy: Arc<HostedCopy>,
+    /// Whether it belongs to the active layout.
+    pub is_active: bool,
+    state: CopyState,
+}
+
+pub(super) struct Hosting {
+    pub assignments: ArcSwap<Vec<Assignment>>,
+    directory: PathBuf,
+    engine_options: EngineOptions,
+    cluster: Arc<ClusterView>,
+    indexing_delay: Mutex<Duration>,
+}
+
+fn format_directory_name(key: ShardKey) -> String {
+    format!("{}-{}", key.layout, key.shard)
+}
+
+impl Hosting {
+    pub fn new(config: &NodeConfig, cluster: Arc<ClusterView>) -> io::Result<Self> {
+        let directory = config.data_directory.join("shards");
+        fs::create_dir_all(&directory)?;
+        Ok(Self {
+            assignments: ArcSwap::default(),
+            directory,
+            engine_options: EngineOptions {
+                thread_count: config.thread_count,
+                ..EngineOptions::default()
+            },
+            cluster,
+            indexing_delay: Mutex::default(),
+        })
+    }
+
+    pub fn find_copy(&self, key: ShardKey) -> Option<Arc<HostedCopy>> {
+        let assignments = self.assignments.load();
+        let assignment = assignments.iter().find(|entry| entry.copy.key == key)?;
+        Some(Arc::clone(&assignment.copy))
+    }
+
+    /// Returns the lowest watermark of the copies that coordinators prefer, if there are any.
+    pub fn get_serving_watermark(&self) -> Option<Watermark> {
+        let assignments = self.assignments.load();
+        (assignments.iter())
+            .filter(|entry| entry.is_active && entry.state == CopyState::Serving)
+            .map(|entry| entry.copy.shard.get_watermark())
+            .min()
+    }
+
+    pub fn get_newest_watermark(&self) -> Watermark {
+        let assignments = self.assignments.load();
+        let watermarks = assignments
+            .iter()
+            .map(|entry| entry.copy.shard.get_watermark());
+        watermarks.max().unwrap_or_default()
+    }
+
+    pub fn subscribe_watermarks(&self) -> watch::Receiver<()> {
+        self.engine_options.watermark_sender.subscribe()
+    }
+
+    pub fn set_indexing_delay(&self, delay: Duration) {
+        let mut indexing_delay = self.indexing_delay.lock();
+        *indexing_delay = delay;
+        for entry in self.assignments.load().iter() {
+            entry.copy.shard.set_indexing_delay(delay);
+        }
+    }
+
+    pub async fn shutdown(&self) {
+        let assignments = self.assignments.load_full();
+        join_all(assignments.iter().map(|entry| entry.copy.shard.shutdown())).await;
+    }
+
+    /// Starts the copies that `map` assigns to this node, and deletes all others.
+    async fn apply_map(&self, map: &ShardMap) {
+        let own_node = map.find_node(&self.cluster.links.location.node_id);
+        let active_layout = map.active.as_ref().map(|layout| layout.id);
+        let previous = {
+            let indexing_delay = self.indexing_delay.lock();
+            let copies = own_node.into_iter().flat_map(|node| &node.copies);
+            let assignments = copies.map(|copy| Assignment {
+                copy: (self.find_copy(copy.key))
+                    .unwrap_or_else(|| self.start_copy(copy.key, *indexing_delay)),
+                is_active: Some(copy.key.layout) == active_layout,
+                state: copy.state,
+            });
+            self.assignments.swap(Arc::new(assignments.collect()))
+        };
+        for Assignment { copy, .. } in previous.iter() {
+            if self.find_copy(copy.key).is_none() {
+                tracing::info!(copy.key.layout, copy.key.shard, "removing a shard");
+                copy.shard.remove().await;
+            }
+        }
+        // A map without this node may only be older than its directories.
+        if own_node.is_some()
+            && let Err(error) = self.remove_unassigned_directories().await
+        {
+            tracing::warn!(%error, directory = ?self.directory, "cannot delete an old shard");
+        }
+    }
+
+    fn start_copy(&self, key: ShardKey, indexing_delay: Duration) -> Arc<HostedCopy> {
+        tracing::info!(key.layout, key.shard, "hosting a shard");
+        let config = HostedShardConfig {
+            key,
+            directory: self.directory.join(format_directory_name(key)),
+            engine_options: self.engine_options.clone(),
+        };
+        let shard = HostedShard::start(config, self.cluster.clone());
+        shard.set_indexing_delay(indexing_delay);
+        Arc::new(HostedCopy {
+            key,
+            shard,
+            search_count: Counter::default(),
+        })
+    }
+
+    /// Deletes the copies that were reassigned while the node was stopped.
+    async fn remove_unassigned_directories(&self) -> io::Result<()> {
+        let assignments = self.assignments.load_full();
+        let names = assignments
+            .iter()
+            .map(|entry| format_directory_name(entry.copy.key));
+        let names: Vec<_> = names.collect();
+        let mut entries = tokio::fs::read_dir(&self.directory).await?;
+        while let Some(entry) = entries.next_entry().await? {
+            if !names.iter().any(|name| entry.file_name() == **name) {
+                tokio::fs::remove_dir_all(entry.path()).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Applies each map to `node`, until that is dropped.
+pub(super) async fn follow_map(node: Weak<IndexNode>, cluster: Arc<ClusterView>) {
+    let mut memberships = cluster.membership.subscribe();
+    let mut route_builder = create_route_builder(Weak::clone(&node), Arc::clone(&cluster.links));
+    let mut layout: Option<Arc<Layout>> = None;
+    while let Some(node) = node.upgrade() {
+        let membership = memberships.borrow_and_update().clone();
+        node.hosting.apply_map(&membership.map).await;
+        let active_id = membership.map.active.as_ref().map(|active| active.id);
+        layout.take_if(|layout| Some(layout.get_id()) != active_id);
+        if let (Some(id), None) = (active_id, &layout) {
+            match fetch_layout(&cluster, id).await {
+                Ok(fetched) => layout = Some(Arc::new(fetched)),
+                // The previous routes stay in use: their layout is retired only later.
+                Err(error) => {
+                    tracing::debug!(%error, layout = id, "cannot fetch the layout");
+                    drop(node);
+                    tokio::time::sleep(LAYOUT_RETRY_INTERVAL).await;
+                    continue;
+                }
+            }
+        }
+        let routes = layout.clone().and_then(|layout| {
+            route_builder.build_routes(&membership.map, layout, &membership.log_nodes)
+        });
+        let has_routes = routes.is_some();
+        node.reader.coordinator.set_routes(routes);
+        cluster.has_routes.store(has_routes, Ordering::Relaxed);
+        drop(node);
+        if memberships.changed().await.is_err() {
+            return;
+        }
+    }
+}
+
+async fn fetch_layout(cluster: &ClusterView, layout: LayoutId) -> Result<Layout> {
+    let answer = (cluster.get_current_log_node()).send(GetLayoutRequest { layout });
+    let answer = tokio::time::timeout(LAYOUT_TIMEOUT, answer).await;
+    let answer = answer.map_err(|_| Error::unavailable(format!("no answer in {LAYOUT_TIMEOUT:?}")));
+    Layout::decode(&answer??.layout)
+}

@@ -1,0 +1,197 @@
+//! A node that hosts shards and coordinates searches. A log node answers its other requests.
+//!
+//! It keeps nothing that cannot be rebuilt: its heartbeats bring the cluster's identity, proof of
+//! freshness and the shard map, and the change streams bring the rows.
+
+mod cluster;
+mod heartbeat;
+mod hosting;
+mod memory;
+mod status;
+
+use std::io;
+use std::sync::Arc;
+
+use tidegate_core::{Error, ErrorCode, Result, Watermark};
+use tidegate_proto::{
+    BatchSearchRequest, OnLag, PartialQuery, PartialResult, ReadOperation, SearchRequest,
+    ShardSearchRequest, WriteOperation, request, response,
+};
+use tidegate_shard::ShardKey;
+use tidegate_shard::coordinator::Part;
+use tokio_util::sync::CancellationToken;
+
+use self::cluster::{ClusterView, SearchSource};
+use self::hosting::Hosting;
+use crate::forwarding::{Forwarder, hide_credential_error};
+use crate::gate::Demand;
+use crate::node::{refuse_role, wrap_result};
+use crate::reader::Reader;
+use crate::sharded::{LinkSettings, PartServer, build_refusal, get_part_identity, get_part_target};
+use crate::{NodeConfig, NodeFaults};
+
+/// An index node. Its methods may be called from any tokio runtime.
+pub struct IndexNode {
+    pub(crate) reader: Reader<SearchSource>,
+    config: NodeConfig,
+    cluster: Arc<ClusterView>,
+    hosting: Arc<Hosting>,
+    /// Ends the background tasks.
+    stop: CancellationToken,
+}
+
+impl IndexNode {
+    pub(crate) fn start(config: NodeConfig) -> io::Result<Arc<Self>> {
+        if config.seed_urls.is_empty() {
+            let message = "an index node needs the URL of at least one log node as a seed";
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+        }
+        let links = Arc::new(LinkSettings::new(&config));
+        let cluster = Arc::new(ClusterView::new(&config.seed_urls, Arc::clone(&links)));
+        let hosting = Arc::new(Hosting::new(&config, Arc::clone(&cluster))?);
+        let source = SearchSource {
+            cluster: Arc::clone(&cluster),
+            hosting: Arc::clone(&hosting),
+        };
+        let list_urls = {
+            let cluster = Arc::clone(&cluster);
+            move || cluster.list_log_node_urls()
+        };
+        let forwarder = Forwarder::new(&config, config.build_shard_connection_options(), list_urls);
+        let node = Arc::new(Self {
+            reader: Reader::start(&config, source, forwarder, links)?,
+            config,
+            cluster,
+            hosting,
+            stop: CancellationToken::new(),
+        });
+        let tasks = futures::future::join3(
+            heartbeat::send_heartbeats(Arc::downgrade(&node)),
+            heartbeat::confirm_reads(Arc::downgrade(&node), Arc::clone(&node.cluster)),
+            hosting::follow_map(Arc::downgrade(&node), Arc::clone(&node.cluster)),
+        );
+        tokio::spawn(node.stop.clone().run_until_cancelled_owned(tasks));
+        Ok(node)
+    }
+
+    /// Returns the URL of a log node that has answered recently, and how to connect to it.
+    pub fn find_log_node(&self) -> (String, &tidegate_client::ConnectionOptions) {
+        let url = self.cluster.get_current_log_node().url.clone();
+        (url, &self.config.forwarding)
+    }
+
+    pub(crate) async fn execute(&self, request: request::Body) -> response::Body {
+        use request::Body;
+        match request {
+            Body::Search(request) => {
+                wrap_result::<SearchRequest>(self.reader.coordinate(request).await)
+            }
+            Body::BatchSearch(request) if !request.searches.is_empty() => {
+                wrap_result::<BatchSearchRequest>(self.reader.coordinate(request).await)
+            }
+            Body::ShardSearch(request) => {
+                let part = Part::Shard(ShardKey {
+                    layout: request.layout,
+                    shard: request.shard,
+                });
+                let result = self.answer_part(part, request.query.unwrap_or_default());
+                wrap_result::<ShardSearchRequest>(result.await)
+            }
+            Body::Status(_) => response::Body::Status(self.get_status()),
+            // Boxed, so that the future of a search stays small.
+            request => Box::pin(self.pass_request(request)).await,
+        }
+    }
+
+    async fn pass_request(&self, request: request::Body) -> response::Body {
+        use request::Body;
+        match request {
+            Body::BatchSearch(request) => self.pass_read(request).await,
+            Body::Count(request) => self.pass_read(request).await,
+            Body::Scan(request) => self.pass_read(request).await,
+            Body::Get(request) => self.pass_read(request).await,
+            Body::GetCollection(request) => self.pass_read(request).await,
+            Body::ListCollections(request) => self.pass_read(request).await,
+            Body::Write(request) => self.pass_write(request).await,
+            Body::CreateCollection(request) => self.pass_write(request).await,
+            Body::DeleteCollection(request) => self.pass_write(request).await,
+            Body::RebuildIndex(request) => self.pass_write(request).await,
+            _ => response::Body::Error(refuse_role(&self.reader.node_id, "a log node").into()),
+        }
+    }
+
+    /// Asking a log node for rows is like asking a shard, so it does not count as forwarding.
+    async fn pass_read<R: ReadOperation>(&self, mut request: R) -> response::Body {
+        let read = async {
+            let demand = Demand::parse(request.get_options_mut())?;
+            let may_retry = demand.on_lag != OnLag::Fail;
+            let mut response = if may_retry {
+                self.reader.forwarder.pass_read(request).await?
+            } else {
+                let response = self.cluster.get_current_log_node().send(request);
+                let response = tokio::time::timeout_at(demand.get_deadline(), response).await;
+                response
+                    .map_err(|_| Error::unavailable("the log node did not answer"))?
+                    .map_err(hide_credential_error)?
+            };
+            (R::get_receipt_mut(&mut response).served_by).clone_from(&self.reader.node_id);
+            Ok(response)
+        };
+        wrap_result::<R>(read.await.map_err(|error: Error| {
+            match error.code {
+                ErrorCode::Unavailable | ErrorCode::OutcomeUnknown => {
+                    build_refusal(error.message, self.get_serving_watermark())
+                        .with_retry_after_ms(heartbeat::INTERVAL.as_millis() as u32)
+                }
+                _ => error,
+            }
+        }))
+    }
+
+    async fn pass_write<W: WriteOperation>(&self, request: W) -> response::Body {
+        wrap_result::<W>(self.reader.forwarder.pass_write(request).await)
+    }
+
+    pub(crate) fn set_faults(&self, faults: NodeFaults) {
+        let stream_delay = faults.log.peer_delay + faults.log.log_delivery_delay;
+        (self.hosting).set_indexing_delay(faults.indexing_delay + stream_delay);
+    }
+
+    pub(crate) async fn shutdown(&self) {
+        self.stop.cancel();
+        self.hosting.shutdown().await;
+    }
+}
+
+impl Drop for IndexNode {
+    fn drop(&mut self) {
+        self.stop.cancel();
+    }
+}
+
+impl PartServer for IndexNode {
+    async fn answer_part(&self, part: Part, query: PartialQuery) -> Result<PartialResult> {
+        let Part::Shard(key) = part else {
+            return Err(refuse_role(&self.reader.node_id, "a log node"));
+        };
+        let copy = self
+            .hosting
+            .find_copy(key)
+            .ok_or_else(|| build_refusal("it does not host the shard", Watermark::default()))?;
+        let (shard, target) = (&copy.shard, get_part_target(part, &query));
+        let view = self.reader.open_part_view(
+            &query,
+            |timestamp| shard.open_view_at(target, get_part_identity(&query), timestamp),
+            || shard.get_watermark(),
+            || shard.subscribe_watermarks(),
+        );
+        let view = view.await?;
+        copy.search_count.increment();
+        self.reader.execute_part(part, query, view).await
+    }
+
+    fn get_serving_watermark(&self) -> Watermark {
+        (self.hosting.get_serving_watermark())
+            .unwrap_or(Watermark(self.cluster.get_newest_commit()))
+    }
+}

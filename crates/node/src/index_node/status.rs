@@ -1,0 +1,135 @@
+//! What an index node reports about itself. None of it needs a peer.
+
+use std::time::Duration;
+
+use tidegate_core::limits::DEFAULT_MAX_STALENESS_MS;
+use tidegate_log::format_node_id;
+use tidegate_proto::{
+    CopyReport, IndexNodeReport, IndexNodeStatus, LogNode, MemberStatus, NodeRole, NodeState,
+    ShardStatus, StatusResponse,
+};
+
+use super::{IndexNode, memory};
+use crate::sharded::PartServer;
+use crate::status::{build_index_status, describe_indexing, format_cluster_id};
+
+impl IndexNode {
+    /// Returns whether the node coordinates searches, and its copies in the active layout are
+    /// caught up and within the default staleness bound.
+    pub(crate) fn is_ready(&self) -> bool {
+        let max_staleness = Duration::from_millis(DEFAULT_MAX_STALENESS_MS.into());
+        let Some(floor) = self.cluster.freshness.get_floor(max_staleness) else {
+            return false;
+        };
+        let assignments = self.hosting.assignments.load();
+        let mut shards =
+            (assignments.iter().filter(|entry| entry.is_active)).map(|entry| &entry.copy.shard);
+        self.reader.coordinator.has_routes()
+            && shards.all(|shard| shard.is_ready() && shard.get_watermark().covers(floor))
+    }
+
+    pub(crate) fn get_state(&self) -> NodeState {
+        let leader_id = Option::clone(&self.cluster.leader_id.load());
+        (self.reader).build_state(leader_id, self.is_ready(), self.get_serving_watermark())
+    }
+
+    pub(crate) fn get_lag_ms(&self) -> u32 {
+        let newest = self.cluster.get_newest_commit();
+        let lag = newest.saturating_duration_since(self.get_serving_watermark().0);
+        lag.as_millis().try_into().unwrap_or(u32::MAX)
+    }
+
+    pub(super) fn build_report(&self) -> IndexNodeReport {
+        let assignments = self.hosting.assignments.load();
+        let copies = assignments.iter().map(|entry| {
+            let status = entry.copy.shard.get_status();
+            CopyReport {
+                layout: entry.copy.key.layout,
+                shard: entry.copy.key.shard,
+                is_ready: status.is_ready,
+                watermark: status.watermark.to_u64(),
+                row_count: status.row_count,
+                search_count: entry.copy.search_count.get(),
+            }
+        });
+        let member = &self.config.member;
+        IndexNodeReport {
+            node_id: self.reader.node_id.clone(),
+            url: member.url.clone(),
+            zone: member.zone.clone(),
+            replica: Some(member.replica).filter(|_| self.config.has_fixed_replica()),
+            is_ready: self.is_ready(),
+            copies: copies.collect(),
+            reads_per_second: self.reader.get_reads_per_second(),
+            memory_limit_bytes: *memory::LIMIT_BYTES,
+            memory_used_bytes: memory::measure_used_bytes(),
+        }
+    }
+
+    /// Of the other nodes, it knows only what the map says.
+    pub(crate) fn get_status(&self) -> StatusResponse {
+        let state = self.get_state();
+        let membership = self.cluster.membership.borrow().clone();
+        let assignments = self.hosting.assignments.load();
+        let engines: Vec<_> = (assignments.iter())
+            .filter_map(|entry| Some((entry.copy.key, entry.copy.shard.get_engine_status()?)))
+            .collect();
+        let indexes = engines.iter().flat_map(|(key, engine)| {
+            engine.indexes.iter().cloned().map(move |mut index| {
+                index.name = format!("{}/{}-{}", index.name, key.layout, key.shard);
+                build_index_status(index)
+            })
+        });
+        let describe_member = |node: &LogNode| MemberStatus {
+            node_id: format_node_id(node.replica),
+            url: node.url.clone(),
+            zone: node.zone.clone(),
+            ..MemberStatus::default()
+        };
+        let index_nodes = membership.map.nodes.iter().map(|node| {
+            let is_own = node.id == state.node_id;
+            IndexNodeStatus {
+                node_id: node.id.clone(),
+                url: node.url.clone(),
+                zone: node.zone.clone(),
+                replica: node.replica,
+                is_ready: if is_own {
+                    state.is_ready
+                } else {
+                    !node.is_down
+                },
+                watermark: if is_own { state.watermark } else { 0 },
+            }
+        });
+        let shards = self
+            .build_report()
+            .copies
+            .into_iter()
+            .map(|copy| ShardStatus {
+                layout: copy.layout,
+                shard: copy.shard,
+                is_ready: copy.is_ready,
+                watermark: copy.watermark,
+                row_count: copy.row_count,
+            });
+        StatusResponse {
+            role: NodeRole::Index.into(),
+            is_voter: false,
+            is_ready: state.is_ready,
+            applied_timestamp: self.hosting.get_newest_watermark().to_u64(),
+            watermark: state.watermark,
+            indexes: indexes.collect(),
+            zone: self.config.member.zone.clone(),
+            members: membership.log_nodes.iter().map(describe_member).collect(),
+            cluster_id: self.cluster.identity.get().map(format_cluster_id),
+            recovery_cause: None,
+            catch_up: (engines.iter())
+                .find_map(|(_, engine)| engine.catch_up.map(describe_indexing)),
+            index_inserted_rows: engines.iter().map(|(_, engine)| engine.inserted_rows).sum(),
+            index_nodes: index_nodes.collect(),
+            shards: shards.collect(),
+            node_id: state.node_id,
+            leader_id: state.leader_id,
+        }
+    }
+}

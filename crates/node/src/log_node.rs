@@ -1,0 +1,140 @@
+//! Assembly and lifecycle of a log node, and the dispatch of its requests.
+
+use std::io;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tidegate_proto::{
+    GetLayoutRequest, HeartbeatRequest, PullChangesRequest, ScoreRowsRequest, request, response,
+};
+use tidegate_shard::coordinator::Part;
+use tokio::sync::Semaphore;
+
+use crate::counters::Limiter;
+use crate::dump::MAX_CONCURRENT_DUMPS;
+use crate::forwarding::Forwarder;
+use crate::node::{refuse_role, wrap_result};
+use crate::reader::Reader;
+use crate::reads::{LocalRead, SearchRead};
+use crate::replay::ReplayProgress;
+use crate::replica::Replica;
+use crate::sharded::{LinkSettings, PartServer};
+use crate::sharding::{self, Sharding};
+use crate::writes::{LogWrite, MAX_THROTTLED_WRITES};
+use crate::{NodeConfig, NodeFaults, monitor};
+
+/// A node that holds the log and the rows. Its methods may be called from any tokio runtime.
+pub struct LogNode {
+    pub(crate) member: tidegate_log::Member,
+    pub(crate) replica: Replica,
+    pub(crate) reader: Reader<Replica>,
+    pub(crate) sharding: Sharding,
+    pub(crate) throttled_writes: Limiter,
+    pub(crate) dump_permits: Arc<Semaphore>,
+    pub(crate) replay: Mutex<Option<ReplayProgress>>,
+}
+
+impl LogNode {
+    pub(crate) async fn start(config: NodeConfig) -> io::Result<Arc<Self>> {
+        let node = tokio::task::spawn_blocking(move || {
+            let replica = Replica::start(&config)?;
+            let log = replica.log.clone();
+            let list_member_urls = move || {
+                let members = log.get_status().members;
+                members.into_iter().map(|member| member.url).collect()
+            };
+            let forwarder = Forwarder::new(&config, config.forwarding.clone(), list_member_urls);
+            let links = Arc::new(LinkSettings::new(&config));
+            io::Result::Ok(Arc::new(Self {
+                reader: Reader::start(&config, replica.clone(), forwarder, Arc::clone(&links))?,
+                sharding: Sharding::start(&replica, links),
+                throttled_writes: Limiter::new(MAX_THROTTLED_WRITES),
+                dump_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_DUMPS)),
+                replay: Mutex::default(),
+                member: config.member,
+                replica,
+            }))
+        })
+        .await??;
+        tokio::spawn(monitor::run(Arc::downgrade(&node)));
+        tokio::spawn(sharding::follow_map(Arc::downgrade(&node)));
+        Ok(node)
+    }
+
+    pub(crate) async fn execute(&self, request: request::Body) -> response::Body {
+        use request::Body;
+        match request {
+            Body::Search(request) => self.execute_search(request).await,
+            Body::BatchSearch(request) if request.searches.is_empty() => {
+                self.execute_read(request).await
+            }
+            Body::BatchSearch(request) => self.execute_search(request).await,
+            Body::Count(request) => self.execute_read(request).await,
+            Body::Scan(request) => self.execute_read(request).await,
+            Body::Get(request) => self.execute_read(request).await,
+            Body::GetCollection(request) => self.execute_read(request).await,
+            Body::ListCollections(request) => self.execute_read(request).await,
+            Body::Write(request) => self.execute_write(request).await,
+            Body::CreateCollection(request) => self.execute_write(request).await,
+            Body::DeleteCollection(request) => self.execute_write(request).await,
+            Body::RebuildIndex(request) => self.execute_write(request).await,
+            Body::Status(_) => response::Body::Status(self.get_status()),
+            Body::ScoreRows(request) => {
+                let result = self.answer_part(Part::OwnRows, request.query.unwrap_or_default());
+                wrap_result::<ScoreRowsRequest>(result.await)
+            }
+            // Boxed, so that the future of a search stays small.
+            request => Box::pin(self.execute_control(request)).await,
+        }
+    }
+
+    async fn execute_control(&self, request: request::Body) -> response::Body {
+        use request::Body;
+        let topology = &self.sharding.topology;
+        match request {
+            Body::PullChanges(request) => {
+                wrap_result::<PullChangesRequest>(self.sharding.pull_changes(request).await)
+            }
+            Body::Heartbeat(request) => {
+                wrap_result::<HeartbeatRequest>(topology.answer_heartbeat(request).await)
+            }
+            Body::GetLayout(request) => {
+                wrap_result::<GetLayoutRequest>(topology.get_layout(&request))
+            }
+            Body::ExchangeReports(request) => {
+                response::Body::ExchangeReports(topology.exchange_reports(request))
+            }
+            _ => response::Body::Error(refuse_role(&self.reader.node_id, "an index node").into()),
+        }
+    }
+
+    pub(crate) fn set_faults(&self, faults: NodeFaults) {
+        (self.replica.engine).set_indexing_delay(faults.indexing_delay);
+        self.replica.log.set_faults(faults.log);
+    }
+
+    /// Hands over leadership and stops the log and the indexes.
+    pub(crate) async fn shutdown(&self) {
+        self.replica.log.shutdown().await;
+        let engine = Arc::clone(&self.replica.engine);
+        if let Err(error) = tokio::task::spawn_blocking(move || engine.shutdown()).await {
+            tracing::error!(%error, "the indexes did not shut down");
+        }
+    }
+
+    async fn execute_search<R: SearchRead>(&self, request: R) -> response::Body {
+        if self.reader.coordinator.has_routes() {
+            // Boxed, so that the future of a local search stays small.
+            return wrap_result::<R>(Box::pin(self.reader.coordinate(request)).await);
+        }
+        self.execute_read(request).await
+    }
+
+    async fn execute_read<R: LocalRead>(&self, request: R) -> response::Body {
+        wrap_result::<R>(self.read(request).await)
+    }
+
+    async fn execute_write<W: LogWrite>(&self, request: W) -> response::Body {
+        wrap_result::<W>(self.commit(request).await)
+    }
+}

@@ -1,0 +1,154 @@
+//! The ways to the nodes of a sharded cluster, this one included.
+
+use std::sync::{Arc, OnceLock, Weak};
+
+use arc_swap::ArcSwap;
+use futures::FutureExt;
+use futures::future::{BoxFuture, ready};
+use tidegate_client::{Connection, ConnectionOptions};
+use tidegate_core::{Error, Result, Timestamp, Watermark};
+use tidegate_proto::{
+    Operation, PartialQuery, PartialResult, ScoreRowsRequest, ShardSearchRequest,
+};
+use tidegate_shard::coordinator::{Link, Location, Part, RouteBuilder};
+use tokio::time::Instant;
+
+use crate::NodeConfig;
+
+/// What the links of one node share.
+pub(crate) struct LinkSettings {
+    pub(crate) location: Location,
+    options: ConnectionOptions,
+    blocked_node_ids: ArcSwap<Vec<String>>,
+}
+
+impl LinkSettings {
+    pub(crate) fn new(config: &NodeConfig) -> Self {
+        Self {
+            location: Location {
+                node_id: config.format_node_id(),
+                replica: config.member.replica,
+                zone: config.member.zone.clone(),
+            },
+            options: config.build_shard_connection_options(),
+            blocked_node_ids: ArcSwap::default(),
+        }
+    }
+
+    pub(crate) fn set_blocked_nodes(&self, node_ids: Vec<String>) {
+        self.blocked_node_ids.store(Arc::new(node_ids));
+    }
+}
+
+/// A connection to another node. The first request creates it, so its task runs on the thread
+/// that uses it.
+pub(crate) struct RemoteLink {
+    pub(crate) node_id: String,
+    pub(crate) url: String,
+    settings: Arc<LinkSettings>,
+    connection: OnceLock<Result<Connection>>,
+}
+
+impl RemoteLink {
+    pub(crate) fn new(node_id: &str, url: &str, settings: &Arc<LinkSettings>) -> Self {
+        Self {
+            node_id: node_id.to_owned(),
+            url: url.to_owned(),
+            settings: Arc::clone(settings),
+            connection: OnceLock::new(),
+        }
+    }
+
+    /// Makes one attempt. The future has no timeout.
+    pub(crate) fn send<O: Operation>(&self, request: O) -> BoxFuture<'static, Result<O::Response>> {
+        match self.get_connection() {
+            Ok(connection) => connection.call(request).boxed(),
+            Err(error) => ready(Err(error)).boxed(),
+        }
+    }
+
+    pub(crate) fn is_blocked(&self) -> bool {
+        (self.settings.blocked_node_ids.load()).contains(&self.node_id)
+    }
+
+    fn get_connection(&self) -> Result<&Connection> {
+        if self.is_blocked() {
+            let message = format!("node {} is blocked by an injected fault", self.node_id);
+            return Err(Error::unavailable(message));
+        }
+        let connect = || Connection::new(&self.url, &self.settings.options);
+        let connection = self.connection.get_or_init(connect).as_ref();
+        connection.map_err(|error| Error::unavailable(&error.message))
+    }
+}
+
+impl Link for RemoteLink {
+    fn call(&self, part: Part, query: PartialQuery) -> BoxFuture<'static, Result<PartialResult>> {
+        let query = Some(query);
+        match part {
+            Part::Shard(key) => self.send(ShardSearchRequest {
+                layout: key.layout,
+                shard: key.shard,
+                query,
+            }),
+            Part::OwnRows => self.send(ScoreRowsRequest { query }),
+        }
+    }
+
+    fn send_ping(&self) {
+        if let Ok(connection) = self.get_connection() {
+            connection.send_ping();
+        }
+    }
+
+    fn get_report(&self) -> Option<(Watermark, Instant)> {
+        let (state, received_at) = self.get_connection().ok()?.get_health().report?;
+        Some((Watermark(Timestamp(state.watermark)), received_at.into()))
+    }
+}
+
+/// A node as the server of parts of searches.
+pub(crate) trait PartServer: Send + Sync + 'static {
+    /// Answers `part` of `query`, or refuses a part that the node does not have.
+    fn answer_part(
+        &self,
+        part: Part,
+        query: PartialQuery,
+    ) -> impl Future<Output = Result<PartialResult>> + Send;
+
+    /// Returns the watermark that the node reports to other coordinators.
+    fn get_serving_watermark(&self) -> Watermark;
+}
+
+/// Calls the node without encoding.
+struct LocalLink<N>(Weak<N>);
+
+impl<N: PartServer> Link for LocalLink<N> {
+    fn call(&self, part: Part, query: PartialQuery) -> BoxFuture<'static, Result<PartialResult>> {
+        let node = self.0.upgrade();
+        Box::pin(async move {
+            let node = node.ok_or_else(|| Error::unavailable("the node has stopped"))?;
+            node.answer_part(part, query).await
+        })
+    }
+
+    fn send_ping(&self) {}
+
+    fn get_report(&self) -> Option<(Watermark, Instant)> {
+        Some((self.0.upgrade()?.get_serving_watermark(), Instant::now()))
+    }
+}
+
+/// Returns the builder of the routes of `node`.
+pub(crate) fn create_route_builder<N: PartServer>(
+    node: Weak<N>,
+    settings: Arc<LinkSettings>,
+) -> RouteBuilder {
+    RouteBuilder::new(settings.location.clone(), move |node_id, url| {
+        if node_id == settings.location.node_id {
+            Arc::new(LocalLink(Weak::clone(&node)))
+        } else {
+            Arc::new(RemoteLink::new(node_id, url, &settings))
+        }
+    })
+}

@@ -1,0 +1,70 @@
+//! The path of a search in a sharded cluster: the gate, the coordinator and the receipt.
+
+use tidegate_core::{ClusterIdentity, Result, Timestamp, Watermark};
+use tidegate_shard::coordinator::SearchBatch;
+
+use crate::ResponseCharge;
+use crate::gate::{Admission, Demand, GateSource};
+use crate::reader::Reader;
+use crate::reads::{SearchRead, build_no_cluster_error, collect_own_rows};
+
+/// A node whose gate admits coordinated searches. Its watermark is the newest commit it knows of.
+pub(crate) trait CoordinatorSource: GateSource {
+    /// The target of a search that reads none of this node's indexes.
+    const NO_INDEXES: Self::Target<'static>;
+
+    /// Returns the cluster and its epoch, or `None` outside a cluster.
+    fn get_cluster_identity(&self) -> Option<ClusterIdentity>;
+}
+
+impl<S: CoordinatorSource> Reader<S> {
+    /// Answers a request with at least one search from the shards, or through another node.
+    pub(crate) async fn coordinate<R: SearchRead>(&self, mut request: R) -> Result<R::Response> {
+        let demand = Demand::parse(request.get_options_mut())?;
+        let parsed = request.parse()?;
+        let forward = |timeout| self.forwarder.forward(request.clone(), timeout);
+        let admitted = match self.gate.admit(&demand, S::NO_INDEXES, forward).await? {
+            Admission::Local(_, watermark) => watermark,
+            Admission::Forwarded(response) => return Ok(response),
+        };
+        let _permit = (self.coordinated_searches.try_acquire()).ok_or_else(|| self.shed_read())?;
+
+        // Every part is answered in this epoch, so the token must be valid in it.
+        let source = self.gate.get_source();
+        let identity = source
+            .get_cluster_identity()
+            .ok_or_else(|| build_no_cluster_error(admitted))?;
+        if let Some(token) = &demand.token {
+            source.check_token(token)?;
+        }
+        let minimum = find_minimum(source, &demand, admitted);
+        let batch = SearchBatch {
+            collection: request.get_collection(),
+            searches: &request.list_searches(&parsed),
+            own_rows: &collect_own_rows(&demand),
+            identity,
+            minimum,
+            newest: source.get_watermark().0,
+            may_wait: demand.on_lag != tidegate_proto::OnLag::Fail,
+            deadline: demand.get_deadline(),
+        };
+        let answer = self.coordinator.search(&batch).await?;
+        assert!(
+            answer.watermark.covers(minimum),
+            "answer at {} was requested for {minimum}",
+            answer.watermark
+        );
+        let result = request.build_response(answer.result).and_then(|response| {
+            ResponseCharge::admit(prost::Message::encoded_len(&response)).map(|_| response)
+        });
+        self.attach_receipt::<R>(result, demand.token, identity, answer.watermark)
+    }
+}
+
+/// Returns the lowest watermark that satisfies `demand`, given that `admitted` does.
+fn find_minimum(source: &impl GateSource, demand: &Demand, admitted: Watermark) -> Timestamp {
+    let floor = source.get_freshness_floor(demand.max_staleness);
+    let floor = floor.filter(|_| !demand.is_strong).unwrap_or(admitted.0);
+    let token = demand.token.as_ref().map(|token| token.get_timestamp());
+    floor.min(admitted.0).max(token.unwrap_or_default())
+}

@@ -1,0 +1,185 @@
+//! What a log node does once its cluster has a shard map: it feeds the index nodes, answers their
+//! heartbeats, scores own rows, and coordinates the searches that it receives.
+
+use std::collections::HashMap;
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidegate_core::{ClusterIdentity, Error, Result, Timestamp, Watermark};
+use tidegate_log::{ReplicatedLog, format_node_id};
+use tidegate_proto::{
+    IndexNodeStatus, PartialQuery, PartialResult, PullChangesRequest, PullChangesResponse,
+};
+use tidegate_shard::coordinator::{Part, RouteBuilder};
+use tidegate_shard::{IndexNode, LogState, MapState, Publisher, PublisherOptions, Topology};
+
+use crate::LogNode;
+use crate::node::refuse_role;
+use crate::replica::Replica;
+use crate::sharded::{
+    LinkSettings, PartServer, RemoteLink, build_refusal, create_route_builder, get_part_identity,
+    get_part_target,
+};
+
+/// Changes of the log's membership reach the routes within this time.
+const MEMBERSHIP_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+
+/// The services of a log node for index nodes.
+pub(crate) struct Sharding {
+    pub(crate) topology: Topology,
+    /// Starts with the first layout.
+    publisher: OnceLock<Publisher>,
+}
+
+impl Sharding {
+    pub(crate) fn start(replica: &Replica, settings: Arc<LinkSettings>) -> Self {
+        let own_replica = settings.location.replica;
+        let links = Mutex::new(HashMap::new());
+        let exchange = move |node: tidegate_proto::LogNode, request| {
+            let create = || RemoteLink::new(&format_node_id(node.replica), &node.url, &settings);
+            let mut links = links.lock();
+            let link = links.entry((node.replica, node.url.clone()));
+            link.or_insert_with(create).send(request)
+        };
+        Self {
+            topology: Topology::start(
+                own_replica,
+                replica.log.clone(),
+                Arc::clone(&replica.store),
+                exchange,
+            ),
+            publisher: OnceLock::new(),
+        }
+    }
+
+    /// Returns the index nodes of the map, with their last reports.
+    pub(crate) fn list_index_nodes(&self) -> Vec<IndexNodeStatus> {
+        let overview = self.topology.get_overview();
+        let describe = |node: &IndexNode| {
+            let report = overview
+                .find_live_node(&node.id)
+                .map(|observation| &observation.report);
+            let copies = report.into_iter().flat_map(|report| &report.copies);
+            IndexNodeStatus {
+                node_id: node.id.clone(),
+                url: node.url.clone(),
+                zone: node.zone.clone(),
+                replica: node.replica,
+                is_ready: report.is_some_and(|report| report.is_ready) && !node.is_leaving,
+                watermark: (copies
+                    .filter(|copy| copy.is_ready)
+                    .map(|copy| copy.watermark)
+                    .min())
+                .unwrap_or(0),
+            }
+        };
+        overview.state.map.nodes.iter().map(describe).collect()
+    }
+
+    pub(crate) async fn pull_changes(
+        &self,
+        request: PullChangesRequest,
+    ) -> Result<PullChangesResponse> {
+        let publisher = self.publisher.get();
+        let publisher =
+            publisher.ok_or_else(|| Error::unavailable("the node has no layout yet"))?;
+        publisher.pull_changes(request).await
+    }
+}
+
+struct PublishedLog(ReplicatedLog);
+
+impl LogState for PublishedLog {
+    fn get_cluster_identity(&self) -> Option<ClusterIdentity> {
+        self.0.get_cluster_identity()
+    }
+
+    fn check_token(&self, identity: ClusterIdentity, timestamp: Timestamp) -> Result<()> {
+        self.0.check_token(identity, timestamp)
+    }
+
+    fn get_freshness_floor(&self, max_staleness: Duration) -> Option<Timestamp> {
+        self.0.get_freshness_floor(max_staleness)
+    }
+}
+
+/// Applies each shard map to `node`, until that is dropped.
+pub(crate) async fn follow_map(node: Weak<LogNode>) {
+    let Some((mut maps, settings)) = node.upgrade().map(|node| {
+        let maps = node.sharding.topology.watch_map();
+        (maps, Arc::clone(&node.reader.links))
+    }) else {
+        return;
+    };
+    let mut route_builder = create_route_builder(Weak::clone(&node), settings);
+    while let Some(node) = node.upgrade() {
+        let map = maps.borrow_and_update().clone();
+        node.apply_map(&map, &mut route_builder);
+        drop(node);
+        if let Ok(Err(_)) = tokio::time::timeout(MEMBERSHIP_CHECK_INTERVAL, maps.changed()).await {
+            return;
+        }
+    }
+}
+
+impl LogNode {
+    /// Returns the shard map's keeper, for its admin requests.
+    pub fn get_topology(&self) -> &Topology {
+        &self.sharding.topology
+    }
+
+    fn apply_map(&self, state: &MapState, route_builder: &mut RouteBuilder) {
+        let (publisher, replica) = (&self.sharding.publisher, &self.replica);
+        if publisher.get().is_none() && !state.layouts.is_empty() {
+            let (store, log) = (
+                Arc::clone(&replica.store),
+                Arc::new(PublishedLog(replica.log.clone())),
+            );
+            match Publisher::start(store, log, PublisherOptions::default()) {
+                Ok(started) => drop(publisher.set(started)),
+                Err(error) => tracing::error!(%error, "cannot start the change streams"),
+            }
+        }
+        if let Some(publisher) = publisher.get() {
+            publisher.set_layouts(state.layouts.clone());
+        }
+        let routes = state.map.active.as_ref().and_then(|active| {
+            let layout = Arc::clone(state.find_layout(active.id)?);
+            route_builder.build_routes(&state.map, layout, &self.sharding.topology.list_log_nodes())
+        });
+        let is_sharded = routes.is_some();
+        self.reader.coordinator.set_routes(routes);
+        replica.engine.set_sharded(is_sharded);
+    }
+}
+
+impl PartServer for LogNode {
+    async fn answer_part(&self, part: Part, query: PartialQuery) -> Result<PartialResult> {
+        if part != Part::OwnRows {
+            return Err(refuse_role(&self.reader.node_id, "an index node"));
+        }
+        let Replica { log, engine, .. } = &self.replica;
+        let check_history = |identity: ClusterIdentity| {
+            let checked = log.check_token(identity, Timestamp(query.watermark));
+            checked.map_err(|error| build_refusal(error.message, Watermark::default()))
+        };
+        // Before its epoch is applied the rows may be from a lost history, and so they may after
+        // a later epoch has begun.
+        check_history(get_part_identity(&query))?;
+        let open_view = |timestamp| engine.open_view_at(get_part_target(part, &query), timestamp);
+        let view = self.reader.open_part_view(
+            &query,
+            open_view,
+            || engine.get_watermark(),
+            || engine.subscribe_watermarks(),
+        );
+        let view = view.await?;
+        check_history(get_part_identity(&query))?;
+        self.reader.execute_part(part, query, view).await
+    }
+
+    fn get_serving_watermark(&self) -> Watermark {
+        self.replica.engine.get_watermark()
+    }
+}

@@ -1,0 +1,38 @@
+//! Passes the calls that are not single operations from an index node to a log node: the dump
+//! stream and the administration of the cluster.
+//!
+//! The request keeps the caller's API key, so the log node authorizes it.
+
+use axum::body::Body;
+use axum::extract::Request;
+use axum::http::Version;
+use axum::http::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, TE};
+use axum::response::Response;
+use tidegate_client::open_channel;
+use tidegate_core::{Error, Result};
+use tidegate_node::IndexNode;
+use tower::ServiceExt;
+
+/// Returns whether only a log node serves `path`.
+pub(crate) fn needs_log_node(path: &str) -> bool {
+    path.starts_with("/v1/cluster/") || path == "/tidegate.v1.Tidegate/Dump"
+}
+
+/// Returns a log node's response to `request`.
+pub(crate) async fn pass_request(node: &IndexNode, request: Request) -> Result<Response> {
+    let (url, options) = node.find_log_node();
+    let (parts, body) = request.into_parts();
+    let mut passed = Request::new(tonic::body::Body::new(body));
+    (*passed.method_mut(), *passed.uri_mut()) = (parts.method, parts.uri);
+    *passed.version_mut() = Version::HTTP_2;
+    for name in [AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, TE] {
+        if let Some(value) = parts.headers.get(&name) {
+            passed.headers_mut().insert(name, value.clone());
+        }
+    }
+    let response = open_channel(&url, options)?.oneshot(passed).await;
+    let response = response.map_err(|error| {
+        Error::outcome_unknown(format!("log node {url} did not answer: {error}"))
+    })?;
+    Ok(response.map(Body::new))
+}

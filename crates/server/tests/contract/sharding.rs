@@ -1,0 +1,279 @@
+//! A log node and index nodes in one process, compared with a node that is not sharded.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use reqwest::Method;
+use serde_json::{Value, json};
+use tidegate_node::NodeRole;
+use tidegate_proto::DumpRequest;
+
+use crate::harness::{GET, NOTES, SEARCH, TestNode, WRITE, get_ids, parse_timestamp};
+
+const SHARDS: &str = "/v1/cluster/shards";
+const ROW_COUNT: usize = 300;
+
+struct ShardedCluster {
+    log_node: TestNode,
+    index_nodes: Vec<TestNode>,
+}
+
+impl ShardedCluster {
+    /// Starts a cluster with the collection `notes`, in which each index node hosts one shard.
+    async fn start(shard_count: u32, index_node_count: u32) -> Self {
+        let log_node = TestNode::start().await;
+        let settings = json!({"shards": shard_count});
+        (log_node.send(Method::PUT, SHARDS, settings).await).expect_success();
+        let start_index_node = |number| {
+            let seed_url = log_node.url.clone();
+            TestNode::start_with(move |config| {
+                config.node.role = NodeRole::Index {
+                    number,
+                    has_fixed_replica: false,
+                };
+                config.node.seed_urls = vec![seed_url];
+                config.node.thread_count = 1;
+                config.is_fault_injection_enabled = true;
+            })
+        };
+        let index_nodes = join_all((0..index_node_count).map(start_index_node)).await;
+        let cluster = Self {
+            log_node,
+            index_nodes,
+        };
+        cluster.wait_until_settled().await;
+        cluster
+    }
+
+    async fn wait_until_settled(&self) {
+        let wait = async {
+            while self.log_node.get(SHARDS).await.body["is_settled"] != true {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        };
+        (tokio::time::timeout(Duration::from_secs(120), wait).await).unwrap();
+        join_all(self.index_nodes.iter().map(TestNode::wait_until_ready)).await;
+    }
+
+    fn list_nodes(&self) -> impl Iterator<Item = &TestNode> {
+        self.index_nodes.iter().chain([&self.log_node])
+    }
+}
+
+/// Writes seeded rows, and returns the token.
+async fn write_rows(node: &TestNode, seed: u64) -> Value {
+    let mut rng = SmallRng::seed_from_u64(seed);
+    let create_row = |index| {
+        let angle = rng.random_range(0.0..std::f32::consts::TAU);
+        json!({"id": format!("row-{index}"), "vector": [angle.cos(), angle.sin()], "attributes": {"group": index % 50}})
+    };
+    let upserts: Vec<_> = (0..ROW_COUNT).map(create_row).collect();
+    let reply = node.post(WRITE, json!({"upserts": upserts})).await;
+    reply.expect_success()["token"].take()
+}
+
+fn add_token(mut body: Value, token: &Value) -> Value {
+    body["token"] = token.clone();
+    body["timeout_ms"] = json!(30_000);
+    body
+}
+
+/// Removes the fields that differ between two clusters with the same rows.
+fn remove_timestamps(value: &mut Value) {
+    match value {
+        Value::Array(elements) => elements.iter_mut().for_each(remove_timestamps),
+        Value::Object(fields) => {
+            for name in ["commit_timestamp", "watermark", "token", "served_by"] {
+                fields.entry(name).and_modify(|field| *field = Value::Null);
+            }
+            fields.values_mut().for_each(remove_timestamps);
+        }
+        _ => {}
+    }
+}
+
+#[tokio::test]
+async fn every_node_answers_like_a_cluster_without_shards() {
+    let (cluster, reference) = tokio::join!(ShardedCluster::start(3, 3), TestNode::start());
+    let token = write_rows(&cluster.index_nodes[0], 1).await;
+    let reference_token = write_rows(&reference, 1).await;
+    let batch = "/v1/collections/notes/search/batch";
+    let absent_batch = "/v1/collections/absent/search/batch";
+    let query = json!({"vector": [1, 2], "k": 10});
+    let requests = [
+        (SEARCH, query.clone()),
+        (SEARCH, json!({"vector": [1, 2], "k": 1000, "exact": true})),
+        (
+            SEARCH,
+            json!({"vector": [1, 2], "k": 10, "filter": {"group": 7}}),
+        ),
+        (
+            SEARCH,
+            json!({"vector": [1, 2], "k": 50, "score_threshold": 0.99}),
+        ),
+        (
+            SEARCH,
+            json!({"vector": [1, 2], "k": 3, "include_attributes": false, "consistency": "strong"}),
+        ),
+        (
+            SEARCH,
+            json!({"vector": [1, 2], "k": 3, "on_lag": "wait", "max_staleness_ms": 1}),
+        ),
+        (SEARCH, json!({"id": "row-5", "k": 1000})),
+        (SEARCH, json!({"id": "absent", "k": 1})),
+        (SEARCH, json!({"vector": [1, 2, 3], "k": 1})),
+        (SEARCH, json!({"vector": [0, 0], "k": 1})),
+        ("/v1/collections/absent/search", query.clone()),
+        (batch, json!({"searches": [query, {"id": "row-9", "k": 2}]})),
+        (batch, json!({"searches": [query, {"vector": [1], "k": 2}]})),
+        (batch, json!({"searches": []})),
+        (absent_batch, json!({"searches": [query]})),
+        (GET, json!({"ids": ["row-1", "absent"]})),
+        (
+            "/v1/collections/notes/count",
+            json!({"filter": {"group": 7}}),
+        ),
+    ];
+    for (path, body) in requests {
+        let mut expected = (reference.post(path, add_token(body.clone(), &reference_token))).await;
+        remove_timestamps(&mut expected.body);
+        for node in cluster.list_nodes() {
+            let mut actual = node.post(path, add_token(body.clone(), &token)).await;
+            if actual.status == 200 {
+                assert_eq!(
+                    actual.body["served_by"],
+                    node.server.get_node().get_state().node_id
+                );
+            }
+            remove_timestamps(&mut actual.body);
+            assert_eq!(
+                (actual.status, &actual.body),
+                (expected.status, &expected.body),
+                "{path} {body}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_lagging_or_stopped_copy_is_replaced_and_a_missing_shard_is_an_error() {
+    let mut cluster = ShardedCluster::start(2, 4).await;
+    let get_shard = |node: &TestNode| node.server.get_node().get_status().shards[0].shard;
+    cluster.index_nodes.sort_by_key(get_shard);
+    let faults = json!({"index_delay_ms": 600_000});
+    (cluster.index_nodes[3]
+        .send(Method::PUT, "/v1/faults", faults)
+        .await)
+        .expect_success();
+    let token = write_rows(&cluster.log_node, 2).await;
+    let query = add_token(json!({"vector": [1, 0], "k": 1000}), &token);
+    cluster.index_nodes.remove(0).server.shutdown().await;
+    for node in cluster.list_nodes() {
+        let response = node.post(SEARCH, &query).await.expect_success();
+        assert_eq!(get_ids(&response["hits"]).len(), ROW_COUNT);
+    }
+
+    let query = json!({"vector": [1, 0], "k": 1, "token": token, "timeout_ms": 100});
+    let faults =
+        json!({"blocked_outbound": [cluster.index_nodes[1].server.get_node().get_state().node_id]});
+    let node = &cluster.index_nodes[2];
+    (node
+        .send(
+            Method::PUT,
+            "/v1/faults",
+            json!({"index_delay_ms": 600_000, "blocked_outbound": faults["blocked_outbound"]}),
+        )
+        .await)
+        .expect_success();
+    let error = (node.post(SEARCH, query).await).expect_error(503, "NOT_READY", &[]);
+    assert!(error["watermark"].is_string() && error["retry_after_ms"].is_number());
+}
+
+#[tokio::test]
+async fn searches_are_snapshots_while_rows_and_the_layout_change() {
+    let cluster = ShardedCluster::start(2, 3).await;
+    let token = write_rows(&cluster.log_node, 0).await;
+    let change_layout = async {
+        // An index node passes the request on.
+        let node = &cluster.index_nodes[1];
+        (node.send(Method::PUT, SHARDS, json!({"shards": 3})).await).expect_success();
+        cluster.wait_until_settled().await;
+        let shards = node.get(SHARDS).await.expect_success();
+        assert_eq!(shards["active"]["shard_count"], 3);
+    };
+    let write = async {
+        for seed in 1.. {
+            write_rows(&cluster.log_node, seed).await;
+        }
+    };
+    let search = async {
+        let mut query = add_token(json!({"vector": [1, 0], "k": 1000}), &token);
+        let mut previous_watermark = 0;
+        for node in cluster.index_nodes.iter().cycle() {
+            let response = node.post(SEARCH, &query).await.expect_success();
+            let mut ids = get_ids(&response["hits"]);
+            ids.sort_unstable();
+            ids.dedup();
+            assert_eq!(ids.len(), ROW_COUNT);
+            // Each write replaces every row.
+            let hits = response["hits"].as_array().unwrap();
+            let commit_timestamp = &hits[0]["commit_timestamp"];
+            assert!(
+                hits.iter()
+                    .all(|hit| hit["commit_timestamp"] == *commit_timestamp)
+            );
+            let watermark = parse_timestamp(&response["watermark"]);
+            assert!(watermark >= previous_watermark.max(parse_timestamp(commit_timestamp)));
+            (previous_watermark, query["token"]) = (watermark, response["token"].clone());
+        }
+    };
+    tokio::select! {
+        () = change_layout => {}
+        _ = futures::future::join(write, search) => unreachable!("they never end"),
+    }
+}
+
+#[tokio::test]
+async fn an_index_node_reports_its_shards_and_passes_on_dumps_and_collections() {
+    let cluster = ShardedCluster::start(2, 2).await;
+    let node = &cluster.index_nodes[0];
+    let token = write_rows(node, 3).await;
+    let status = node.get("/v1/status").await.expect_success();
+    assert_eq!(
+        (&status["role"], &status["is_voter"]),
+        (&json!("index"), &json!(false))
+    );
+    assert_eq!(status["shards"][0]["is_ready"], true);
+    let status = cluster.log_node.get("/v1/status").await.expect_success();
+    assert_eq!(status["index_nodes"].as_array().unwrap().len(), 2);
+    node.get("/readyz").await.expect_success();
+    let metrics = node.create_request(Method::GET, "/metrics").send().await;
+    assert!(
+        metrics
+            .unwrap()
+            .text()
+            .await
+            .unwrap()
+            .contains("tidegate_coordinator_events")
+    );
+
+    let mut request = DumpRequest::default();
+    request.options.get_or_insert_default().token = token.as_str().unwrap().to_owned();
+    let mut dump = node
+        .connect_unary()
+        .dump(request)
+        .await
+        .unwrap()
+        .into_inner();
+    let header = dump.message().await.unwrap().unwrap().header.unwrap();
+    assert_eq!(header.collections[0].row_count, ROW_COUNT as u64);
+
+    let query = json!({"vector": [1, 0], "k": 1});
+    (node.post(SEARCH, add_token(query.clone(), &token)).await).expect_success();
+    let deleted = node.send(Method::DELETE, NOTES, "").await.expect_success();
+    let reply = node.post(SEARCH, add_token(query, &deleted["token"])).await;
+    let error = reply.expect_error(404, "NOT_FOUND", &["notes"]);
+    assert!(parse_timestamp(&error["watermark"]) >= parse_timestamp(&deleted["commit_timestamp"]));
+}

@@ -1,0 +1,255 @@
+//! Gets one part of a search from some node that has it.
+//!
+//! | Event | Next step | Uses the budget |
+//! |---|---|---|
+//! | Connection lost or refused | The next node | No |
+//! | `NOT_READY` | The next node, up to a limit | No |
+//! | `OVERLOADED` | The next node, up to a limit | Yes |
+//! | No answer to a cheap search | Hedge on the next node | Yes |
+//! | No answer to a costly search | Ping, and hedge if that is unanswered too | Yes |
+
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use smallvec::SmallVec;
+use tidegate_core::{Error, ErrorCode, Result};
+use tidegate_proto::{PartialQuery, PartialResult};
+use tokio::time::{Instant, sleep_until};
+
+use super::attempt::Attempt;
+use super::peer::{Part, Peer};
+
+/// After this many nodes have refused, the cause is more likely the watermark than the nodes.
+const MAX_REFUSALS: usize = 3;
+const MAX_CONCURRENT_REQUESTS: usize = 3;
+/// A search with a larger `k` takes too long to be hedged by the usual latency.
+const MAX_CHEAP_K: u32 = 100;
+/// A node that waits in vain is expected to have refused this much later.
+const REFUSAL_TRANSIT_TIME: Duration = Duration::from_millis(5);
+/// After the deadline, a call ends when its nodes have been silent for this long.
+const MAX_FINAL_SILENCE: Duration = Duration::from_millis(100);
+
+struct PendingRequest<'a> {
+    peer: &'a Peer,
+    response: BoxFuture<'static, Result<PartialResult>>,
+}
+
+struct Call<'a> {
+    attempt: &'a Attempt<'a>,
+    part: Part,
+    query: &'a PartialQuery,
+    candidates: &'a [Arc<Peer>],
+    /// Indexes into `candidates`.
+    tried: SmallVec<[usize; 4]>,
+    pending: SmallVec<[PendingRequest<'a>; 1]>,
+    refusal_count: usize,
+    /// The most informative failure so far.
+    failure: Option<(&'a Peer, Error)>,
+}
+
+impl Attempt<'_> {
+    /// Returns `part` of `query`. If no node serves it, a retryable error carries the highest
+    /// watermark that a refusing node reported.
+    pub async fn call(&self, part: Part, query: &PartialQuery) -> Result<PartialResult> {
+        let call = Call {
+            attempt: self,
+            part,
+            query,
+            candidates: match part {
+                Part::Shard(key) => &self.routes.shards[key.shard as usize],
+                Part::OwnRows => &self.routes.log_nodes,
+            },
+            tried: SmallVec::new(),
+            pending: SmallVec::new(),
+            refusal_count: 0,
+            failure: None,
+        };
+        call.run().await
+    }
+}
+
+impl<'a> Call<'a> {
+    async fn run(mut self) -> Result<PartialResult> {
+        let started_at = Instant::now();
+        let check_interval = self.record_call();
+        self.send_request(started_at);
+        let mut pinged_at = None;
+        let mut timer = pin!(sleep_until(started_at + check_interval));
+        while !self.pending.is_empty() {
+            let event = poll_fn(|context| {
+                for index in 0..self.pending.len() {
+                    if let Poll::Ready(result) = self.pending[index].response.poll_unpin(context) {
+                        return Poll::Ready(Some((self.pending.remove(index).peer, result)));
+                    }
+                }
+                timer.as_mut().poll(context).map(|()| None)
+            })
+            .await;
+            let now = Instant::now();
+            match event {
+                Some((_, Ok(result))) => {
+                    if self.is_cheap() && self.tried.len() == 1 {
+                        let mut state = self.attempt.coordinator.state.lock();
+                        state.hedge_delay.record_latency(now - started_at);
+                    }
+                    return Ok(result);
+                }
+                Some((_, Err(error))) if is_answer(&error) => return Err(error),
+                Some((peer, Err(error))) => {
+                    if !self.handle_failure(peer, error, now) {
+                        continue;
+                    }
+                    pinged_at = None;
+                }
+                None if self.has_expired(started_at, now) || self.is_stuck(pinged_at) => break,
+                None => self.handle_delay(pinged_at.replace(now), now),
+            }
+            timer.as_mut().reset(now + check_interval);
+        }
+        Err(self.into_error())
+    }
+
+    fn is_cheap(&self) -> bool {
+        let query = self.query;
+        self.part == Part::OwnRows
+            || (!query.exact && query.filter.is_empty() && query.k <= MAX_CHEAP_K)
+    }
+
+    /// Counts the call, and returns the interval at which to check on its nodes.
+    fn record_call(&self) -> Duration {
+        let mut state = self.attempt.coordinator.state.lock();
+        state.budget.record_request();
+        match self.part {
+            Part::Shard(_) => state.metrics.shard_requests += 1,
+            Part::OwnRows => state.metrics.row_requests += 1,
+        }
+        (state.hedge_delay.get_delay()).max(self.attempt.wait + REFUSAL_TRANSIT_TIME)
+    }
+
+    /// Sends the query to the best healthy node that has not had it, or else to any such node.
+    /// Returns false if there is none.
+    fn send_request(&mut self, now: Instant) -> bool {
+        let mut untried = (0..self.candidates.len()).filter(|index| !self.tried.contains(index));
+        let is_healthy =
+            |&index: &usize| self.candidates[index].check_health(self.attempt.usual_watermark, now);
+        let Some(index) = untried.clone().find(is_healthy).or_else(|| untried.next()) else {
+            return false;
+        };
+        let remaining = self.attempt.batch.deadline.saturating_duration_since(now);
+        let query = PartialQuery {
+            wait_ms: self.attempt.wait.min(remaining).as_millis() as u32,
+            timeout_ms: remaining.as_millis() as u32,
+            ..self.query.clone()
+        };
+        let peer = &*self.candidates[index];
+        let response = peer.link.call(self.part, query);
+        self.tried.push(index);
+        self.pending.push(PendingRequest { peer, response });
+        true
+    }
+
+    /// Returns whether another node was asked.
+    fn handle_failure(&mut self, peer: &'a Peer, error: Error, now: Instant) -> bool {
+        let is_overloaded = error.code == ErrorCode::Overloaded;
+        // A node that is only behind a very recent token is healthy.
+        let is_current = error.watermark.is_some_and(|watermark| {
+            (self.attempt.usual_watermark..self.attempt.watermark).contains(&watermark.0)
+        });
+        if !is_overloaded && !is_current {
+            peer.suspect();
+        }
+        self.refusal_count += usize::from(is_overloaded || error.code == ErrorCode::NotReady);
+        let rank = |error: &Error| (error.code == ErrorCode::Overloaded, error.watermark);
+        if (self.failure.as_ref()).is_none_or(|(_, earlier)| rank(&error) > rank(earlier)) {
+            self.failure = Some((peer, error));
+        }
+        let state = &self.attempt.coordinator.state;
+        let has_sent = self.refusal_count < MAX_REFUSALS
+            && (!is_overloaded || state.lock().budget.try_withdraw(now.into_std()))
+            && self.send_request(now);
+        state.lock().metrics.failovers += u64::from(has_sent);
+        has_sent
+    }
+
+    /// Pings the nodes that have not answered, and hedges if that is justified.
+    fn handle_delay(&mut self, pinged_at: Option<Instant>, now: Instant) {
+        let should_hedge =
+            self.is_cheap() || pinged_at.is_some_and(|time| self.is_silent_since(time));
+        for PendingRequest { peer, .. } in &self.pending {
+            peer.link.send_ping();
+            if should_hedge {
+                peer.suspect();
+            }
+        }
+        let state = &self.attempt.coordinator.state;
+        if should_hedge
+            && self.pending.len() < MAX_CONCURRENT_REQUESTS
+            && self.tried.len() < self.candidates.len()
+            && state.lock().budget.try_withdraw(now.into_std())
+        {
+            state.lock().metrics.hedges += 1;
+            self.send_request(now);
+        }
+    }
+
+    /// Returns whether the call depends on nodes that have ignored a ping. A new attempt avoids
+    /// them, and asks again those that refused.
+    fn is_stuck(&self, pinged_at: Option<Instant>) -> bool {
+        let is_exhausted = self.failure.is_some() && self.tried.len() == self.candidates.len();
+        (is_exhausted || self.pending.len() == MAX_CONCURRENT_REQUESTS)
+            && pinged_at.is_some_and(|time| self.is_silent_since(time))
+    }
+
+    fn is_silent_since(&self, time: Instant) -> bool {
+        (self.pending.iter()).all(|request| !request.peer.has_answered_since(time))
+    }
+
+    /// A node enforces the timeouts of waiting itself. So one that still answers pings after the
+    /// deadline is executing the search, which a single node would finish too.
+    fn has_expired(&self, started_at: Instant, now: Instant) -> bool {
+        let interval = self
+            .attempt
+            .coordinator
+            .state
+            .lock()
+            .hedge_delay
+            .get_delay();
+        let silence = MAX_FINAL_SILENCE.max(2 * interval.max(self.attempt.wait));
+        now >= self.attempt.batch.deadline.max(started_at + silence)
+            && self.is_silent_since(now - silence)
+    }
+
+    fn into_error(self) -> Error {
+        let (cause, error) = match (self.failure, self.pending.first()) {
+            (Some((peer, error)), _) => (format!("{}: {}", peer.node_id, error.message), error),
+            (None, Some(request)) => (
+                format!("{} did not answer", request.peer.node_id),
+                Error::unavailable(""),
+            ),
+            (None, None) => ("the map lists none".to_owned(), Error::unavailable("")),
+        };
+        let nodes = match self.part {
+            Part::Shard(key) => format!("copy of shard {}", key.shard),
+            Part::OwnRows => "log node".to_owned(),
+        };
+        let watermark = self.attempt.watermark;
+        Error {
+            // The refused credentials are this node's, not the caller's.
+            code: Some(error.code)
+                .filter(|code| code.is_retryable())
+                .unwrap_or(ErrorCode::Unavailable),
+            message: format!("no {nodes} served watermark {watermark} ({cause})"),
+            ..error
+        }
+    }
+}
+
+/// Returns whether every node would return `error` for the query at its watermark.
+fn is_answer(error: &Error) -> bool {
+    matches!(error.code, ErrorCode::InvalidArgument | ErrorCode::NotFound)
+}

@@ -1,0 +1,245 @@
+//! Answers a search from several shards at one watermark.
+//!
+//! The content of a shard at a watermark is a function of the log, so any copy can answer for it.
+//! An attempt fixes one layout and one watermark, which makes its result a snapshot. If any shard
+//! has no copy that answers, the whole attempt is discarded: there are no partial results.
+//!
+//! | File | Job |
+//! |---|---|
+//! | `mod.rs` | Repeats failed attempts |
+//! | `watermark.rs` | Chooses the watermark of an attempt |
+//! | `attempt.rs` | Probes the shards and scores the session's own rows |
+//! | `call.rs` | Gets one part from some node, with hedges and failover |
+//! | `routes.rs`, `peer.rs` | The order in which copies are tried, and their health |
+//!
+//! See `journal/shard-search.md`.
+
+mod attempt;
+mod call;
+mod merge;
+mod peer;
+mod routes;
+#[cfg(test)]
+mod tests;
+mod watermark;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arc_swap::ArcSwapOption;
+use parking_lot::{Mutex, RwLock};
+use tidegate_client::{HedgeDelay, RetryBudget};
+use tidegate_core::{ClusterIdentity, Error, ErrorCode, Result, RowKey, Timestamp, Watermark};
+use tidegate_index::SearchQuery;
+use tidegate_proto::Hit;
+use tokio::time::Instant;
+
+use self::attempt::{Attempt, Collection};
+pub use self::peer::{Link, Part};
+pub use self::routes::{Location, RouteBuilder, Routes};
+use self::watermark::WatermarkChooser;
+
+/// How long a copy may wait for the watermark before the next copy is asked. It doubles with each
+/// attempt, so a stalled cluster is not polled.
+const INITIAL_WAIT: Duration = Duration::from_millis(15);
+const MAX_WAIT: Duration = Duration::from_millis(240);
+/// Attempts that may follow each other without a delay if each has a new watermark or new routes.
+const MAX_IMMEDIATE_ATTEMPTS: u32 = 3;
+/// An attempt that fails after this long may have outlasted the history that copies keep.
+const LONG_ATTEMPT: Duration = Duration::from_millis(500);
+const RETRY_AFTER_MS: std::ops::Range<u32> = 50..200;
+
+/// One search of a request.
+#[derive(Clone, Copy, Debug)]
+pub struct Search<'a> {
+    /// The validated query. Its `own_rows` are ignored.
+    pub query: SearchQuery<'a>,
+    /// The JSON text of the query's filter, or empty.
+    pub filter: &'a str,
+    /// Whether hits carry their attributes.
+    pub include_attributes: bool,
+}
+
+/// Searches that are answered at one watermark, and what that must satisfy.
+#[derive(Clone, Copy, Debug)]
+pub struct SearchBatch<'a> {
+    /// The name of the collection.
+    pub collection: &'a str,
+    /// At least one.
+    pub searches: &'a [Search<'a>],
+    /// The rows that the session's token names.
+    pub own_rows: &'a [RowKey],
+    /// The history that the answer must come from.
+    pub identity: ClusterIdentity,
+    /// The lowest watermark that the caller accepts.
+    pub minimum: Timestamp,
+    /// The newest commit that this node knows of.
+    pub newest: Timestamp,
+    /// Whether copies that are behind `minimum` may be waited for.
+    pub may_wait: bool,
+    /// No wait lasts beyond this time. A copy that is executing the search may.
+    pub deadline: Instant,
+}
+
+/// An error of one search of a batch.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SearchError {
+    /// The index of the search.
+    pub search_index: usize,
+    /// Why it has no hits.
+    pub error: Error,
+}
+
+/// What holds at one watermark.
+#[derive(Debug)]
+pub struct Answer {
+    /// At least the batch's `minimum`.
+    pub watermark: Watermark,
+    /// The hits of each search, or an error such as `NOT_FOUND`.
+    pub result: Result<Vec<Vec<Hit>>, SearchError>,
+}
+
+/// Counts since the coordinator was created.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CoordinatorMetrics {
+    /// Shards that searches asked, this node's included.
+    pub shard_requests: u64,
+    /// Requests to a log node for own rows, a stored vector or a collection's settings.
+    pub row_requests: u64,
+    /// Requests repeated on another node while the first was pending.
+    pub hedges: u64,
+    /// Requests repeated on another node after the first had failed.
+    pub failovers: u64,
+    /// Searches repeated from the start.
+    pub restarts: u64,
+}
+
+struct State {
+    budget: RetryBudget,
+    hedge_delay: HedgeDelay,
+    watermarks: WatermarkChooser,
+    metrics: CoordinatorMetrics,
+}
+
+/// Coordinates the searches that one node receives.
+pub struct Coordinator {
+    routes: ArcSwapOption<Routes>,
+    /// Each answer names its collection, so an outdated entry costs only an attempt.
+    collections: RwLock<HashMap<String, Collection>>,
+    state: Mutex<State>,
+}
+
+impl Default for Coordinator {
+    fn default() -> Self {
+        Self {
+            routes: ArcSwapOption::empty(),
+            collections: RwLock::default(),
+            state: Mutex::new(State {
+                budget: RetryBudget::new(Instant::now().into_std()),
+                hedge_delay: HedgeDelay::default(),
+                watermarks: WatermarkChooser::new(Instant::now()),
+                metrics: CoordinatorMetrics::default(),
+            }),
+        }
+    }
+}
+
+impl Coordinator {
+    /// Replaces the routes of later attempts.
+    pub fn set_routes(&self, routes: Option<Routes>) {
+        self.routes.store(routes.map(Arc::new));
+    }
+
+    /// Returns whether there is a layout to search.
+    pub fn has_routes(&self) -> bool {
+        self.routes.load().is_some()
+    }
+
+    /// Returns the request counts.
+    pub fn get_metrics(&self) -> CoordinatorMetrics {
+        self.state.lock().metrics
+    }
+
+    /// Answers all searches of `batch` at one watermark.
+    ///
+    /// # Errors
+    ///
+    /// `NOT_READY` if some shard has no copy that answers in time, and `OVERLOADED` if its copies
+    /// shed the search.
+    pub async fn search(&self, batch: &SearchBatch<'_>) -> Result<Answer> {
+        let mut started_at = Instant::now();
+        let (mut watermark, usual_watermark) = {
+            let watermarks = &mut self.state.lock().watermarks;
+            let watermark = watermarks.choose(batch.newest, started_at);
+            (
+                watermark.max(batch.minimum),
+                watermarks.get_usual_watermark(started_at),
+            )
+        };
+        let mut wait = INITIAL_WAIT;
+        let mut is_single_round = false;
+        let mut attempt_count = 0;
+        loop {
+            let routes = self.routes.load_full().ok_or_else(|| {
+                build_refusal(
+                    Error::unavailable("the cluster has no active layout"),
+                    batch,
+                )
+            })?;
+            let attempt = Attempt {
+                coordinator: self,
+                batch,
+                routes: &routes,
+                watermark,
+                usual_watermark,
+                wait: if batch.may_wait { wait } else { Duration::ZERO },
+                is_single_round,
+            };
+            let error = match attempt.run().await {
+                Err(failure) if failure.error.code.is_retryable() => failure.error,
+                result => {
+                    let watermark = Watermark(watermark);
+                    return Ok(Answer { watermark, result });
+                }
+            };
+            if error.code == ErrorCode::Overloaded {
+                return Err(error);
+            }
+
+            attempt_count += 1;
+            let now = Instant::now();
+            is_single_round |= now - started_at >= LONG_ATTEMPT;
+            let next_watermark = match error.watermark {
+                Some(reported)
+                    if reported > Watermark::default() && reported.covers(batch.minimum) =>
+                {
+                    (self.state.lock().watermarks).adjust(watermark, reported, now)
+                }
+                _ => watermark,
+            };
+            let has_new_routes =
+                (self.routes.load().as_ref()).is_some_and(|current| !Arc::ptr_eq(current, &routes));
+            // A first attempt may have failed only for an outdated entry of `collections`.
+            let has_changed = next_watermark != watermark || has_new_routes || attempt_count == 1;
+            let needs_delay = !has_changed || attempt_count >= MAX_IMMEDIATE_ATTEMPTS;
+            // A timeout too short for one round trip still allows the immediate attempts.
+            let has_expired = now >= batch.deadline && (needs_delay || now >= started_at + wait);
+            if has_expired || (needs_delay && !batch.may_wait) {
+                return Err(build_refusal(error, batch));
+            }
+            if needs_delay {
+                tokio::time::sleep_until((started_at + wait).min(batch.deadline)).await;
+                wait = MAX_WAIT.min(wait * 2);
+            }
+            self.state.lock().metrics.restarts += 1;
+            (watermark, started_at) = (next_watermark, Instant::now());
+        }
+    }
+}
+
+fn build_refusal(cause: Error, batch: &SearchBatch<'_>) -> Error {
+    Error::new(ErrorCode::NotReady, cause.message)
+        .with_watermark(cause.watermark.unwrap_or(Watermark(batch.newest)))
+        .with_retry_after_ms(rand::random_range(RETRY_AFTER_MS))
+}

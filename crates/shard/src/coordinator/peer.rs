@@ -1,0 +1,100 @@
+//! A node that answers parts of searches, and what the coordinator's own traffic shows of its health.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use tidegate_core::{Result, Timestamp, Watermark};
+use tidegate_proto::{PartialQuery, PartialResult};
+use tokio::time::Instant;
+
+use crate::ShardKey;
+
+/// A suspected node is pinged at most this often, and only while searches would prefer it.
+const PING_INTERVAL: Duration = Duration::from_millis(100);
+
+/// What a node is asked for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Part {
+    /// The hits of one shard, from an index node.
+    Shard(ShardKey),
+    /// The hits among the query's `own_rows`, from a log node.
+    OwnRows,
+}
+
+/// The way to one node, which may be this one.
+pub trait Link: Send + Sync {
+    /// Makes one attempt to get `part`. The future has no timeout.
+    fn call(&self, part: Part, query: PartialQuery) -> BoxFuture<'static, Result<PartialResult>>;
+
+    /// Asks the node for a new report.
+    fn send_ping(&self);
+
+    /// Returns the watermark in the node's last message, and when that arrived.
+    fn get_report(&self) -> Option<(Watermark, Instant)>;
+}
+
+#[derive(Clone, Copy)]
+struct Ping {
+    sent_at: Instant,
+    /// A node that answers with this watermark is healthy. `None` if it has failed since.
+    expected: Option<Timestamp>,
+}
+
+pub(super) struct Peer {
+    pub node_id: String,
+    pub link: Arc<dyn Link>,
+    is_suspected: AtomicBool,
+    last_ping: Mutex<Option<Ping>>,
+}
+
+impl Peer {
+    pub fn new(node_id: String, link: Arc<dyn Link>) -> Self {
+        Self {
+            node_id,
+            link,
+            is_suspected: AtomicBool::new(false),
+            last_ping: Mutex::default(),
+        }
+    }
+
+    /// Makes searches avoid the node until it has answered a later ping.
+    pub fn suspect(&self) {
+        if !self.is_suspected.swap(true, Ordering::Relaxed)
+            && let Some(ping) = &mut *self.last_ping.lock()
+        {
+            ping.expected = None;
+        }
+    }
+
+    /// Returns whether the node is free of suspicion. If not, tests whether it has reached
+    /// `usual_watermark`, for later calls.
+    pub fn check_health(&self, usual_watermark: Timestamp, now: Instant) -> bool {
+        if !self.is_suspected.load(Ordering::Relaxed) {
+            return true;
+        }
+        let mut last_ping = self.last_ping.lock();
+        if let Some(ping) = *last_ping {
+            let has_recovered = self.link.get_report().is_some_and(|(watermark, time)| {
+                time >= ping.sent_at && ping.expected.is_some_and(|value| watermark.covers(value))
+            });
+            if has_recovered || now < ping.sent_at + PING_INTERVAL {
+                self.is_suspected.store(!has_recovered, Ordering::Relaxed);
+                return has_recovered;
+            }
+        }
+        *last_ping = Some(Ping {
+            sent_at: now,
+            expected: Some(usual_watermark),
+        });
+        self.link.send_ping();
+        false
+    }
+
+    /// Returns whether a message from the node has arrived at or after `time`.
+    pub fn has_answered_since(&self, time: Instant) -> bool {
+        (self.link.get_report()).is_some_and(|(_, received_at)| received_at >= time)
+    }
+}

@@ -1,0 +1,157 @@
+//! The order in which a coordinator tries the copies of each shard, and the log nodes.
+//!
+//! A coordinator keeps to one copy of each shard. It therefore has one connection for each shard
+//! whatever the size of the cluster, and its requests to that copy share frames.
+
+use std::collections::HashMap;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::Arc;
+
+use tidegate_proto::LogNode;
+
+use super::peer::{Link, Peer};
+use crate::{CopyState, IndexNode, Layout, Prober, ShardMap};
+
+/// Where a coordinator is.
+#[derive(Clone, Debug)]
+pub struct Location {
+    /// The id of its node.
+    pub node_id: String,
+    /// Its replica, unless the map names another.
+    pub replica: u32,
+    /// Its failure domain.
+    pub zone: String,
+}
+
+/// The nodes that can answer each part of a search in one layout, best first.
+pub struct Routes {
+    pub(super) prober: Arc<Prober>,
+    pub(super) shards: Vec<Vec<Arc<Peer>>>,
+    pub(super) log_nodes: Vec<Arc<Peer>>,
+}
+
+/// Creates the link to the node with the given id and URL.
+type LinkFactory = Box<dyn Fn(&str, &str) -> Arc<dyn Link> + Send + Sync>;
+
+/// Builds the routes of successive maps. They share links, health and calibration.
+pub struct RouteBuilder {
+    location: Location,
+    create_link: LinkFactory,
+    prober: Option<Arc<Prober>>,
+    /// By node id and URL.
+    peers: HashMap<(String, String), Arc<Peer>>,
+}
+
+impl Location {
+    /// Returns a key that is lower for a nearer node. Equally near nodes are in an order of this
+    /// location's own, so the traffic of a failed node is spread over the others.
+    pub fn rank_node(&self, node_id: &str, replica: u32, zone: &str) -> ([bool; 3], u64) {
+        let mut hasher = DefaultHasher::new();
+        (&self.node_id, node_id).hash(&mut hasher);
+        let differences = [
+            node_id != self.node_id,
+            replica != self.replica,
+            zone != self.zone,
+        ];
+        (differences, hasher.finish())
+    }
+
+    /// Returns this location with the replica that `map` assigns to it.
+    #[must_use]
+    pub fn resolve_replica(&self, map: &ShardMap) -> Self {
+        let own_node = map.find_node(&self.node_id);
+        Self {
+            replica: own_node.map_or(self.replica, |node| node.replica),
+            ..self.clone()
+        }
+    }
+
+    /// Returns the id and URL of each of `log_nodes`, nearest first.
+    pub fn sort_log_nodes(&self, log_nodes: &[LogNode]) -> Vec<(String, String)> {
+        let mut nodes: Vec<_> = (log_nodes.iter())
+            .map(|node| (tidegate_log::format_node_id(node.replica), node))
+            .collect();
+        nodes.sort_by_cached_key(|(id, node)| self.rank_node(id, node.replica, &node.zone));
+        let nodes = nodes.into_iter();
+        nodes.map(|(id, node)| (id, node.url.clone())).collect()
+    }
+}
+
+impl RouteBuilder {
+    /// Creates a builder. `create_link` gets a node's id and URL, and must not connect yet.
+    pub fn new(
+        location: Location,
+        create_link: impl Fn(&str, &str) -> Arc<dyn Link> + Send + Sync + 'static,
+    ) -> Self {
+        Self {
+            location,
+            create_link: Box::new(create_link),
+            prober: None,
+            peers: HashMap::new(),
+        }
+    }
+
+    /// Returns the routes of `layout`, or `None` if that is not the active layout of `map`.
+    pub fn build_routes(
+        &mut self,
+        map: &ShardMap,
+        layout: Arc<Layout>,
+        log_nodes: &[LogNode],
+    ) -> Option<Routes> {
+        let summary = (map.active.as_ref()).filter(|active| active.id == layout.get_id())?;
+        self.prober
+            .take_if(|prober| prober.get_layout().get_id() != summary.id);
+        let create_prober = || Arc::new(Prober::new(layout));
+        let prober = Arc::clone(self.prober.get_or_insert_with(create_prober));
+
+        let location = self.location.resolve_replica(map);
+        let mut previous_peers = std::mem::take(&mut self.peers);
+        let mut get_peer = |id: &str, url: &str| {
+            let entry = self.peers.entry((id.to_owned(), url.to_owned()));
+            Arc::clone(entry.or_insert_with_key(|key| {
+                let create = || Arc::new(Peer::new(id.to_owned(), (self.create_link)(id, url)));
+                previous_peers.remove(key).unwrap_or_else(create)
+            }))
+        };
+        let shards = map.group_copies(summary).into_iter().map(|copies| {
+            let nodes = sort_copies(&location, map, &copies).into_iter();
+            nodes.map(|node| get_peer(&node.id, &node.url)).collect()
+        });
+        let shards = shards.collect();
+        let log_nodes = location.sort_log_nodes(log_nodes).into_iter();
+        Some(Routes {
+            prober,
+            shards,
+            log_nodes: log_nodes.map(|(id, url)| get_peer(&id, &url)).collect(),
+        })
+    }
+}
+
+/// Returns the nodes of `copies`: serving ones before others, and then nearest first.
+fn sort_copies<'a>(
+    location: &Location,
+    map: &'a ShardMap,
+    copies: &[(usize, CopyState)],
+) -> Vec<&'a IndexNode> {
+    let rank_copy = |&(node_index, state): &(usize, CopyState)| {
+        let node: &IndexNode = &map.nodes[node_index];
+        let (distance, order) = location.rank_node(&node.id, node.replica, &node.zone);
+        let is_last_resort = node.is_down || state != CopyState::Serving;
+        ((is_last_resort, distance), order, node_index)
+    };
+    let mut ranked: Vec<_> = copies.iter().map(rank_copy).collect();
+    ranked.sort_unstable();
+
+    // A random first choice would load some copies twice as much as others. So the replica's
+    // coordinators that lack the shard take the nearest copies in turn.
+    let nearest = ranked.chunk_by(|left, right| left.0 == right.0).next();
+    let mut nearest: Vec<_> = (nearest.into_iter().flatten().map(|copy| copy.2)).collect();
+    nearest.sort_unstable();
+    let turn = (map.nodes.iter().enumerate())
+        .take_while(|(_, node)| node.id != location.node_id)
+        .filter(|(index, node)| node.replica == location.replica && !nearest.contains(index))
+        .count();
+    let first_choice = turn.checked_rem(nearest.len()).map(|index| nearest[index]);
+    ranked.sort_by_key(|copy| Some(copy.2) != first_choice);
+    ranked.iter().map(|copy| &map.nodes[copy.2]).collect()
+}

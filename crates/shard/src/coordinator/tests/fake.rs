@@ -1,0 +1,376 @@
+//! Fake log nodes and index nodes. Rows are points on a line under `l2`.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use tidegate_core::{
+    ClusterIdentity, CollectionId, Error, ErrorCode, Result, RowKey, Timestamp, Watermark,
+};
+use tidegate_index::SearchQuery;
+use tidegate_proto::{Hit, LogNode, PartialQuery, PartialResult};
+use tokio::time::{Instant, sleep};
+
+use crate::coordinator::{
+    Answer, Coordinator, Link, Location, Part, RouteBuilder, Search, SearchBatch,
+};
+use crate::{CopyState, IndexNode, Layout, LayoutSummary, ShardCopy, ShardKey, ShardMap};
+
+/// The watermark of a healthy node.
+pub const NEWEST_MS: u64 = 100_000;
+pub const COLLECTION: CollectionId = CollectionId(Timestamp(1));
+const HISTORY_MS: u64 = 2000;
+const REPLICA_COUNT: u32 = 3;
+const ROUND_TRIP: Duration = Duration::from_millis(1);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Behavior {
+    #[default]
+    Healthy,
+    Dead,
+    Paused,
+    Overloaded,
+    /// Stays at this watermark.
+    At(Timestamp),
+    /// Executes each search for this long.
+    Slow(Duration),
+}
+
+pub struct Request {
+    pub position: f32,
+    pub id: Option<&'static str>,
+    pub k: usize,
+    pub is_exact: bool,
+    pub own_rows: Vec<RowKey>,
+    pub minimum: Timestamp,
+    pub newest: Timestamp,
+    pub may_wait: bool,
+    pub timeout: Duration,
+}
+
+impl Default for Request {
+    fn default() -> Self {
+        Self {
+            position: 0.0,
+            id: None,
+            k: 10,
+            is_exact: false,
+            own_rows: Vec::new(),
+            minimum: Timestamp::ZERO,
+            newest: Timestamp::from_unix_millis(NEWEST_MS),
+            may_wait: true,
+            timeout: Duration::from_secs(1),
+        }
+    }
+}
+
+#[derive(Default)]
+struct NodeState {
+    behavior: Behavior,
+    call_count: usize,
+    report: Option<(Watermark, Instant)>,
+}
+
+struct State {
+    collection: CollectionId,
+    /// The id, position and commit timestamp of each row version, oldest first.
+    versions: Vec<(String, f32, Timestamp)>,
+    /// Rows that the approximate index does not find.
+    hidden_ids: HashSet<String>,
+    layout: Arc<Layout>,
+    nodes: HashMap<String, NodeState>,
+}
+
+impl State {
+    fn get_node(&mut self, node_id: &str) -> &mut NodeState {
+        self.nodes.entry(node_id.to_owned()).or_default()
+    }
+
+    fn list_rows(&self, watermark: Timestamp) -> HashMap<&str, (f32, Timestamp)> {
+        (self.versions.iter())
+            .filter(|version| version.2 <= watermark)
+            .map(|(id, position, timestamp)| (id.as_str(), (*position, *timestamp)))
+            .collect()
+    }
+
+    fn find_hits(
+        &self,
+        watermark: Timestamp,
+        (center, k): (f32, usize),
+        is_candidate: impl Fn(&str, f32, f32) -> bool,
+    ) -> Vec<Hit> {
+        let rows = self.list_rows(watermark).into_iter();
+        let mut hits: Vec<_> = rows
+            .filter(|&(id, (position, _))| is_candidate(id, position, (position - center).abs()))
+            .map(|(id, (position, timestamp))| Hit {
+                id: id.to_owned(),
+                score: (position - center).abs(),
+                commit_timestamp: timestamp.0,
+                attributes: String::new(),
+            })
+            .collect();
+        hits.sort_by(|left, right| {
+            (left.score.total_cmp(&right.score)).then_with(|| left.id.cmp(&right.id))
+        });
+        hits.truncate(k);
+        hits
+    }
+
+    fn answer_part(&self, part: Part, query: &PartialQuery) -> Result<PartialResult> {
+        let watermark = Timestamp(query.watermark);
+        let stored = self.list_rows(watermark).get(&*query.id).map(|row| row.0);
+        let center = (query.vector.first().copied().or(stored))
+            .ok_or_else(|| Error::new(ErrorCode::NotFound, "no such row"))?;
+        if matches!(part, Part::Shard(key) if key.layout != self.layout.get_id()) {
+            return Err(build_refusal(Timestamp::ZERO));
+        }
+        let is_candidate = |id: &str, position: f32, score: f32| {
+            let is_own = query.own_rows.contains(&RowKey::from_id(id).0);
+            let vector = [position];
+            let is_in_part = match part {
+                Part::OwnRows => is_own,
+                Part::Shard(key) => {
+                    self.layout.assign_row(self.collection, id, || &vector) == key.shard
+                        && (is_own || query.exact || !self.hidden_ids.contains(id))
+                }
+            };
+            is_in_part && id != query.id && query.score_threshold.is_none_or(|max| score <= max)
+        };
+        Ok(PartialResult {
+            hits: self.find_hits(watermark, (center, query.k as usize), is_candidate),
+            collection_id: self.collection.0.0,
+            metric: "l2".to_owned(),
+            vector: vec![center],
+        })
+    }
+}
+
+fn build_refusal(watermark: Timestamp) -> Error {
+    Error::new(ErrorCode::NotReady, "refused").with_watermark(Watermark(watermark))
+}
+
+#[derive(Clone)]
+struct FakeLink {
+    node_id: String,
+    state: Arc<Mutex<State>>,
+}
+
+impl FakeLink {
+    fn get_behavior(&self) -> Behavior {
+        self.state.lock().get_node(&self.node_id).behavior
+    }
+
+    fn get_watermark(&self) -> Timestamp {
+        match self.get_behavior() {
+            Behavior::At(watermark) => watermark,
+            _ => Timestamp::from_unix_millis(NEWEST_MS),
+        }
+    }
+
+    async fn answer_call(self, part: Part, query: PartialQuery) -> Result<PartialResult> {
+        sleep(ROUND_TRIP).await;
+        while self.get_behavior() == Behavior::Paused {
+            sleep(ROUND_TRIP).await;
+        }
+        let deadline = Instant::now() + Duration::from_millis(query.wait_ms.into());
+        while self.get_watermark().0 < query.watermark && Instant::now() < deadline {
+            sleep(ROUND_TRIP).await;
+        }
+        match self.get_behavior() {
+            Behavior::Dead => return Err(Error::unavailable("connection refused")),
+            Behavior::Overloaded => return Err(Error::overloaded("shed", 20)),
+            Behavior::Slow(duration) => sleep(duration).await,
+            _ => {}
+        }
+        self.send_ping();
+        let watermark = self.get_watermark();
+        let floor = Timestamp::from_unix_millis(watermark.to_unix_millis() - HISTORY_MS);
+        if !(floor..=watermark).contains(&Timestamp(query.watermark)) {
+            return Err(build_refusal(watermark));
+        }
+        self.state.lock().answer_part(part, &query)
+    }
+}
+
+impl Link for FakeLink {
+    fn call(&self, part: Part, query: PartialQuery) -> BoxFuture<'static, Result<PartialResult>> {
+        self.state.lock().get_node(&self.node_id).call_count += 1;
+        Box::pin(self.clone().answer_call(part, query))
+    }
+
+    fn send_ping(&self) {
+        if !matches!(self.get_behavior(), Behavior::Dead | Behavior::Paused) {
+            let report = (Watermark(self.get_watermark()), Instant::now());
+            self.state.lock().get_node(&self.node_id).report = Some(report);
+        }
+    }
+
+    fn get_report(&self) -> Option<(Watermark, Instant)> {
+        self.state.lock().get_node(&self.node_id).report
+    }
+}
+
+fn create_route_builder(location: Location, state: Arc<Mutex<State>>) -> RouteBuilder {
+    RouteBuilder::new(location, move |node_id, _| {
+        Arc::new(FakeLink {
+            node_id: node_id.to_owned(),
+            state: Arc::clone(&state),
+        })
+    })
+}
+
+/// Three replicas with one copy of each shard, and a coordinator in replica 0.
+pub struct Cluster {
+    pub coordinator: Coordinator,
+    route_builder: Mutex<RouteBuilder>,
+    state: Arc<Mutex<State>>,
+}
+
+impl Cluster {
+    pub fn start_hashed(shard_count: u32) -> Self {
+        Self::start(Layout::new(1, shard_count))
+    }
+
+    /// The rows `row-0` to `row-199` are at the positions that they name.
+    pub fn start(layout: Layout) -> Self {
+        let create_row = |index| (format!("row-{index}"), index as f32, Timestamp(2));
+        let state = Arc::new(Mutex::new(State {
+            collection: COLLECTION,
+            versions: (0..200).map(create_row).collect(),
+            hidden_ids: HashSet::new(),
+            layout: Arc::new(Layout::new(0, 1)),
+            nodes: HashMap::new(),
+        }));
+        let location = Location {
+            node_id: "coordinator".to_owned(),
+            replica: 0,
+            zone: "zone0".to_owned(),
+        };
+        let route_builder = create_route_builder(location, Arc::clone(&state));
+        let cluster = Self {
+            coordinator: Coordinator::default(),
+            route_builder: Mutex::new(route_builder),
+            state,
+        };
+        cluster.activate_layout(layout);
+        cluster
+    }
+
+    /// The nodes drop the previous layout at once.
+    pub fn activate_layout(&self, layout: Layout) {
+        let map = create_map(&layout, REPLICA_COUNT, 1);
+        let create_log_node = |replica| LogNode {
+            replica,
+            url: String::new(),
+            zone: format!("zone{replica}"),
+        };
+        let log_nodes: Vec<_> = (0..REPLICA_COUNT).map(create_log_node).collect();
+        let layout = Arc::new(layout);
+        self.state.lock().layout = Arc::clone(&layout);
+        let routes = (self.route_builder.lock()).build_routes(&map, layout, &log_nodes);
+        self.coordinator.set_routes(routes);
+    }
+
+    pub fn create_route_builder(&self, location: Location) -> RouteBuilder {
+        create_route_builder(location, Arc::clone(&self.state))
+    }
+
+    pub fn set_behavior(&self, node_id: &str, behavior: Behavior) {
+        self.state.lock().get_node(node_id).behavior = behavior;
+    }
+
+    pub fn set_shard_behavior(&self, shard: u32, behavior: Behavior) {
+        for replica in 0..REPLICA_COUNT {
+            self.set_behavior(&format!("replica{replica}-shard{shard}"), behavior);
+        }
+    }
+
+    pub fn count_calls(&self, node_id: &str) -> usize {
+        self.state.lock().get_node(node_id).call_count
+    }
+
+    pub fn upsert_row(&self, id: &str, position: f32, timestamp: Timestamp) {
+        (self.state.lock().versions).push((id.to_owned(), position, timestamp));
+    }
+
+    pub fn hide_row(&self, id: &str) {
+        self.state.lock().hidden_ids.insert(id.to_owned());
+    }
+
+    pub fn replace_collection(&self) {
+        self.state.lock().collection = CollectionId(COLLECTION.0.next());
+    }
+
+    pub fn search_exactly(&self, request: &Request, watermark: Timestamp) -> Vec<Hit> {
+        (self.state.lock()).find_hits(watermark, (request.position, request.k), |_, _, _| true)
+    }
+
+    pub async fn search(&self, request: &Request) -> Result<Answer> {
+        let vector = [request.position];
+        let search = Search {
+            query: SearchQuery {
+                vector: if request.id.is_some() { &[] } else { &vector },
+                id: request.id,
+                k: request.k,
+                is_exact: request.is_exact,
+                ..SearchQuery::default()
+            },
+            filter: "",
+            include_attributes: false,
+        };
+        let batch = SearchBatch {
+            collection: "points",
+            searches: &[search],
+            own_rows: &request.own_rows,
+            identity: ClusterIdentity::default(),
+            minimum: request.minimum,
+            newest: request.newest,
+            may_wait: request.may_wait,
+            deadline: Instant::now() + request.timeout,
+        };
+        self.coordinator.search(&batch).await
+    }
+}
+
+/// Returns a map in which each node serves one copy.
+pub fn create_map(layout: &Layout, replica_count: u32, copy_count: u32) -> ShardMap {
+    let (id, shard_count) = (layout.get_id(), layout.get_shard_count());
+    let create_node = |index: u32| {
+        let (replica, shard) = (index % replica_count, index / replica_count % shard_count);
+        let suffix = "+".repeat((index / replica_count / shard_count) as usize);
+        IndexNode {
+            id: format!("replica{replica}-shard{shard}{suffix}"),
+            url: String::new(),
+            zone: format!("zone{replica}"),
+            replica,
+            is_down: false,
+            is_leaving: false,
+            copies: vec![ShardCopy {
+                key: ShardKey { layout: id, shard },
+                state: CopyState::Serving,
+                is_outgoing: false,
+            }],
+        }
+    };
+    let node_count = replica_count * shard_count * copy_count;
+    let mut nodes: Vec<_> = (0..node_count).map(create_node).collect();
+    nodes.sort_by(|left, right| left.id.cmp(&right.id));
+    ShardMap {
+        active: Some(LayoutSummary {
+            id,
+            shard_count,
+            placement: Default::default(),
+            rebalance_count: 0,
+            trained_collections: Default::default(),
+        }),
+        nodes,
+        ..ShardMap::default()
+    }
+}
+
+pub fn list_ids(answer: &Answer) -> Vec<&str> {
+    let hits = &answer.result.as_ref().unwrap()[0];
+    hits.iter().map(|hit| hit.id.as_str()).collect()
+}

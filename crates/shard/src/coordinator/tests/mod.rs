@@ -1,0 +1,289 @@
+//! Searches over fake nodes, which answer from one list of row versions.
+
+mod fake;
+
+use std::time::Duration;
+
+use futures::future::join;
+use tidegate_core::{ErrorCode, RowKey, Timestamp};
+use tokio::time::{Instant, sleep};
+
+use self::fake::{Behavior, Cluster, NEWEST_MS, Request, list_ids};
+use super::*;
+
+const LATENCY_TARGET: Duration = Duration::from_millis(50);
+
+fn at_ms(milliseconds: u64) -> Timestamp {
+    Timestamp::from_unix_millis(milliseconds)
+}
+
+/// Returns the answer, after checking it against the exact one at its watermark.
+async fn search_and_check(cluster: &Cluster, request: &Request) -> Answer {
+    let answer = cluster.search(request).await.unwrap();
+    assert!(answer.watermark.covers(request.minimum));
+    let hits = &answer.result.as_ref().unwrap()[0];
+    assert_eq!(*hits, cluster.search_exactly(request, answer.watermark.0));
+    answer
+}
+
+#[tokio::test(start_paused = true)]
+async fn hits_of_all_shards_are_merged_for_any_k() {
+    let cluster = Cluster::start_hashed(4);
+    for k in [1, 10, 199, 200, 1000] {
+        let answer = search_and_check(
+            &cluster,
+            &Request {
+                k,
+                ..Request::default()
+            },
+        )
+        .await;
+        assert_eq!(answer.result.unwrap()[0].len(), k.min(200));
+    }
+    let metrics = cluster.coordinator.get_metrics();
+    assert_eq!((metrics.shard_requests, metrics.row_requests), (20, 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn search_by_id_uses_the_stored_vector_and_leaves_the_row_out() {
+    let cluster = Cluster::start_hashed(3);
+    let request = Request {
+        id: Some("row-7"),
+        k: 2,
+        ..Request::default()
+    };
+    let answer = cluster.search(&request).await.unwrap();
+    assert_eq!(list_ids(&answer), ["row-6", "row-8"]);
+
+    let request = Request {
+        id: Some("absent"),
+        ..Request::default()
+    };
+    let answer = cluster.search(&request).await.unwrap();
+    assert_eq!(answer.result.unwrap_err().error.code, ErrorCode::NotFound);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failed_copy_is_replaced_within_the_latency_target_and_then_avoided() {
+    let behaviors = [
+        Behavior::Dead,
+        Behavior::Paused,
+        Behavior::At(at_ms(NEWEST_MS - 3000)),
+        Behavior::Overloaded,
+    ];
+    for behavior in behaviors {
+        for is_exact in [false, true] {
+            let cluster = Cluster::start_hashed(2);
+            let request = Request {
+                minimum: at_ms(NEWEST_MS),
+                is_exact,
+                ..Request::default()
+            };
+            search_and_check(&cluster, &request).await;
+            cluster.set_behavior("replica0-shard1", behavior);
+            let started_at = Instant::now();
+            search_and_check(&cluster, &request).await;
+            assert!(started_at.elapsed() < LATENCY_TARGET, "{behavior:?}");
+
+            let call_count = cluster.count_calls("replica0-shard1");
+            for _ in 0..10 {
+                sleep(Duration::from_millis(60)).await;
+                search_and_check(&cluster, &request).await;
+            }
+            // Avoiding a node that sheds a few searches would move its whole load to another.
+            let expected = call_count
+                + if behavior == Behavior::Overloaded {
+                    10
+                } else {
+                    0
+                };
+            assert_eq!(cluster.count_calls("replica0-shard1"), expected);
+
+            cluster.set_behavior("replica0-shard1", Behavior::Healthy);
+            for _ in 0..4 {
+                sleep(Duration::from_millis(60)).await;
+                search_and_check(&cluster, &request).await;
+            }
+            assert!(cluster.count_calls("replica0-shard1") > expected);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failed_log_node_is_replaced() {
+    for behavior in [Behavior::Dead, Behavior::Paused] {
+        let cluster = Cluster::start_hashed(2);
+        cluster.set_behavior("r0", behavior);
+        let started_at = Instant::now();
+        search_and_check(&cluster, &Request::default()).await;
+        assert!(started_at.elapsed() < LATENCY_TARGET);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_without_any_copy_fails_the_search_by_its_deadline() {
+    let behaviors = [
+        (Behavior::Dead, ErrorCode::NotReady),
+        (Behavior::Paused, ErrorCode::NotReady),
+        (Behavior::At(at_ms(NEWEST_MS - 1)), ErrorCode::NotReady),
+        (Behavior::Overloaded, ErrorCode::Overloaded),
+    ];
+    for (behavior, code) in behaviors {
+        let cluster = Cluster::start_hashed(2);
+        cluster.set_shard_behavior(1, behavior);
+        let request = Request {
+            minimum: at_ms(NEWEST_MS),
+            ..Request::default()
+        };
+        let started_at = Instant::now();
+        let error = cluster.search(&request).await.unwrap_err();
+        assert_eq!(error.code, code);
+        assert!(error.message.contains("shard 1"), "{error}");
+        assert!(error.retry_after_ms.is_some());
+        assert!(code != ErrorCode::NotReady || error.watermark.is_some());
+        assert!(started_at.elapsed() < request.timeout + Duration::from_millis(600));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_search_waits_for_a_lagging_shard_only_if_it_may() {
+    let cluster = Cluster::start_hashed(2);
+    cluster.set_shard_behavior(0, Behavior::At(at_ms(NEWEST_MS - 1)));
+    let mut request = Request {
+        minimum: at_ms(NEWEST_MS),
+        may_wait: false,
+        ..Request::default()
+    };
+    let started_at = Instant::now();
+    let error = cluster.search(&request).await.unwrap_err();
+    assert_eq!(error.watermark, Some(Watermark(at_ms(NEWEST_MS - 1))));
+    assert!(started_at.elapsed() < INITIAL_WAIT);
+
+    request.may_wait = true;
+    let catch_up = async {
+        sleep(Duration::from_millis(400)).await;
+        cluster.set_shard_behavior(0, Behavior::Healthy);
+    };
+    join(search_and_check(&cluster, &request), catch_up).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_watermark_follows_a_shard_whose_copies_all_lag() {
+    let cluster = Cluster::start_hashed(2);
+    let lagging = at_ms(NEWEST_MS - 400);
+    cluster.set_shard_behavior(1, Behavior::At(lagging));
+    cluster.upsert_row("row-0", 500.0, at_ms(NEWEST_MS - 300));
+    let answer = search_and_check(&cluster, &Request::default()).await;
+    assert_eq!(
+        (answer.watermark.0, list_ids(&answer)[0]),
+        (lagging, "row-0")
+    );
+
+    search_and_check(&cluster, &Request::default()).await;
+    assert_eq!(cluster.coordinator.get_metrics().restarts, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_watermark_rises_when_a_shard_has_dropped_it() {
+    let cluster = Cluster::start_hashed(2);
+    cluster.upsert_row("row-0", 500.0, at_ms(NEWEST_MS - 100));
+    let request = Request {
+        newest: at_ms(NEWEST_MS - 4000),
+        ..Request::default()
+    };
+    let answer = search_and_check(&cluster, &request).await;
+    assert_eq!(list_ids(&answer)[0], "row-1");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_layout_change_during_a_search_does_not_mix_layouts() {
+    let cluster = Cluster::start_hashed(2);
+    cluster.set_shard_behavior(1, Behavior::Paused);
+    let change_layout = async {
+        sleep(Duration::from_millis(100)).await;
+        cluster.activate_layout(crate::Layout::new(2, 5));
+        cluster.set_shard_behavior(1, Behavior::Healthy);
+    };
+    let request = Request {
+        k: 200,
+        ..Request::default()
+    };
+    join(search_and_check(&cluster, &request), change_layout).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_search_on_live_nodes_is_neither_hedged_nor_abandoned() {
+    let cluster = Cluster::start_hashed(2);
+    cluster.set_shard_behavior(0, Behavior::Slow(Duration::from_secs(3)));
+    search_and_check(
+        &cluster,
+        &Request {
+            is_exact: true,
+            ..Request::default()
+        },
+    )
+    .await;
+    assert_eq!(cluster.coordinator.get_metrics().hedges, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replaced_collection_is_looked_up_again() {
+    let cluster = Cluster::start_hashed(2);
+    search_and_check(&cluster, &Request::default()).await;
+    cluster.replace_collection();
+    search_and_check(&cluster, &Request::default()).await;
+    let metrics = cluster.coordinator.get_metrics();
+    assert_eq!((metrics.restarts, metrics.row_requests), (1, 2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_own_row_that_the_index_misses_is_returned_once() {
+    let cluster = Cluster::start_hashed(3);
+    cluster.hide_row("row-2");
+    let own_rows = ["row-1", "row-2", "row-150"].map(RowKey::from_id).to_vec();
+    let request = Request {
+        own_rows,
+        ..Request::default()
+    };
+    // The first search goes through a log node, and the second does not.
+    for _ in 0..2 {
+        search_and_check(&cluster, &request).await;
+    }
+    assert_eq!(cluster.coordinator.get_metrics().row_requests, 1);
+}
+
+#[test]
+fn each_coordinator_prefers_its_own_copy_and_all_copies_get_equal_shares() {
+    let layout = Arc::new(crate::Layout::new(1, 4));
+    let map = fake::create_map(&layout, 2, 5);
+    let cluster = Cluster::start_hashed(4);
+    let mut coordinator_counts = HashMap::<String, usize>::new();
+    for node in &map.nodes {
+        let location = Location {
+            node_id: node.id.clone(),
+            replica: node.replica,
+            zone: node.zone.clone(),
+        };
+        let mut builder = cluster.create_route_builder(location);
+        let routes = builder
+            .build_routes(&map, Arc::clone(&layout), &[])
+            .unwrap();
+        assert_eq!(
+            routes.shards[node.copies[0].key.shard as usize][0].node_id,
+            node.id
+        );
+        for copies in &routes.shards {
+            let is_in_replica = |peer: &Arc<peer::Peer>| {
+                map.find_node(&peer.node_id).unwrap().replica == node.replica
+            };
+            assert!(copies.len() == 10 && copies[..5].iter().all(is_in_replica));
+            *coordinator_counts
+                .entry(copies[0].node_id.clone())
+                .or_default() += 1;
+        }
+    }
+    assert!(
+        coordinator_counts.values().all(|&count| count == 4),
+        "{coordinator_counts:?}"
+    );
+}
