@@ -1,11 +1,13 @@
 //! Writes, timestamps, freshness, gossip and failover.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use futures::future::join_all;
 use tidegate_core::{ErrorCode, Timestamp, Watermark};
 use tidegate_log::{LogFaults, NodeReport};
+use tidegate_store::{ChangeBatch, ChangeListener};
 
 use crate::harness::*;
 
@@ -177,6 +179,42 @@ async fn a_leader_whose_acknowledgements_are_late_resigns() {
     };
     wait_until("another leader", is_replaced).await;
     follower.upsert("a").await;
+}
+
+/// Blocks each apply while the test holds the lock.
+struct BlockingListener(Arc<tokio::sync::Mutex<()>>);
+
+impl ChangeListener for BlockingListener {
+    fn on_changes(&self, _: &ChangeBatch) {
+        // An apply on the log's thread would stop the heartbeats too, which is another failure.
+        while std::thread::current().name() != Some("log") && self.0.try_lock().is_err() {
+            std::thread::sleep(Duration::from_millis(5));
+        }
+    }
+
+    fn on_reset(&self) {}
+}
+
+#[tokio::test]
+async fn a_leader_whose_apply_is_stalled_resigns() {
+    let cluster = Cluster::start(3, |_| {}).await;
+    let order = cluster.order_by_leadership().await;
+    let [leader, follower] = [0, 1].map(|i| cluster.nodes[order[i]].get_running().unwrap());
+    let lock = Arc::new(tokio::sync::Mutex::new(()));
+    let _subscription = (leader.store).subscribe(Arc::new(BlockingListener(lock.clone())));
+    let _guard = lock.lock().await;
+    let deadline = Instant::now() + TIMEOUT;
+    // Creating a collection is never applied on the log's thread.
+    drop(leader.log.propose(encode_create_collection(), deadline));
+    let is_replaced = || {
+        follower.log.set_local_report(NodeReport {
+            watermark: Watermark(follower.store.get_applied_timestamp()),
+            ..NodeReport::default()
+        });
+        (follower.log.get_leader()).is_some_and(|leader| leader as usize != order[0])
+    };
+    wait_until("another leader", is_replaced).await;
+    cluster.nodes[order[1]].upsert("a").await;
 }
 
 #[tokio::test]
