@@ -25,8 +25,6 @@ use harness::{Cluster, Node, TIMEOUT, wait_until};
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const COLLECTION: &str = "bench";
-/// Vector components in flight in the cluster when the rate is unlimited.
-const WINDOW_COMPONENTS: usize = 4 << 20;
 
 #[derive(Parser)]
 struct Arguments {
@@ -56,6 +54,10 @@ struct Table {
     rows: u64,
     #[arg(long, default_value_t = 64)]
     dimension: usize,
+    /// Vector components in flight in the cluster when the rate is unlimited. With many more, the
+    /// log sheds writes, and the run measures how fast they are generated again.
+    #[arg(long, default_value_t = 1 << 20)]
+    window_components: usize,
 }
 
 #[derive(Subcommand)]
@@ -231,7 +233,7 @@ fn send_to_node(
     let mut random = SmallRng::from_os_rng();
     let mut latencies = Vec::with_capacity(writes as usize);
     let mut pending = VecDeque::new();
-    let window = WINDOW_COMPONENTS / table.dimension / log.get_status().members.len();
+    let window = table.window_components / table.dimension / log.get_status().members.len();
     let started_at = Instant::now();
     let mut sent_count = 0;
     let mut refused_count = 0;
