@@ -139,6 +139,9 @@ impl Consensus {
             snapshot_policy: SnapshotPolicy::Never,
             max_in_snapshot_log_to_keep: u64::MAX,
             broadcast_submitted_on_append: Some(true),
+            // A full channel stops Raft from voting and from answering heartbeats, which at the
+            // default of 1,024 commits takes a stall of one second. `wait_for_apply` bounds memory.
+            state_machine_channel_size: Some(1 << 20),
             ..Default::default()
         };
         let rejoin = Arc::new(Mutex::new(Rejoin::new(context.get_replica())));

@@ -20,6 +20,7 @@
 
 mod admin;
 mod admission;
+mod apply_policy;
 mod batch;
 mod catch_up;
 mod clock;
@@ -58,3 +59,6 @@ pub use handle::ReplicatedLog;
 pub use identity::{EpochStart, Identity};
 pub use status::{LogStatus, NodeReport, PeerReport, RecoveryCause, TransferProgress};
 pub use transport::PEER_PREAMBLE;
+
+/// The `tracing` target of the events, at level `trace`, that time each stage of each entry.
+const TIMING_TARGET: &str = "write_timing";

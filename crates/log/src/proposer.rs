@@ -11,16 +11,18 @@ use openraft::errors::{ClientWriteError, RaftError};
 use tidegate_core::Error;
 use tokio::time::{sleep, sleep_until, timeout, timeout_at};
 
+use crate::TIMING_TARGET;
 use crate::batch::{CommandBatch, join_parts};
 use crate::config::ReplicaId;
 use crate::context::Context;
+use crate::host::read_boot_time;
 use crate::queue::Pending;
 use crate::raft_types::{CommandResults, Proposal};
 use crate::transport::{Connection, Lane, PeerError, Request, RequestError, Response};
 
 /// An idle leader appends a tick this often, so that watermarks follow the clock.
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
-pub(crate) const MAX_BATCHES_IN_FLIGHT: usize = 8;
+pub(crate) const MAX_BATCHES_IN_FLIGHT: usize = 16;
 /// The pause before a refused batch is retried, and between deadline checks in a stalled queue.
 const RETRY_INTERVAL: Duration = Duration::from_millis(10);
 /// How long a forwarded batch may wait in the leader's queue, and then for its result.
@@ -100,6 +102,7 @@ async fn collect_commands(context: &Context, interval: Duration, is_leader: bool
 }
 
 async fn send_batch(context: &Arc<Context>, leader: ReplicaId, mut items: Vec<Pending>) {
+    let sent_at = read_boot_time();
     let batch = join_parts(items.iter().map(|item| &item.part));
     let outcome = if leader == context.get_replica() {
         await_outcome(&mut items, append_batch(context, batch)).await
@@ -115,6 +118,13 @@ async fn send_batch(context: &Arc<Context>, leader: ReplicaId, mut items: Vec<Pe
     match outcome {
         Outcome::Applied(results) => {
             context.queue.record_applied(&items);
+            tracing::trace!(
+                target: TIMING_TARGET,
+                commands = results.len(),
+                queue_us = (items.iter().find_map(Pending::get_admission_time))
+                    .map(|time| sent_at.saturating_sub(time).as_micros()),
+                commit_us = (read_boot_time() - sent_at).as_micros(),
+            );
             let mut results = results.into_iter();
             items
                 .into_iter()

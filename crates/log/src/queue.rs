@@ -54,6 +54,11 @@ struct Admission {
 }
 
 impl Pending {
+    /// Returns when a caller on this node queued the part, on the boot clock.
+    pub(crate) fn get_admission_time(&self) -> Option<Duration> {
+        Some(self.admission.as_ref()?.admitted_at)
+    }
+
     /// Answers with the next results of the batch that held this part.
     pub(crate) fn complete(self, results: &mut impl Iterator<Item = Result<Timestamp>>) {
         let mut own_results = results.take(self.part.get_command_count());
@@ -232,8 +237,8 @@ impl CommandQueue {
 
     /// Tells the write limit that `items` have just been applied.
     pub(crate) fn record_applied(&self, items: &[Pending]) {
-        let admissions = items.iter().filter_map(|item| item.admission.as_ref());
-        if let Some(newest) = admissions.clone().map(|a| a.admitted_at).max() {
+        let admissions = items.iter().filter_map(Pending::get_admission_time);
+        if let Some(newest) = admissions.clone().max() {
             let (now, command_count) = (read_boot_time(), admissions.count());
             let mut state = self.state.lock();
             let outstanding_count = state.count_outstanding();

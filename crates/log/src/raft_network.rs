@@ -17,6 +17,7 @@ use openraft::raft::{
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
+use crate::TIMING_TARGET;
 use crate::config::{Member, ReplicaId};
 use crate::consensus::check_vote;
 use crate::context::Context;
@@ -238,6 +239,9 @@ impl<S: Stream<Item = AppendRequest> + Unpin> Pipeline<'_, S> {
                     self.in_flight_bytes -= size;
                     self.window_bytes = WINDOW_BYTES;
                     self.record_response(&response);
+                    if response.is_err() {
+                        self.abandon();
+                    }
                     return Some(response.and_then(Response::into_append_result).map_err(Into::into));
                 }
                 request = self.input.next(), if can_send => match request {
@@ -253,11 +257,21 @@ impl<S: Stream<Item = AppendRequest> + Unpin> Pipeline<'_, S> {
         }
     }
 
+    /// Ends the stream after an error, as openraft requires.
+    fn abandon(&mut self) {
+        (self.is_input_finished, self.deferred) = (true, None);
+        self.in_flight.clear();
+    }
+
     fn record_response(&self, response: &Result<Response, PeerError>) {
         let (router, follower) = (&self.client.factory.router, self.client.target.replica);
         match response {
             Ok(Response::Matched(matched)) => router.record_match(follower, *matched),
             Err(PeerError::Refused(RequestError::RelayFailed)) => {
+                tracing::debug!(
+                    follower,
+                    "a follower could not fetch entries from its relay"
+                );
                 router.record_failed_fetch(follower)
             }
             _ => {}
@@ -296,7 +310,15 @@ impl<S: Stream<Item = AppendRequest> + Unpin> Pipeline<'_, S> {
         };
         let message =
             (factory.router).route(&factory.context, target.replica, request, entry_bytes);
-        let response = self.connection.call(message, timeout);
-        (self.in_flight).push_back(response.map(move |response| (size, response)).boxed());
+        let (follower, sent_at) = (target.replica, Instant::now());
+        let is_relayed = matches!(message, Request::RelayedAppend(_));
+        let response = self.connection.call(message, timeout).map(move |response| {
+            if entry_bytes > 0 {
+                let acknowledge_us = sent_at.elapsed().as_micros();
+                tracing::trace!(target: TIMING_TARGET, follower, is_relayed, acknowledge_us);
+            }
+            (size, response)
+        });
+        self.in_flight.push_back(response.boxed());
     }
 }

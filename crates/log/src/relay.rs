@@ -3,7 +3,7 @@
 //! The leader sends the entries to one follower in a zone, the relay. The zone's other followers
 //! get only the entries' ids, and fetch them from the relay. Two logs that have the same entry
 //! are equal up to it, so a follower appends exactly what the leader would have sent, and it still
-//! acknowledges to the leader. If a fetch fails, the leader sends directly for a while.
+//! acknowledges to the leader. If a fetch fails, the follower avoids that relay for a while.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -23,14 +23,13 @@ use crate::transport::{Lane, Request, RequestError, Response};
 
 /// Smaller requests go directly: the extra messages would cost more than the copies.
 const MIN_RELAYED_BYTES: usize = 256 << 10;
-/// A relay has acknowledged something this recently, and is at most this many entries behind.
-const MAX_RELAY_SILENCE: Duration = Duration::from_millis(200);
+/// A relay is at most this many entries behind the follower that fetches from it.
 const MAX_RELAY_ENTRY_LAG: u64 = 16;
 /// How long a relay waits for entries that are still on their way to it.
 const ARRIVAL_TIMEOUT: Duration = Duration::from_millis(300);
 const FETCH_TIMEOUT: Duration = Duration::from_millis(500);
-/// How long a follower is served directly after a failed fetch.
-const DIRECT_PERIOD: Duration = Duration::from_secs(5);
+/// How long a follower avoids a relay after a failed fetch.
+const AVOIDANCE_PERIOD: Duration = Duration::from_secs(5);
 
 /// An append whose entries, up to `last_log_id`, are to be fetched from `relay`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -42,9 +41,12 @@ pub(crate) struct RelayedAppend {
 
 #[derive(Default)]
 struct FollowerState {
-    /// The index after its last acknowledged entry, and the time of that acknowledgement.
-    acknowledged: Option<(u64, Instant)>,
-    direct_until: Option<Instant>,
+    /// The index after its last acknowledged entry.
+    next_index: u64,
+    /// The relay of its last relayed append.
+    relay: Option<ReplicaId>,
+    /// The relays that failed it, and until when it avoids each.
+    avoided_until: BTreeMap<ReplicaId, Instant>,
 }
 
 /// The leader's choice between sending directly and through a relay.
@@ -55,21 +57,16 @@ pub(crate) struct RelayRouter {
 
 impl RelayRouter {
     pub(crate) fn record_match(&self, follower: ReplicaId, matched: Option<LogId>) {
-        let acknowledged = Some((matched.next_index(), Instant::now()));
-        self.followers
-            .lock()
-            .entry(follower)
-            .or_default()
-            .acknowledged = acknowledged;
+        let mut followers = self.followers.lock();
+        followers.entry(follower).or_default().next_index = matched.next_index();
     }
 
     pub(crate) fn record_failed_fetch(&self, follower: ReplicaId) {
-        let direct_until = Some(Instant::now() + DIRECT_PERIOD);
-        self.followers
-            .lock()
-            .entry(follower)
-            .or_default()
-            .direct_until = direct_until;
+        let mut followers = self.followers.lock();
+        let state = followers.entry(follower).or_default();
+        if let Some(relay) = state.relay.take() {
+            (state.avoided_until).insert(relay, Instant::now() + AVOIDANCE_PERIOD);
+        }
     }
 
     /// Returns the message that brings `request`, with `entry_bytes` of entries, to `target`.
@@ -83,7 +80,7 @@ impl RelayRouter {
         if context.config.is_zone_relay_enabled
             && entry_bytes >= MIN_RELAYED_BYTES
             && let Some(last_log_id) = request.last_log_id()
-            && let Some(relay) = self.find_relay(context, target, request.prev_log_id)
+            && let Some(relay) = self.select_relay(context, target)
         {
             request.entries.clear();
             return Request::RelayedAppend(RelayedAppend {
@@ -95,36 +92,55 @@ impl RelayRouter {
         Request::Append(request)
     }
 
-    /// The relay is the zone's lowest-numbered follower that keeps up, so that all followers in
-    /// the zone use the same one. Returns `None` if that is `target` itself.
-    fn find_relay(
-        &self,
-        context: &Context,
-        target: ReplicaId,
-        previous: Option<LogId>,
-    ) -> Option<ReplicaId> {
+    /// The relay is the zone's lowest-numbered follower that keeps up with `target`, so that all
+    /// followers in the zone use the same one. Returns `None` if that is `target` itself.
+    ///
+    /// The lag is relative to `target` and not to the leader: when all followers fall behind,
+    /// sending to each directly would overload the leader further.
+    fn select_relay(&self, context: &Context, target: ReplicaId) -> Option<ReplicaId> {
         let now = Instant::now();
         let view = context.view.borrow();
-        let followers = self.followers.lock();
-        if followers.get(&target)?.direct_until > Some(now) {
-            return None;
-        }
+        let mut followers = self.followers.lock();
+        let state = followers.get(&target)?;
         let zone = &view.get_member(target)?.zone;
-        let (&relay, _) = followers.iter().find(|&(&replica, follower)| {
-            let is_keeping_up = follower.acknowledged.is_some_and(|(next_index, time)| {
-                now - time < MAX_RELAY_SILENCE
-                    && next_index + MAX_RELAY_ENTRY_LAG >= previous.next_index()
-            });
-            is_keeping_up
+        let (&relay, _) = followers.range(..target).find(|&(&replica, candidate)| {
+            candidate.next_index + MAX_RELAY_ENTRY_LAG >= state.next_index
+                && state.avoided_until.get(&replica) < Some(&now)
                 && replica != context.get_replica()
                 && view.get_member(replica).is_some_and(|m| m.zone == *zone)
         })?;
-        (relay != target).then_some(relay)
+        followers.get_mut(&target)?.relay = Some(relay);
+        Some(relay)
     }
 }
 
-/// Completes `append` with its entries from the relay.
-pub(crate) async fn fetch_entries(
+/// Completes the relayed appends of one connection.
+#[derive(Default)]
+pub(crate) struct RelayFetcher {
+    /// The relay that failed last, and when.
+    failure: Mutex<Option<(ReplicaId, Instant)>>,
+}
+
+impl RelayFetcher {
+    /// Completes `append` with its entries from the relay. After one failure, the appends that the
+    /// leader had already sent for that relay fail at once instead of each after a timeout.
+    pub(crate) async fn complete(
+        &self,
+        context: &Arc<Context>,
+        append: RelayedAppend,
+    ) -> Result<AppendRequest, RequestError> {
+        let relay = append.relay;
+        if (self.failure.lock())
+            .is_some_and(|(r, time)| r == relay && time.elapsed() < FETCH_TIMEOUT)
+        {
+            return Err(RequestError::RelayFailed);
+        }
+        let result = fetch_entries(context, append).await;
+        result.inspect_err(|_| *self.failure.lock() = Some((relay, Instant::now())))
+    }
+}
+
+async fn fetch_entries(
     context: &Arc<Context>,
     append: RelayedAppend,
 ) -> Result<AppendRequest, RequestError> {

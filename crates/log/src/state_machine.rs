@@ -11,7 +11,10 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidegate_store::{Checkpoint, Store, StoreWriter};
 
+use crate::TIMING_TARGET;
+use crate::apply_policy::ApplyPolicy;
 use crate::context::Context;
+use crate::host::read_boot_time;
 use crate::identity::EpochStart;
 use crate::raft_types::{
     CommandResults, Entry, LogId, Proposal, SnapshotMeta, StoredMembership, Types, get_term,
@@ -77,6 +80,7 @@ pub(crate) struct Applier {
 struct Inner {
     writer: StoreWriter,
     state: AppliedState,
+    policy: ApplyPolicy,
 }
 
 impl Applier {
@@ -88,7 +92,11 @@ impl Applier {
         context.identity.set_epoch_starts(&state.epoch_starts);
         Ok(Self {
             context,
-            inner: Mutex::new(Inner { writer, state }),
+            inner: Mutex::new(Inner {
+                writer,
+                state,
+                policy: ApplyPolicy::default(),
+            }),
             checkpoint_lock: Mutex::new(()),
         })
     }
@@ -132,7 +140,7 @@ impl Applier {
     /// is applied meanwhile.
     pub(crate) fn write_final_checkpoint(&self) -> io::Result<()> {
         let _checkpoint_guard = self.checkpoint_lock.lock();
-        let Inner { writer, state } = &mut *self.inner.lock();
+        let Inner { writer, state, .. } = &mut *self.inner.lock();
         if state.last_applied > get_checkpoint_state(&self.context.store)?.last_applied {
             writer.write_checkpoint(self.encode_state(state)?)?;
         }
@@ -154,8 +162,27 @@ impl Applier {
         self.write_checkpoint()
     }
 
-    fn apply_entry(&self, entry: Entry) -> CommandResults {
-        let Inner { writer, state } = &mut *self.inner.lock();
+    /// Applies `entries`, and returns the last one's results unsent: sending them from the log's
+    /// thread saves a wake-up. The others are sent at once, which keeps the leader's pipeline full.
+    fn apply_entries(
+        &self,
+        inner: &mut Inner,
+        entries: Vec<EntryResponder<Types>>,
+    ) -> UnsentResults {
+        let mut unsent = None;
+        for (entry, responder) in entries {
+            send_results(unsent.take());
+            unsent = responder.zip(Some(self.apply_entry(inner, entry)));
+        }
+        unsent
+    }
+
+    fn apply_entry(&self, inner: &mut Inner, entry: Entry) -> CommandResults {
+        let Inner {
+            writer,
+            state,
+            policy,
+        } = inner;
         // A stopped instance of Raft can finish an apply that its successor then repeats.
         if Some(entry.log_id) <= state.last_applied {
             return Vec::new();
@@ -172,10 +199,14 @@ impl Applier {
         match entry.payload {
             EntryPayload::Normal(Proposal::Commands { timestamp, batch }) => {
                 let commands: Vec<&[u8]> = batch.iter().collect();
-                self.context
-                    .pacer
-                    .record_applied(crate::host::read_boot_time(), commands.len());
-                return writer.apply_batch(timestamp, &commands);
+                let started_at = read_boot_time();
+                (self.context.pacer).record_applied(started_at, commands.len());
+                let results = writer.apply_batch(timestamp, &commands);
+                let finished_at = read_boot_time();
+                policy.record_apply(started_at, finished_at);
+                let apply_us = (finished_at - started_at).as_micros();
+                tracing::trace!(target: TIMING_TARGET, apply_us);
+                return results;
             }
             EntryPayload::Membership(membership) => {
                 state.membership = StoredMembership::new(Some(entry.log_id), membership);
@@ -200,7 +231,9 @@ impl Applier {
     }
 }
 
-fn send_results(unsent: Option<(ApplyResponder<Types>, CommandResults)>) {
+type UnsentResults = Option<(ApplyResponder<Types>, CommandResults)>;
+
+fn send_results(unsent: UnsentResults) {
     if let Some((responder, results)) = unsent {
         responder.send(results);
     }
@@ -233,17 +266,16 @@ impl RaftStateMachine<Types> for StateMachine {
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
         let entries: Vec<_> = entries.try_collect().await?;
-        let apply_all = |applier: &Applier| {
-            // Each result is sent before the next entry is applied, which keeps the leader's
-            // pipeline full. The last one is sent by the caller, which saves a wake-up.
-            let mut unsent = None;
-            for (entry, responder) in entries {
-                send_results(unsent.take());
-                unsent = responder.zip(Some(applier.apply_entry(entry)));
-            }
-            Ok(unsent)
-        };
-        send_results(self.applier.run_blocking(apply_all).await?);
+        let applier = &self.applier;
+        if let Some(mut inner) = applier.inner.try_lock()
+            && (inner.policy).is_inline(read_boot_time(), entries.iter().map(|(entry, _)| entry))
+        {
+            send_results(applier.apply_entries(&mut inner, entries));
+            return Ok(());
+        }
+        let apply =
+            |applier: &Applier| Ok(applier.apply_entries(&mut applier.inner.lock(), entries));
+        send_results(applier.run_blocking(apply).await?);
         Ok(())
     }
 

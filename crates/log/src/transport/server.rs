@@ -15,9 +15,10 @@ use super::link::{self, HANDSHAKE_TIMEOUT, Link};
 use super::message::{Envelope, Lane, Request, RequestError, Response};
 use crate::context::Context;
 use crate::host::Socket;
-use crate::{relay, service};
+use crate::relay::RelayFetcher;
+use crate::service;
 
-const MAX_RELAY_FETCHES: usize = 8;
+const MAX_RELAY_FETCHES: usize = 16;
 
 /// Serves `stream`, which comes from `address`, until the peer closes it.
 pub(crate) async fn serve(
@@ -60,9 +61,10 @@ async fn accept(
 async fn serve_requests(link: &Link, socket: Box<dyn Socket>) -> io::Result<()> {
     let (reader, writer) = tokio::io::split(socket);
     let (reply_sender, reply_queue) = mpsc::unbounded_channel();
+    let fetcher = RelayFetcher::default();
     let dispatch = async {
         let requests = (link.receive::<Request>(reader))
-            .map_ok(|envelope| complete_relayed_append(link, envelope).map(Ok))
+            .map_ok(|envelope| complete_relayed_append(link, &fetcher, envelope).map(Ok))
             .try_buffered(MAX_RELAY_FETCHES);
         let mut requests = pin!(requests);
         let mut running = FuturesUnordered::new();
@@ -99,11 +101,12 @@ async fn serve_requests(link: &Link, socket: Box<dyn Socket>) -> io::Result<()> 
 /// Fetches the entries of a relayed append. Later requests wait for it, and so stay in order.
 async fn complete_relayed_append(
     link: &Link,
+    fetcher: &RelayFetcher,
     mut envelope: Envelope<Request>,
 ) -> Envelope<Request> {
     if let Request::RelayedAppend(append) = &envelope.body
         && link.is_from_own_cluster(&envelope)
-        && let Ok(request) = Box::pin(relay::fetch_entries(&link.context, append.clone())).await
+        && let Ok(request) = Box::pin(fetcher.complete(&link.context, append.clone())).await
     {
         envelope.body = Request::Append(request);
     }

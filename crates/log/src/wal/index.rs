@@ -12,7 +12,7 @@ use crate::raft_types::{Entry, LogId, estimate_entry_size};
 
 /// Unflushed entries are always cached. So are this many flushed ones, for applying and sending,
 /// as far as the cache's size stays in range. A small cache keeps reusing warm memory.
-const CACHED_ENTRY_COUNT: usize = 16;
+const CACHED_ENTRY_COUNT: usize = 32;
 const CACHE_BYTES: RangeInclusive<usize> = 1 << 20..=32 << 20;
 
 /// The position of a flushed entry.

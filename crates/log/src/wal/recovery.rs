@@ -37,7 +37,7 @@ pub(super) fn recover(
     for segment in Segment::open_all(directory)? {
         let segment = Arc::new(segment);
         // A killed process may have left frames that are readable but not durable.
-        segment.file.sync_data()?;
+        segment.sync()?;
         let file_length = segment.file.metadata()?.len();
         let mut end_index = 0;
         let mut offset = 0;

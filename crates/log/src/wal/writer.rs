@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
+use std::time::Instant;
 use std::{fs, io, mem};
 
 use openraft::LogIdOptionExt;
@@ -10,11 +11,17 @@ use openraft::LogIdOptionExt;
 use super::frame::Frame;
 use super::segment::Segment;
 use super::{FlushCallback, Shared, WalOptions};
+use crate::TIMING_TARGET;
 use crate::faults::check_disk_space;
 use crate::host::Simulator;
 
 /// A larger buffer is released after its frame is written.
 const RETAINED_BUFFER_BYTES: usize = 4 << 20;
+/// After a frame of at most this size, the file is extended with zeros if it has no room for another.
+const SMALL_FRAME_BYTES: u64 = 16 << 10;
+const EXTENSION_BYTES: u64 = 1 << 20;
+/// At a high write rate, each checkpoint releases about this many segments at once.
+const MAX_REUSABLE_COUNT: usize = 4;
 
 /// A segment that is no longer written.
 pub(super) struct SealedSegment {
@@ -30,8 +37,10 @@ pub(super) struct Writer {
     active: Arc<Segment>,
     active_length: u64,
     active_end_index: u64,
-    /// A purged segment, kept for the next one to reuse.
-    reusable: Option<Segment>,
+    /// The active file has at least this length.
+    allocated_length: u64,
+    /// Purged segments, kept for the next ones to reuse.
+    reusable: Vec<Segment>,
     buffer: Vec<u8>,
     failure: Option<io::Error>,
 }
@@ -54,10 +63,11 @@ impl Writer {
             shared,
             options,
             sealed: sealed.into(),
+            allocated_length: active.file.metadata()?.len(),
             active,
             active_length: 0,
             active_end_index: 0,
-            reusable: None,
+            reusable: Vec::new(),
             buffer: Vec::new(),
             failure: None,
         };
@@ -77,6 +87,7 @@ impl Writer {
                 return;
             }
             self.flush(callbacks);
+            self.failure = self.failure.take().or_else(|| self.extend_segment().err());
         }
     }
 
@@ -124,8 +135,11 @@ impl Writer {
         let salt = self.active.salt;
         let frame = Frame::encode(&mut self.buffer, salt, hard_state, previous, &entries)?;
         let offset = self.active_length;
+        let started_at = Instant::now();
         self.active.file.write_all_at(&self.buffer, offset)?;
-        self.active.file.sync_data()?;
+        self.active.sync()?;
+        let (bytes, flush_us) = (self.buffer.len(), started_at.elapsed().as_micros());
+        tracing::trace!(target: TIMING_TARGET, bytes, flush_us);
         (self.shared.state.lock().index).mark_flushed(&frame, &self.active, offset);
 
         self.active_length += frame.get_length();
@@ -137,9 +151,28 @@ impl Writer {
         Ok(())
     }
 
+    /// Writes zeros ahead of small frames, between flushes. Flushing a write over existing blocks
+    /// needs no commit of the file system's journal, which is half of a small flush's latency.
+    fn extend_segment(&mut self) -> io::Result<()> {
+        let file = &self.active.file;
+        if self.buffer.len() as u64 > SMALL_FRAME_BYTES {
+            return Ok(());
+        }
+        self.allocated_length = self.allocated_length.max(self.active_length);
+        let end = (self.active_length + EXTENSION_BYTES).min(self.options.segment_bytes);
+        if self.allocated_length < end.min(self.active_length + SMALL_FRAME_BYTES) {
+            let zeros = vec![0; (end - self.allocated_length) as usize];
+            file.write_all_at(&zeros, self.allocated_length)?;
+            self.active.sync()?;
+            self.allocated_length = end;
+        }
+        Ok(())
+    }
+
     fn start_segment(&mut self) -> io::Result<()> {
         let sequence = self.active.sequence + 1;
-        let segment = Segment::create(&self.options.directory, sequence, self.reusable.take())?;
+        let segment = Segment::create(&self.options.directory, sequence, self.reusable.pop())?;
+        self.allocated_length = segment.file.metadata()?.len();
         self.sealed.push_back(SealedSegment {
             segment: mem::replace(&mut self.active, Arc::new(segment)),
             end_index: mem::take(&mut self.active_end_index),
@@ -154,7 +187,9 @@ impl Writer {
             let path = sealed.segment.path.clone();
             // A segment that a reader still has open must not be overwritten.
             match Arc::into_inner(sealed.segment) {
-                Some(segment) if self.reusable.is_none() => self.reusable = Some(segment),
+                Some(segment) if self.reusable.len() < MAX_REUSABLE_COUNT => {
+                    self.reusable.push(segment)
+                }
                 _ => fs::remove_file(path)?,
             }
         }

@@ -75,7 +75,7 @@ fn compute_frame_checksum(previous_checksum: u32, payload: &[u8], padding: &[u8]
 }
 
 /// Evicts the clean pages among the first `size_bytes` of `file` from the page cache.
-fn evict_cached_pages(file: &File, size_bytes: u64) {
+pub fn evict_cached_pages(file: &File, size_bytes: u64) {
     // Eviction is only advice, so a refusal is ignored.
     #[cfg(target_os = "linux")]
     let _ = rustix::fs::fadvise(
