@@ -22,6 +22,8 @@ pub mod json;
 mod parser;
 mod scalar;
 
+use std::hash::{Hash, Hasher};
+
 pub use expression::{Comparison, Condition, Expression};
 pub use parser::{MAX_FILTER_BYTES, MAX_FILTER_CONDITIONS};
 pub use scalar::{Number, Scalar};
@@ -56,24 +58,59 @@ impl Filter {
     /// Returns each condition of the form `$eq` or `$in` that every matching row must satisfy, if
     /// the filter is a conjunction.
     pub fn iter_required_equalities(&self) -> impl Iterator<Item = Self> + '_ {
-        let operands = match &self.expression {
-            Expression::And(operands) => &operands[..],
-            _ => &[],
-        };
+        let operands = self.get_conjuncts();
         operands
             .iter()
             .filter(|operand| {
-                matches!(
-                    operand,
-                    Expression::Attribute {
-                        condition: Condition::In(_),
-                        ..
-                    }
-                )
+                operands.len() > 1
+                    && matches!(
+                        operand,
+                        Expression::Attribute {
+                            condition: Condition::In(_),
+                            ..
+                        }
+                    )
             })
             .map(|operand| Self {
                 expression: operand.clone(),
             })
+    }
+
+    /// Hashes the filter without the operands of the comparisons that every matching row must
+    /// satisfy. So filters that differ only in a time bound have the same *shape*.
+    pub fn hash_shape(&self, hasher: &mut impl Hasher) {
+        for conjunct in self.get_conjuncts() {
+            match conjunct {
+                Expression::Attribute {
+                    name,
+                    condition: Condition::Compare(comparison, _),
+                } => (name, comparison).hash(hasher),
+                _ => conjunct.hash(hasher),
+            }
+        }
+    }
+
+    /// Returns the filter that passes the rows that pass this one and fail `other`. Each way to fail
+    /// is a conjunction of its own, in which an index can intersect the ranges of one attribute.
+    pub fn subtract(&self, other: &Self) -> Self {
+        let conjuncts = self.get_conjuncts();
+        let failures = (other.get_conjuncts().iter())
+            .filter(|conjunct| !conjuncts.contains(conjunct))
+            .map(|conjunct| {
+                let failure = Expression::Not(Box::new(conjunct.clone()));
+                Expression::And(conjuncts.iter().cloned().chain([failure]).collect())
+            });
+        Self {
+            expression: Expression::Or(failures.collect()),
+        }
+    }
+
+    /// Returns the expressions that must all hold.
+    fn get_conjuncts(&self) -> &[Expression] {
+        match &self.expression {
+            Expression::And(operands) => operands,
+            expression => std::slice::from_ref(expression),
+        }
     }
 
     /// Counts the values that the filter compares with, each of which costs one index lookup.

@@ -216,3 +216,31 @@ proptest! {
         Filter::parse(r#"{"$or": [{"a": 1}, {"b": [1]}]}"#).unwrap().matches(&text);
     }
 }
+
+#[test]
+fn a_difference_passes_the_rows_that_only_the_first_filter_passes() {
+    let filters = [
+        r#"{"a": {"$gte": 1, "$lt": 4}, "b": 1}"#,
+        r#"{"a": {"$gte": 2, "$lt": 5}, "b": 1}"#,
+        r#"{"a": {"$gte": 2}}"#,
+        r#"{"$or": [{"a": 1}, {"b": 2}]}"#,
+        "{}",
+    ]
+    .map(|text| Filter::parse(text).unwrap());
+    for (first, second) in filters
+        .iter()
+        .flat_map(|a| filters.iter().map(move |b| (a, b)))
+    {
+        let difference = first.subtract(second);
+        for a in ["0", "1", "2", "4", "5", "[0,9]", "null"] {
+            for row in [1, 2].map(|b| format!(r#"{{"a":{a},"b":{b}}}"#)) {
+                let expected = first.matches(&row) && !second.matches(&row);
+                assert_eq!(
+                    difference.matches(&row),
+                    expected,
+                    "{difference:?} on {row}"
+                );
+            }
+        }
+    }
+}

@@ -35,6 +35,16 @@ impl SlotSet {
         was_absent
     }
 
+    /// Adds `slots`, growing at most once.
+    pub fn insert_all(&mut self, slots: &[u32]) {
+        let word_count = slots.iter().fold(0, |max, &slot| slot.max(max)) as usize / 64 + 1;
+        self.words.resize(word_count.max(self.words.len()), 0);
+        let words = &mut self.words[..];
+        for &slot in slots {
+            words[slot as usize / 64] |= 1 << (slot % 64);
+        }
+    }
+
     /// Removes `slot` and returns whether it was present.
     #[inline]
     pub fn remove(&mut self, slot: u32) -> bool {

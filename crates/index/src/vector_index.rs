@@ -72,7 +72,8 @@ pub trait Reranker {
     /// Returns the exact distance of the `k`-th best hit, or infinity while there are fewer.
     ///
     /// It can be finite before the first call to [`rerank`](Self::rerank), from rows in the tail.
-    /// A row that is not nearer than this cannot change the result.
+    /// A row that is not nearer than this cannot change the result. Negative infinity asks the
+    /// search to end.
     fn get_distance_bound(&self) -> f32;
 
     /// Returns the exact distance of `slot` without keeping it, or `None` if it is invisible.

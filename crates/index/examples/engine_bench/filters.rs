@@ -10,9 +10,7 @@ use rand::prelude::*;
 use crate::database::{AGENT_COUNT, CREATED_RANGE, Database, TEAM_COUNT, get_region};
 use crate::reads::{Search, measure_searches, measure_unfiltered, run_search};
 
-const FRACTIONS: [f64; 10] = [
-    0.000_01, 0.000_1, 0.001, 0.003, 0.01, 0.03, 0.1, 0.2, 0.3, 0.9,
-];
+const FRACTIONS: [f64; 9] = [0.000_01, 0.000_1, 0.001, 0.003, 0.01, 0.03, 0.1, 0.3, 0.9];
 /// Searches with other operands that precede a measurement, so that its attributes have codes.
 const WARM_UP_SEARCH_COUNT: u64 = 16;
 /// A filter with fewer matching rows gets no partial index at 64 dimensions.
@@ -112,17 +110,26 @@ pub fn measure_new_filters(database: &Database) {
     });
 }
 
-pub fn measure_repeated_filters(database: &Database) {
+/// With `step`, the bounds move by that much in each search.
+pub fn measure_repeated_filters(database: &Database, step: u64) {
     let rng = &mut StdRng::seed_from_u64(database.arguments.seed);
     print_selectivities(database, |fraction, inside, outside| {
-        let created = format!("{{{}}}", format_created_range(0, fraction));
-        let region = format!(r#"{{"region": {{"$lt": {}}}}}"#, get_region(outside[0]) - 1);
-        for (filter, queries, is_new) in [
-            (&created, outside, true),
-            (&region, outside, true),
-            (&region, inside, false),
-        ] {
-            let mut build_search = || (*queries.choose(rng).unwrap(), filter.clone());
+        let format_created = |offset| format!("{{{}}}", format_created_range(offset, fraction));
+        let format_region = |offset| {
+            let limit = get_region(outside[0]) + offset as i64 / 100;
+            format!(r#"{{"region": {{"$lte": {limit}}}}}"#)
+        };
+        let columns: [(&dyn Fn(u64) -> String, _, _); 3] = [
+            (&format_created, outside, true),
+            (&format_region, outside, true),
+            (&format_region, inside, false),
+        ];
+        let mut offset = 0;
+        for (format_filter, queries, is_new) in columns {
+            let mut build_search = || {
+                offset += step;
+                (*queries.choose(rng).unwrap(), format_filter(offset))
+            };
             if is_new {
                 let match_count = (fraction * database.arguments.rows as f64) as u64;
                 warm_up_filter(database, match_count, &mut build_search);

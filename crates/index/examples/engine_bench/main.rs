@@ -22,6 +22,8 @@ enum Workload {
     Filters,
     /// The same with filters that have been repeated for a while.
     RepeatedFilters,
+    /// The same with bounds that move a little in each search.
+    MovingFilters,
     /// Searches by agent, team and time.
     HelpDesk,
     /// Searches with `k` from 1 to 1,000.
@@ -65,7 +67,8 @@ fn main() {
     for workload in &arguments.workloads {
         match workload {
             Workload::Filters => filters::measure_new_filters(&database),
-            Workload::RepeatedFilters => filters::measure_repeated_filters(&database),
+            Workload::RepeatedFilters => filters::measure_repeated_filters(&database, 0),
+            Workload::MovingFilters => filters::measure_repeated_filters(&database, 1_000),
             Workload::HelpDesk => filters::measure_help_desk(&database),
             Workload::HitCounts => reads::measure_hit_counts(&database),
             Workload::Rows => reads::measure_row_reads(&database),

@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use tidegate_kernels::{AtomicLine, EntryLayout, LANE_COUNT};
+use tidegate_kernels::{AlignedBuffer, AtomicLine, EntryLayout, LANE_COUNT};
 use tidegate_store::TableView;
 
 use super::quantizer::{EncodingScratch, Quantizer};
@@ -30,8 +30,10 @@ pub(super) struct FieldCodes {
     pub field: FieldId,
     /// The index, among the run's postings, of the first entry.
     pub first_posting: usize,
+    entry_count: usize,
     layout: EntryLayout,
-    lines: Vec<AtomicLine>,
+    /// It can have room for more entries, which is never touched.
+    lines: AlignedBuffer<AtomicLine>,
 }
 
 impl FieldCodes {
@@ -64,7 +66,8 @@ impl CodedRun {
     }
 
     pub fn get_code_bytes(&self) -> usize {
-        let get_bytes = |codes: &Arc<FieldCodes>| size_of_val(&codes.lines[..]);
+        let get_bytes =
+            |codes: &Arc<FieldCodes>| size_of_val(codes.get_lines(0..codes.entry_count));
         self.codes.iter().map(get_bytes).sum()
     }
 
@@ -139,7 +142,7 @@ pub(super) struct CodeSource<'a> {
 struct CodeWriter<'a> {
     field: FieldId,
     source: CodeSource<'a>,
-    lines: Vec<AtomicLine>,
+    lines: AlignedBuffer<AtomicLine>,
     entry_count: usize,
     scratch: EncodingScratch,
     words: Vec<u32>,
@@ -150,7 +153,7 @@ impl<'a> CodeWriter<'a> {
         Self {
             field,
             source,
-            lines: Vec::with_capacity(source.quantizer.layout.get_line_count(max_entry_count)),
+            lines: AlignedBuffer::new(source.quantizer.layout.get_line_count(max_entry_count)),
             entry_count: 0,
             scratch: EncodingScratch::default(),
             words: Vec::new(),
@@ -175,8 +178,6 @@ impl<'a> CodeWriter<'a> {
     fn push_entry(&mut self) {
         let (layout, position) = (self.source.quantizer.layout, self.entry_count);
         self.entry_count += 1;
-        self.lines
-            .resize_with(layout.get_line_count(self.entry_count), Default::default);
         if self.words.is_empty() {
             layout.clear(&self.lines, position);
         } else {
@@ -185,11 +186,11 @@ impl<'a> CodeWriter<'a> {
         }
     }
 
-    fn finish(mut self, first_posting: usize) -> Arc<FieldCodes> {
-        self.lines.shrink_to_fit();
+    fn finish(self, first_posting: usize) -> Arc<FieldCodes> {
         Arc::new(FieldCodes {
             field: self.field,
             first_posting,
+            entry_count: self.entry_count,
             layout: self.source.quantizer.layout,
             lines: self.lines,
         })

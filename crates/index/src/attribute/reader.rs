@@ -99,6 +99,23 @@ impl Candidates<'_> {
         slots
     }
 
+    /// Returns up to `count` evenly spaced candidates, or none if the index cannot exclude any row.
+    pub fn sample_slots(&self, count: usize) -> Vec<u32> {
+        let mut slots = Vec::with_capacity(count);
+        if !matches!(self.selection, Selection::All) {
+            let step = self.get_list_length().div_ceil(count).max(1);
+            let mut offset = step / 2;
+            self.selection.visit_lists(&mut |list| {
+                while let Some(&slot) = list.get_slots().get(offset) {
+                    slots.push(slot);
+                    offset += step;
+                }
+                offset -= list.range.len();
+            });
+        }
+        slots
+    }
+
     /// Returns the size of what [`scan_codes`](Self::scan_codes) reads, or `None` if the index
     /// cannot exclude any row.
     pub fn measure_code_scan(&self) -> Option<CodeScanSize> {

@@ -161,7 +161,13 @@ impl Run {
 
     /// Returns the postings of `terms`.
     pub fn find_postings(&self, terms: &Range<Term>) -> Range<usize> {
-        self.get_postings(self.find_term(&terms.start)..self.find_term(&terms.end))
+        let start = self.find_term(&terms.start);
+        // The range of an equality has at most one term, which saves the second search.
+        let is_end = |&index: &usize| {
+            index >= self.get_term_count() || self.get_term(index) >= &terms.end[..]
+        };
+        let end = (start..start + 2).find(is_end);
+        self.get_postings(start..end.unwrap_or_else(|| self.find_term(&terms.end)))
     }
 
     /// Returns the index of the first term that is not below `bound`.

@@ -13,6 +13,9 @@ use super::run::Run;
 use super::term::{self, Field, FieldDictionary, FieldId, SHAPE_PREFIX, Tag, Term};
 use crate::slot_set::SlotSet;
 
+/// Testing this many rows costs about as much as looking up another condition.
+const SHORT_LIST_LENGTH: usize = 200;
+
 /// Consecutive postings of one run.
 #[derive(Clone)]
 pub(crate) struct Postings<'a> {
@@ -107,7 +110,7 @@ impl<'a> Selection<'a> {
             Self::Union(operands) => operands
                 .iter()
                 .for_each(|operand| operand.collect_into(slots)),
-            _ => self.visit_lists(&mut |list| slots.extend(list.get_slots().iter().copied())),
+            _ => self.visit_lists(&mut |list| slots.insert_all(list.get_slots())),
         }
     }
 }
@@ -191,7 +194,15 @@ impl<'a> Selector<'a> {
                 selections.push(self.select(operand, is_negated));
             }
         }
-        selections.extend(field_queries.iter().map(|query| self.look_up(query)));
+        // Equalities first, because one of them can make the other lookups pointless.
+        field_queries.sort_by_key(|query| !query.ranges.iter().all(term::is_single_term));
+        for query in &field_queries {
+            let is_short = |selection: &Selection| selection.get_list_length() <= SHORT_LIST_LENGTH;
+            if selections.iter().any(is_short) {
+                break;
+            }
+            selections.push(self.look_up(query));
+        }
         selections.retain(|selection| !matches!(selection, Selection::All));
         selections.sort_by_cached_key(Selection::get_list_length);
         match selections.len() {

@@ -176,6 +176,11 @@ pub(super) fn get_equal_terms(field: FieldId, scalar: &Scalar<'_>) -> Range<Term
     start..end
 }
 
+/// Returns whether `range` can hold only one term.
+pub(super) fn is_single_term(range: &Range<Term>) -> bool {
+    range.end.strip_suffix(&[0]) == Some(&range.start[..])
+}
+
 /// Returns the terms that are not known to be less or greater than `scalar`.
 pub(super) fn get_unordered_terms(field: FieldId, scalar: &Scalar<'_>) -> Range<Term> {
     let equal_terms = get_equal_terms(field, scalar);

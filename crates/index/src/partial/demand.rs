@@ -1,9 +1,9 @@
 //! Counts how often each filter is used, to find those that deserve an index.
 
-use std::hash::BuildHasher;
+use std::hash::Hasher;
 use std::time::{Duration, Instant};
 
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::{FxHashMap, FxHasher};
 use tidegate_filter::Filter;
 
 /// Counts start over after this time, or when this many filters are tracked.
@@ -14,10 +14,18 @@ const MAX_TRACKED_FILTERS: usize = 8_192;
 const MIN_USE_COUNT: usize = 16;
 const ROWS_PER_USE: usize = 500;
 
-/// Use counts by the hash of the filter. A collision only builds an index early.
+/// Returns the same value for filters that differ only in the operands of their comparisons.
+pub(super) fn compute_shape(filter: &Filter) -> u64 {
+    let mut hasher = FxHasher::default();
+    filter.hash_shape(&mut hasher);
+    hasher.finish()
+}
+
+/// Use counts by the shape of the filter and the logarithm of its match count. A collision only
+/// builds an index early.
 #[derive(Default)]
 pub(super) struct Demand {
-    use_counts: FxHashMap<u64, usize>,
+    use_counts: FxHashMap<(u64, u32), usize>,
     window_start: Option<Instant>,
 }
 
@@ -32,7 +40,7 @@ impl Demand {
         }
         let use_count = self
             .use_counts
-            .entry(FxBuildHasher.hash_one(filter))
+            .entry((compute_shape(filter), match_count.max(1).ilog2()))
             .or_default();
         *use_count = (*use_count + 1) % (MIN_USE_COUNT + match_count / ROWS_PER_USE);
         *use_count == 0

@@ -3,7 +3,8 @@
 //! In the full index, the 10 nearest rows of a 1% subset are among the nearest 1,000 rows at best,
 //! and arbitrarily far away if the subset is correlated with the vectors. In an index of that subset
 //! they cost no more than an unfiltered search. Such indexes are created on demand, within a budget,
-//! and dropped when they no longer pay for their maintenance.
+//! and dropped when they no longer pay for their maintenance. One also serves the filters that
+//! overlap its own, such as those with a later time bound.
 //!
 //! A partial index takes each batch together with the full index, so it shares that index's tail
 //! and watermark. It is not saved.
@@ -22,7 +23,7 @@ use tidegate_core::{IndexKind, Timestamp};
 use tidegate_filter::Filter;
 use tidegate_store::TableView;
 
-use self::demand::Demand;
+use self::demand::{Demand, compute_shape};
 use self::subset::SubsetIndex;
 use crate::attribute::{AttributeIndex, AttributeReader, ManagedAttributeIndex, Selection};
 use crate::calibration::Calibration;
@@ -49,6 +50,7 @@ const MAX_CHANGES_PER_SEARCH: u64 = 100;
 /// The index of the rows that pass one filter.
 pub(crate) struct PartialIndex {
     pub filter: Arc<Filter>,
+    shape: u64,
     pub calibration: Calibration,
     subset: SubsetIndex,
     is_built: AtomicBool,
@@ -118,6 +120,16 @@ impl PartialIndexes {
             .cloned()
     }
 
+    /// Returns the complete indexes whose filters differ from `filter` only in the operands of their
+    /// comparisons. A search must copy the tail first.
+    pub fn list_similar_indexes(&self, filter: &Filter) -> Vec<Arc<PartialIndex>> {
+        let shape = compute_shape(filter);
+        (self.indexes.load().values())
+            .filter(|index| index.shape == shape && index.is_built.load(Ordering::Acquire))
+            .cloned()
+            .collect()
+    }
+
     pub fn list_indexes(&self) -> Vec<Arc<PartialIndex>> {
         let indexes = self.indexes.load();
         indexes
@@ -153,9 +165,14 @@ impl PartialIndexes {
         {
             return false;
         }
+        // An index of the same shape may serve this filter too, so it is built first.
+        let shape = compute_shape(filter);
+        let is_building = (self.indexes.load().values())
+            .any(|index| index.shape == shape && !index.is_built.load(Ordering::Acquire));
         let mut requests = self.requests.lock();
-        let is_new = requests.len() < MAX_INDEX_COUNT
-            && !requests.iter().any(|request| *request.filter == *filter);
+        let is_new = !is_building
+            && requests.len() < MAX_INDEX_COUNT
+            && !(requests.iter()).any(|request| compute_shape(&request.filter) == shape);
         if is_new {
             requests.push(Request {
                 filter: Arc::new(filter.clone()),
@@ -292,6 +309,7 @@ impl PartialIndexes {
             .select(&filter)
             .to_slot_set()?;
         let index = Arc::new(PartialIndex {
+            shape: compute_shape(&filter),
             filter,
             calibration: Calibration::default(),
             subset: SubsetIndex::new(create_index(

@@ -1,6 +1,7 @@
 //! Reads: views at one watermark, and the searches and scans that run on them.
 
 mod exact;
+mod filtered;
 mod open;
 mod scan;
 pub(crate) mod search;

@@ -59,7 +59,8 @@ pub(crate) struct TopHits<'a> {
     seen_slots: FxHashSet<u32>,
     distance_bound: f32,
     /// Candidates that were invisible, or near enough but failed the filter.
-    pub rejected_count: usize,
+    rejected_count: usize,
+    max_rejected_count: usize,
 }
 
 impl<'a> TopHits<'a> {
@@ -72,11 +73,21 @@ impl<'a> TopHits<'a> {
             seen_slots,
             distance_bound: f32::INFINITY,
             rejected_count: 0,
+            max_rejected_count: usize::MAX,
         }
     }
 
     pub fn is_full(&self) -> bool {
         self.hits.len() == self.criteria.k
+    }
+
+    /// Runs `search`, and returns whether it rejected at most `max_count` candidates. Beyond that,
+    /// the distance bound admits no row, which ends the search.
+    pub fn limit_rejections(&mut self, max_count: usize, search: impl FnOnce(&mut Self)) -> bool {
+        (self.rejected_count, self.max_rejected_count) = (0, max_count);
+        search(self);
+        self.max_rejected_count = usize::MAX;
+        self.rejected_count <= max_count
     }
 
     /// Scores one row, if it is visible.
@@ -146,7 +157,11 @@ impl Reranker for TopHits<'_> {
     }
 
     fn get_distance_bound(&self) -> f32 {
-        self.distance_bound
+        if self.rejected_count > self.max_rejected_count {
+            f32::NEG_INFINITY
+        } else {
+            self.distance_bound
+        }
     }
 
     #[inline]

@@ -1,0 +1,251 @@
+//! Chooses how to answer a search whose filter has no partial index of its own, and runs it.
+//!
+//! | Filter | Method |
+//! |---|---|
+//! | matches few rows | score them all |
+//! | matches a small share | scan the codes that are stored beside its postings |
+//! | overlaps a frequently used filter | search that partial index, and scan the codes of the rest |
+//! | requires a frequently used equality | search that partial index, and test the candidates |
+//! | matches a large share | search the vector index, and test the attributes of the candidates |
+//! | the same, far from the query | scan the codes |
+//! | matches a small share, without codes | search the vector index, which skips rows outside a bitmap |
+
+use tidegate_filter::Filter;
+
+use super::exact::{ScanInput, scan_exactly};
+use super::search::{Structure, search_partial_index};
+use super::top_hits::{Criteria, TopHits};
+use crate::attribute::{AttributeReader, Candidates, SCORED_ROWS_PER_HIT};
+use crate::calibration::PROMISED_K;
+use crate::collection::CollectionIndexes;
+use crate::slot_set::SlotSet;
+use crate::vector_index::Reranker;
+
+/// Without codes, up to this many matching rows for each square root of the row count, plus
+/// [`SCAN_ROWS_PER_HIT`] times `k`, are scored exactly. The index needs more work the smaller their
+/// share is.
+const SCAN_ROWS_FACTOR: usize = 24;
+const SCAN_ROWS_PER_HIT: usize = 20;
+/// An unfiltered search at effort 1 takes as long as a scan of this many codes for each fourth root
+/// of the row count.
+const CODES_PER_SEARCH_FACTOR: f32 = 3_000.0;
+/// A search's cost grows with this power of the rank of its last hit among all rows.
+const RANK_EXPONENT: f32 = 0.35;
+/// Distant hits cost the index at least this many times as much as nearby ones.
+const DISTANT_HITS_COST_RATIO: f32 = 6.0;
+/// A longer list has hardly more rows than the index has to search.
+const MAX_CODE_SCAN_FRACTION: f32 = 0.5;
+/// Above this share of matching rows, testing candidates is cheaper than building a bitmap.
+const MAX_BITMAP_FRACTION: f32 = 0.05;
+/// The partial index of one condition is used if the whole filter keeps this share of its rows.
+const MIN_SUPERSET_FRACTION: f32 = 0.1;
+/// The partial index of a similar filter is used if each keeps this share of the other's rows.
+const MIN_OVERLAP_FRACTION: f32 = 0.4;
+/// The candidates from which that share is estimated.
+const OVERLAP_SAMPLE_SIZE: usize = 16;
+/// The effort is calibrated without a filter. These margins cover filtered searches. With a bitmap,
+/// rejections do not reveal distant hits, so its margin always allows for them.
+const FILTER_EFFORT_MARGIN: f32 = 1.25;
+const BITMAP_EFFORT_MARGIN: f32 = 3.0;
+
+pub(super) struct FilteredSearch<'a> {
+    pub indexes: &'a CollectionIndexes,
+    pub filter: &'a Filter,
+    pub reader: &'a AttributeReader,
+    pub candidates: Candidates<'a>,
+    /// The tail of the vector index.
+    pub tail: &'a [u32],
+}
+
+impl FilteredSearch<'_> {
+    /// Fills `hits` with min(k, matching rows) rows. Without `effort`, they are the true nearest.
+    pub fn run(&self, effort: Option<f32>, hits: &mut TopHits<'_>) {
+        let min_length = 2 * SCORED_ROWS_PER_HIT * hits.criteria.k.max(PROMISED_K);
+        let is_complete = effort
+            .filter(|_| self.candidates.get_list_length() > min_length)
+            .is_some_and(|effort| self.search_approximately(effort, hits));
+        if is_complete {
+            return;
+        }
+        let slots = if self.candidates.get_max_count() <= get_max_scan_rows(hits) {
+            Some(self.candidates.to_list())
+        } else {
+            (self.candidates.to_slot_set()).map(|slots| slots.iter().collect())
+        };
+        let input = (slots.as_deref()).map_or(ScanInput::AllSlots, ScanInput::Slots);
+        scan_exactly(input, hits);
+    }
+
+    /// Returns whether `hits` is complete.
+    fn search_approximately(&self, effort: f32, hits: &mut TopHits<'_>) -> bool {
+        let Criteria { table, k, .. } = hits.criteria;
+        let (row_count, fraction) = (
+            table.get_row_count() as f32,
+            self.candidates.estimate_fraction(),
+        );
+        let rank_ratio = k.max(PROMISED_K) as f32 / PROMISED_K as f32 / fraction;
+        let index_cost = CODES_PER_SEARCH_FACTOR
+            * row_count.powf(0.25)
+            * effort
+            * FILTER_EFFORT_MARGIN
+            * rank_ratio.powf(RANK_EXPONENT);
+        let code_bytes = self.plan_code_scan(&self.candidates, index_cost, hits);
+        let max_cheap_code_bytes = self.indexes.vectors.structure.get_max_cheap_code_bytes();
+        if code_bytes.is_none_or(|bytes| bytes > max_cheap_code_bytes) {
+            if (self.search_similar_index(hits) || self.search_superset_index(hits))
+                && hits.is_full()
+            {
+                return true;
+            }
+            self.record_filter_use(self.filter, fraction, hits);
+        }
+        if code_bytes.is_some() {
+            scan_codes(&self.candidates, hits);
+            return true;
+        }
+        if self.candidates.get_max_count() <= get_max_scan_rows(hits) {
+            return false;
+        }
+        let allowed_slots = (fraction <= MAX_BITMAP_FRACTION)
+            .then(|| self.candidates.to_slot_set())
+            .flatten();
+        match allowed_slots {
+            Some(slots) => self.search_within_bitmap(&slots, effort, hits),
+            None => self.search_and_test_candidates(effort, index_cost, hits),
+        }
+    }
+
+    /// Returns the bytes of codes that `candidates` has, if there are at most `max_length` and a scan
+    /// of them is possible. If it would be, but the codes are missing, it requests them.
+    fn plan_code_scan(
+        &self,
+        candidates: &Candidates<'_>,
+        max_length: f32,
+        hits: &TopHits<'_>,
+    ) -> Option<usize> {
+        let table = hits.criteria.table;
+        let max_length = max_length.min(MAX_CODE_SCAN_FRACTION * table.get_row_count() as f32);
+        if candidates.get_list_length() as f32 > max_length {
+            return None;
+        }
+        let attributes = &self.indexes.attributes.structure;
+        attributes.record_code_scan(candidates, table.get_collection().id);
+        let size = candidates.measure_code_scan()?;
+        (size.code_bytes > 0 && size.uncoded_row_count <= get_max_scan_rows(hits))
+            .then_some(size.code_bytes)
+    }
+
+    /// Searches the partial index that holds most of the matching rows, and then the rest of them.
+    /// Returns whether there is such an index.
+    fn search_similar_index(&self, hits: &mut TopHits<'_>) -> bool {
+        let partial_indexes = &self.indexes.vectors.structure.partial_indexes;
+        let similar_indexes = partial_indexes.list_similar_indexes(self.filter);
+        if similar_indexes.is_empty() {
+            return false;
+        }
+        let table = hits.criteria.table;
+        let match_count = self.candidates.estimate_fraction() * table.get_row_count() as f32;
+        let slots = self.candidates.sample_slots(OVERLAP_SAMPLE_SIZE);
+        let sample: Vec<_> = (table.read_rows(slots.into_iter()))
+            .map(|(_, row)| row.attributes)
+            .filter(|attributes| self.filter.matches(attributes))
+            .collect();
+        let overlaps = similar_indexes.iter().map(|index| {
+            let covered_rows = sample.iter().filter(|row| index.filter.matches(row));
+            let covered_fraction = covered_rows.count() as f32 / sample.len().max(1) as f32;
+            let match_fraction = covered_fraction * match_count / index.get_row_count() as f32;
+            (covered_fraction, match_fraction.min(1.0), index)
+        });
+        let best_overlap = overlaps
+            .filter(|overlap| overlap.0.min(overlap.1) >= MIN_OVERLAP_FRACTION)
+            .max_by(|left, right| (left.0 + left.1).total_cmp(&(right.0 + right.1)));
+        let Some((_, match_fraction, index)) = best_overlap else {
+            return false;
+        };
+        let remainder = self.reader.select(&self.filter.subtract(&index.filter));
+        let max_length = self.candidates.get_list_length() as f32 * (1.0 - MIN_OVERLAP_FRACTION);
+        let can_scan = self.plan_code_scan(&remainder, max_length, hits).is_some()
+            || remainder.get_list_length() <= get_max_scan_rows(hits);
+        if !can_scan || !search_partial_index(self.indexes, index, match_fraction, self.tail, hits)
+        {
+            return false;
+        }
+        scan_codes(&remainder, hits);
+        true
+    }
+
+    /// Searches the partial index of the most selective equality that the filter requires, and
+    /// returns whether there is one. The other conditions may differ in each search.
+    fn search_superset_index(&self, hits: &mut TopHits<'_>) -> bool {
+        let supersets = (self.filter.iter_required_equalities())
+            .map(|superset| (self.reader.select(&superset).estimate_fraction(), superset));
+        let Some((superset_fraction, superset)) =
+            supersets.min_by(|left, right| left.0.total_cmp(&right.0))
+        else {
+            return false;
+        };
+        let match_fraction = self.candidates.estimate_fraction() / superset_fraction;
+        if superset_fraction == 0.0 || match_fraction < MIN_SUPERSET_FRACTION {
+            return false;
+        }
+        let partial_indexes = &self.indexes.vectors.structure.partial_indexes;
+        let Some(index) = partial_indexes.find_index(&superset) else {
+            self.record_filter_use(&superset, superset_fraction, hits);
+            return false;
+        };
+        let match_fraction = match_fraction.min(1.0);
+        search_partial_index(self.indexes, &index, match_fraction, self.tail, hits)
+    }
+
+    fn record_filter_use(&self, filter: &Filter, match_fraction: f32, hits: &TopHits<'_>) {
+        let row_count = hits.criteria.table.get_row_count();
+        let match_count = (match_fraction * row_count as f32) as usize;
+        let managed = &self.indexes.vectors.structure;
+        managed.record_filter_use(filter, match_count, row_count, &self.indexes.attributes);
+    }
+
+    /// Returns whether `hits` is complete.
+    fn search_within_bitmap(&self, slots: &SlotSet, effort: f32, hits: &mut TopHits<'_>) -> bool {
+        let match_count = slots.count_slots();
+        if match_count <= get_max_scan_rows(hits) {
+            scan_exactly(ScanInput::Slots(&slots.iter().collect::<Vec<_>>()), hits);
+            return true;
+        }
+        let mut tail = self.tail.to_vec();
+        tail.retain(|&slot| slots.contains(slot));
+        let match_fraction = match_count as f32 / hits.criteria.table.get_row_count().max(1) as f32;
+        let structure = Structure::Full(Some(slots), match_fraction.min(1.0));
+        structure.search(self.indexes, &tail, effort * BITMAP_EFFORT_MARGIN, hits);
+        hits.is_full()
+    }
+
+    /// Returns whether `hits` is complete. `index_cost` is that of nearby hits, in codes.
+    fn search_and_test_candidates(
+        &self,
+        effort: f32,
+        index_cost: f32,
+        hits: &mut TopHits<'_>,
+    ) -> bool {
+        let structure = Structure::Full(None, self.candidates.estimate_fraction());
+        hits.rerank(self.tail);
+        if !structure.search_nearby(self.indexes, effort * FILTER_EFFORT_MARGIN, hits) {
+            let max_length = DISTANT_HITS_COST_RATIO * index_cost;
+            if (self.plan_code_scan(&self.candidates, max_length, hits)).is_some() {
+                scan_codes(&self.candidates, hits);
+                return true;
+            }
+            structure.search_distant(self.indexes, effort * FILTER_EFFORT_MARGIN, hits);
+        }
+        hits.is_full()
+    }
+}
+
+fn get_max_scan_rows(hits: &TopHits<'_>) -> usize {
+    let Criteria { table, k, .. } = hits.criteria;
+    SCAN_ROWS_FACTOR * table.get_row_count().isqrt() + SCAN_ROWS_PER_HIT * k
+}
+
+fn scan_codes(candidates: &Candidates<'_>, hits: &mut TopHits<'_>) {
+    let Criteria { query, k, .. } = hits.criteria;
+    candidates.scan_codes(query.get_vector(), k, hits);
+}
