@@ -13,9 +13,11 @@ mod status;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
+use mimalloc::MiMalloc;
+use tidegate_kernels::HybridAllocator;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: HybridAllocator<MiMalloc> = HybridAllocator(MiMalloc);
 
 /// A replicated vector database whose searches always cover the caller's own writes.
 #[derive(Parser)]

@@ -25,7 +25,8 @@ pub use entry_layout::EntryLayout;
 pub use float::{ExactQuery, compute_dot, compute_dot_matrix, compute_squared_l2, normalize};
 pub use int8::{QuantizedQuery, QuantizedRows};
 pub use memory::{
-    AlignedBuffer, AtomicLine, CACHE_LINE_BYTES, SegmentedArray, prefetch, prefetch_address,
+    AlignedBuffer, AtomicLine, CACHE_LINE_BYTES, HybridAllocator, SegmentedArray, prefetch,
+    prefetch_address,
 };
 pub use residual::{Centroid, CodeWidth, Residual, ScoreFormula};
 pub use rotation::Rotation;

@@ -1,10 +1,12 @@
 //! Aligned memory and prefetching.
 
 mod aligned_buffer;
+mod allocator;
 mod atomic_line;
 mod segmented_array;
 
 pub use aligned_buffer::AlignedBuffer;
+pub use allocator::HybridAllocator;
 pub use atomic_line::AtomicLine;
 pub use segmented_array::SegmentedArray;
 
