@@ -1,0 +1,250 @@
+//! Large writes, limits, failover and changes of history.
+
+use std::sync::atomic::Ordering;
+
+use tidegate_core::{ClusterIdentity, Timestamp};
+use tidegate_index::{ReadTarget, ViewRefusal};
+use tidegate_shard::{Layout, PublisherOptions, ShardKey};
+
+use crate::cluster::{Cluster, History, wait_until};
+use crate::commands::*;
+
+const DIMENSION: usize = DIMENSIONS[0];
+
+fn get_small_options() -> PublisherOptions {
+    PublisherOptions {
+        ring_bytes: 64 << 10,
+        response_bytes: 4 << 10,
+        ..PublisherOptions::default()
+    }
+}
+
+/// Returns a cluster with the collection [`NOTES`] and two running shards.
+async fn start_cluster(
+    options: PublisherOptions,
+    history: History,
+    dimension: usize,
+) -> (Cluster, Vec<ShardKey>) {
+    let mut cluster = Cluster::new(2, options, history);
+    cluster.commit(encode_creation(dimension));
+    let keys = cluster.add_layout(Layout::new(1, 2));
+    keys.iter().for_each(|&key| cluster.start_copy(key));
+    cluster.check_all_copies(NOTES).await;
+    (cluster, keys)
+}
+
+/// Commits `command`, and checks that each copy goes from its old row count to the new one at once.
+async fn check_atomicity(cluster: &mut Cluster, command: Vec<u8>) {
+    let before = cluster.get_timestamp();
+    let after = cluster.commit(command);
+    for (&key, copy) in &cluster.copies {
+        let [old_count, new_count] = [before, after].map(|timestamp| {
+            cluster
+                .list_expected_rows(key, NOTES, timestamp)
+                .unwrap()
+                .len()
+        });
+        assert_ne!(old_count, new_count);
+        wait_until("the copy has the write", || {
+            let watermark = copy.get_watermark().0;
+            let view = cluster.open_view(key, ReadTarget::Rows(NOTES), watermark)?;
+            let expected = if watermark < after {
+                old_count
+            } else {
+                new_count
+            };
+            assert_eq!(view.count_rows(None).unwrap(), expected);
+            (watermark == after).then_some(())
+        })
+        .await;
+    }
+    cluster.check_all_copies(NOTES).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_largest_write_is_atomic_in_the_ring_and_in_a_snapshot() {
+    const DIMENSION: usize = 820;
+    for (options, uses_snapshots) in [
+        (PublisherOptions::default(), false),
+        (get_small_options(), true),
+    ] {
+        let (mut cluster, _) = start_cluster(options, History::default(), DIMENSION).await;
+        *cluster.network.traffic.lock() = Default::default();
+        let command = encode_upserts(0..10_000, DIMENSION, 1);
+        assert!(command.len() > 31 << 20);
+        check_atomicity(&mut cluster, command).await;
+        assert_eq!(
+            cluster.network.traffic.lock().snapshot_count > 0,
+            uses_snapshots
+        );
+        cluster.remove_copies().await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_delete_that_exceeds_the_ring_is_atomic_and_resends_no_rows() {
+    let (mut cluster, _) = start_cluster(get_small_options(), History::default(), DIMENSION).await;
+    cluster.commit(encode_upserts(0..10_000, DIMENSION, 1));
+    cluster.commit(encode_upserts(10_000..12_000, DIMENSION, 2));
+    cluster.check_all_copies(NOTES).await;
+    *cluster.network.traffic.lock() = Default::default();
+    check_atomicity(&mut cluster, encode_team_deletion(1)).await;
+    let traffic = *cluster.network.traffic.lock();
+    assert!(traffic.snapshot_count >= 2);
+    assert_eq!(traffic.snapshot_row_bytes, 0);
+    cluster.remove_copies().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_interrupted_snapshot_resumes_and_a_restart_sends_only_the_difference() {
+    let mut cluster = Cluster::new(2, get_small_options(), History::default());
+    cluster.commit(encode_creation(DIMENSION));
+    for start in (0..10_000).step_by(10) {
+        cluster.commit(encode_upserts(start..start + 10, DIMENSION, 1));
+    }
+    let key = cluster.add_layout(Layout::new(1, 1))[0];
+    cluster.network.loss.lock().0 = 0.1;
+    cluster.start_copy(key);
+    cluster.check_all_copies(NOTES).await;
+    let first_traffic = std::mem::take(&mut *cluster.network.traffic.lock());
+    assert!(first_traffic.resumed_snapshot_count > 0);
+    let row_bytes = first_traffic.snapshot_row_bytes / 10_000;
+    assert!(
+        row_bytes < 2 * DIMENSION * size_of::<f32>() + 16,
+        "rows were sent again: {first_traffic:?}"
+    );
+
+    cluster.stop_copy(key).await;
+    cluster.network.loss.lock().0 = 0.0;
+    cluster.commit(encode_upserts(9_000..11_000, DIMENSION, 2));
+    cluster.start_copy(key);
+    cluster.check_all_copies(NOTES).await;
+    let traffic = *cluster.network.traffic.lock();
+    assert!(
+        (1..=2_100 * row_bytes).contains(&traffic.snapshot_row_bytes),
+        "{traffic:?}"
+    );
+    cluster.remove_copies().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn memory_stays_bounded_when_80_copies_start_at_once() {
+    let options = PublisherOptions {
+        snapshot_bytes: 256 << 10,
+        ..get_small_options()
+    };
+    let mut cluster = Cluster::new(1, options.clone(), History::default());
+    cluster.commit(encode_creation(DIMENSION));
+    cluster.commit(encode_upserts(0..10_000, DIMENSION, 1));
+    let keys = cluster.add_layout(Layout::new(1, 80));
+    keys.iter().for_each(|&key| cluster.start_copy(key));
+    for start in (0..5_000).step_by(50) {
+        cluster.commit(encode_upserts(start..start + 50, DIMENSION, 2));
+        tokio::task::yield_now().await;
+    }
+    cluster.check_all_copies(NOTES).await;
+    let traffic = *cluster.network.traffic.lock();
+    assert!(traffic.snapshot_count >= 80);
+    assert!(
+        traffic.max_publisher_bytes <= options.ring_bytes + options.snapshot_bytes,
+        "{traffic:?}"
+    );
+    assert!(
+        traffic.max_response_bytes <= 3 * options.response_bytes,
+        "{traffic:?}"
+    );
+    cluster.remove_copies().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_copy_leaves_a_paused_or_lagging_log_node_and_returns_to_it() {
+    let (mut cluster, _) =
+        start_cluster(PublisherOptions::default(), History::default(), DIMENSION).await;
+    let network = std::sync::Arc::clone(&cluster.network);
+    *network.traffic.lock() = Default::default();
+    for is_paused in [true, false] {
+        network.links[0]
+            .is_paused
+            .store(is_paused, Ordering::Relaxed);
+        cluster.append(vec![encode_upserts(0..100, DIMENSION, is_paused.into())]);
+        cluster.apply_log(1);
+        cluster.check_all_copies(NOTES).await;
+
+        network.links[0].is_paused.store(false, Ordering::Relaxed);
+        cluster.apply_log(0);
+        let count_responses = || {
+            network
+                .links
+                .iter()
+                .map(|link| link.response_count.load(Ordering::Relaxed))
+        };
+        let mut last_counts = Vec::from_iter(count_responses());
+        wait_until("only the preferred log node is pulled from", || {
+            cluster.commit(encode_upserts(0..1, DIMENSION, 3));
+            let counts = Vec::from_iter(count_responses());
+            if counts[1] != last_counts[1] {
+                last_counts.clone_from(&counts);
+            }
+            (counts[0] >= last_counts[0] + 100).then_some(())
+        })
+        .await;
+    }
+    assert_eq!(network.traffic.lock().snapshot_count, 0);
+    cluster.remove_copies().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_copy_is_discarded_exactly_if_its_timestamps_left_the_history() {
+    let old_identity = History::default().identity;
+    let new_epoch = ClusterIdentity {
+        epoch: 1,
+        ..old_identity
+    };
+    let new_cluster = ClusterIdentity {
+        cluster_id: 8,
+        epoch: 0,
+    };
+    for (identity, has_lost_write) in [(new_epoch, false), (new_epoch, true), (new_cluster, true)] {
+        let (mut old, keys) =
+            start_cluster(PublisherOptions::default(), History::default(), DIMENSION).await;
+        let shared_write = encode_upserts(0..100, DIMENSION, 1);
+        let recovered_timestamp = old.commit(shared_write.clone());
+        if has_lost_write {
+            old.commit(encode_upserts(50..150, DIMENSION, 2));
+        }
+        old.check_all_copies(NOTES).await;
+        let refusal = old.copies[&keys[0]]
+            .open_view_at(ReadTarget::Catalog, identity, old.get_timestamp())
+            .err();
+        assert!(
+            matches!(refusal, Some(ViewRefusal::Behind { watermark }) if watermark.0 == Timestamp::ZERO)
+        );
+
+        let history = History {
+            identity,
+            recovered_timestamp,
+        };
+        let mut new = Cluster::new(1, PublisherOptions::default(), history);
+        new.commit(encode_creation(DIMENSION));
+        new.commit(shared_write);
+        new.add_layout(Layout::new(1, 2));
+        // It has the same commit timestamp as the lost write.
+        new.commit(encode_upserts(0..10, DIMENSION, 3));
+        for &key in &keys {
+            old.stop_copy(key).await;
+            std::fs::rename(old.get_copy_directory(key), new.get_copy_directory(key)).unwrap();
+            new.start_copy(key);
+        }
+        new.check_all_copies(NOTES).await;
+        assert_eq!(
+            new.network.traffic.lock().snapshot_row_bytes > 0,
+            has_lost_write
+        );
+        assert!(
+            new.copies[&keys[0]]
+                .open_view_at(ReadTarget::Catalog, old_identity, new.get_timestamp())
+                .is_err()
+        );
+        new.remove_copies().await;
+    }
+}
