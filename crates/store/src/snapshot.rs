@@ -114,6 +114,12 @@ impl<'a> TableView<'a> {
         self.table.get_row_count()
     }
 
+    /// Returns the number of visible rows if it is known without a scan, as it usually is for a
+    /// recent snapshot.
+    pub fn find_visible_row_count(self) -> Option<usize> {
+        self.table.find_row_count(self.get_timestamp())
+    }
+
     /// Returns whether the version in `slot` was live at the snapshot's timestamp.
     #[inline]
     pub fn is_visible(self, slot: u32) -> bool {

@@ -122,6 +122,9 @@ impl ReadView {
     pub fn count_rows(&self, filter: Option<&Filter>) -> Result<usize> {
         let table = self.get_table()?;
         let filter = filter.filter(|filter| !filter.is_empty());
+        if let (None, Some(row_count)) = (filter, table.find_visible_row_count()) {
+            return Ok(row_count);
+        }
         let candidates =
             filter.and_then(|filter| self.read_attributes()?.select(filter).to_slot_set());
         let slots: Option<Vec<u32>> = candidates.map(|slots| slots.iter().collect());

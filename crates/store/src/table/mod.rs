@@ -4,6 +4,7 @@
 //! doubly linked list, which a reader follows from the newest one back to its own timestamp.
 
 mod id_index;
+mod row_counts;
 mod slots;
 mod stored_vector;
 mod writer;
@@ -13,6 +14,8 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 use id_index::IdIndex;
 pub(crate) use id_index::Tag;
+use parking_lot::Mutex;
+use row_counts::RowCounts;
 pub(crate) use slots::{MappedFile, MappedVector, SlotLoader, Slots, has_external_vectors};
 pub use stored_vector::StoredVector;
 use tidegate_core::{RowKey, Timestamp};
@@ -55,6 +58,7 @@ pub(crate) struct Table {
     pub slots: Arc<Slots>,
     id_index: Arc<IdIndex>,
     row_count: AtomicUsize,
+    recent_row_counts: Mutex<RowCounts>,
     /// Rises after versions were unlinked and before their slots are reused.
     reclamation_count: AtomicU64,
 }
@@ -62,6 +66,10 @@ pub(crate) struct Table {
 impl Table {
     pub fn get_row_count(&self) -> usize {
         self.row_count.load(Ordering::Relaxed)
+    }
+
+    pub fn find_row_count(&self, timestamp: Timestamp) -> Option<usize> {
+        self.recent_row_counts.lock().find(timestamp)
     }
 
     pub fn prefetch_key(&self, key: RowKey) {

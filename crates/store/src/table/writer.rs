@@ -9,6 +9,7 @@ use tidegate_core::command::Upsert;
 use tidegate_core::{RowKey, Timestamp};
 
 use super::id_index::IdIndexWriter;
+use super::row_counts::BatchCount;
 use super::slots::SlotWriter;
 use super::{MappedVector, Row, SlotLoader, Table, Tag};
 use crate::parallel::map_in_parallel;
@@ -88,6 +89,7 @@ impl TableWriter {
                 slots: Arc::clone(slots.get_shared()),
                 id_index: Arc::clone(id_index.get_shared()),
                 row_count: keys.len().into(),
+                recent_row_counts: Default::default(),
                 reclamation_count: 0.into(),
             }),
             slots,
@@ -236,6 +238,19 @@ impl TableWriter {
         self.shared
             .row_count
             .store(self.row_count, Ordering::Relaxed);
+        let get_lifetime = |slot: &u32| self.slots.get_shared().get_lifetime(*slot);
+        let commits = [self.inserted_slots.first(), self.inserted_slots.last()];
+        let expiries = [self.expired_slots.first(), self.expired_slots.last()];
+        let timestamps = (commits.into_iter().flatten())
+            .map(|slot| get_lifetime(slot).commit_timestamp)
+            .chain(
+                (expiries.into_iter().flatten()).map(|slot| get_lifetime(slot).expiry_timestamp),
+            );
+        self.shared.recent_row_counts.lock().push(BatchCount {
+            first_timestamp: timestamps.clone().min()?,
+            last_timestamp: timestamps.max()?,
+            row_count: self.row_count,
+        });
         let take = |slots: &mut Vec<u32>| {
             std::mem::replace(slots, Vec::with_capacity(slots.len().min(1024)))
         };
