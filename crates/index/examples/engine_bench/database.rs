@@ -34,7 +34,7 @@ pub fn get_region(vector: &[f32]) -> i64 {
     (vector[0] * 1e8) as i64
 }
 
-fn encode_command<'a>(collection: &'a str, operation: Operation<'a>) -> Vec<u8> {
+pub fn encode_command<'a>(collection: &'a str, operation: Operation<'a>) -> Vec<u8> {
     Command {
         request_id: None,
         collection,

@@ -6,8 +6,11 @@
 use std::time::{Duration, Instant};
 
 use rand::prelude::*;
+use tidegate_core::command::{ConditionalWrite, Operation};
 
-use crate::database::{AGENT_COUNT, CREATED_RANGE, Database, TEAM_COUNT, get_region};
+use crate::database::{
+    AGENT_COUNT, CREATED_RANGE, Database, FIRST_COLLECTION, TEAM_COUNT, encode_command, get_region,
+};
 use crate::reads::{Search, measure_searches, measure_unfiltered, run_search};
 
 const FRACTIONS: [f64; 9] = [0.000_01, 0.000_1, 0.001, 0.003, 0.01, 0.03, 0.1, 0.3, 0.9];
@@ -15,6 +18,8 @@ const FRACTIONS: [f64; 9] = [0.000_01, 0.000_1, 0.001, 0.003, 0.01, 0.03, 0.1, 0
 const WARM_UP_SEARCH_COUNT: u64 = 16;
 /// A filter with fewer matching rows gets no partial index at 64 dimensions.
 const MIN_PARTIAL_INDEX_ROWS: u64 = 60_000;
+
+type FormatFilter = fn(u64) -> String;
 
 fn format_created_range(start: u64, fraction: f64) -> String {
     let end = start + (CREATED_RANGE as f64 * fraction) as u64;
@@ -167,6 +172,35 @@ pub fn measure_help_desk(database: &Database) {
             });
         }
         println!();
+    }
+    println!();
+}
+
+/// Prints the longest of three deletes by each kind of filter.
+pub fn measure_deletes(database: &mut Database) {
+    println!("| Delete by filter | ms |\n|---|---|");
+    let formats: [(&str, FormatFilter); 3] = [
+        ("one agent", |number| format!(r#"{{"agent": {number}}}"#)),
+        ("0.1% of the time", |number| {
+            format!("{{{}}}", format_created_range(number << 24, 0.001))
+        }),
+        ("one team", |number| {
+            format!(r#"{{"team": "team-{number}"}}"#)
+        }),
+    ];
+    for (name, format_filter) in formats {
+        let durations = (0..3).map(|number| {
+            let filter = format_filter(number);
+            let write = ConditionalWrite {
+                delete_filter: Some(&filter),
+                ..ConditionalWrite::default()
+            };
+            let command = encode_command(FIRST_COLLECTION, Operation::ConditionalWrite(write));
+            let start_time = Instant::now();
+            database.apply(&[command]);
+            start_time.elapsed().as_secs_f64()
+        });
+        println!("| {name} | {:.2} |", durations.fold(0.0, f64::max) * 1e3);
     }
     println!();
 }

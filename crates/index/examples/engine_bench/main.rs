@@ -32,6 +32,8 @@ enum Workload {
     Rows,
     /// Single-row writes and searches, with the CPU time of each thread.
     Churn,
+    /// Deletes by filter, which delay later writes.
+    DeleteByFilter,
     /// Restarts after a short and after a long backlog.
     CatchUp,
 }
@@ -73,6 +75,7 @@ fn main() {
             Workload::HitCounts => reads::measure_hit_counts(&database),
             Workload::Rows => reads::measure_row_reads(&database),
             Workload::Churn => writes::measure_churn(&mut database),
+            Workload::DeleteByFilter => filters::measure_deletes(&mut database),
             Workload::CatchUp => database = writes::measure_catch_up(database),
         }
     }

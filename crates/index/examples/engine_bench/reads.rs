@@ -76,13 +76,19 @@ pub fn measure_unfiltered(database: &Database, series: u64, k: usize) -> (f64, f
 
 /// Searches for a few seconds, so that the effort is calibrated on real queries.
 pub fn warm_up(database: &Database) {
+    print!("Search µs after the load, about once a second:");
     for series in 2_000..2_030 {
         let queries = database.generate_queries(series, 250);
+        let start_time = Instant::now();
         for vector in queries.values.chunks_exact(queries.dimension) {
             run_search(database, 10, &(vector, String::new()), false);
         }
+        if series % 5 == 0 {
+            print!(" {}", start_time.elapsed().as_micros() / 250);
+        }
         std::thread::sleep(Duration::from_millis(200));
     }
+    println!("\n");
 }
 
 pub fn measure_hit_counts(database: &Database) {

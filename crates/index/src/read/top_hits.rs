@@ -15,6 +15,9 @@ use crate::vector_index::Reranker;
 
 /// How many rows ahead to prefetch. Each row also misses the TLB, so many must overlap.
 pub(crate) const PREFETCH_DISTANCE: usize = 32;
+/// After this many rejections, the attributes of candidates are prefetched too.
+const MIN_REJECTIONS_FOR_PREFETCH: usize = 4;
+const ATTRIBUTE_PREFETCH_DISTANCE: usize = 6;
 
 /// A row and its distance from the query. The nearer row is the lesser.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -152,6 +155,12 @@ impl Reranker for TopHits<'_> {
         slots.iter().take(PREFETCH_DISTANCE).for_each(prefetch);
         for (index, &slot) in slots.iter().enumerate() {
             slots.get(index + PREFETCH_DISTANCE).map(prefetch);
+            // The attributes are read only of rows that beat the bound, as rejected ones do.
+            if self.rejected_count >= MIN_REJECTIONS_FOR_PREFETCH
+                && let Some(&later_slot) = slots.get(index + ATTRIBUTE_PREFETCH_DISTANCE)
+            {
+                table.prefetch_row(later_slot);
+            }
             self.submit(slot);
         }
     }

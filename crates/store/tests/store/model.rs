@@ -309,10 +309,10 @@ struct Subscriber {
 
 fn list_slots(snapshot: &Snapshot) -> BTreeMap<CollectionId, (Collection, BTreeSet<u32>)> {
     let tables = snapshot.list_tables().map(|table| {
-        (
-            Collection::clone(table.get_collection()),
-            table.scan_slots().collect(),
-        )
+        let slots: BTreeSet<_> = table.scan_slots().collect();
+        let row_count = table.find_visible_row_count();
+        assert!(row_count.is_none_or(|row_count| row_count == slots.len()));
+        (Collection::clone(table.get_collection()), slots)
     });
     tables.map(|table| (table.0.id, table)).collect()
 }
