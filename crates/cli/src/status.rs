@@ -7,6 +7,7 @@ use comfy_table::{Table, presets};
 use futures::future::join_all;
 use serde_json::Value;
 use tidegate_core::Timestamp;
+use tidegate_log::format_node_id;
 use tidegate_server::{MemberStatus, NodeStatus, Progress};
 
 use crate::admin_client::{AdminClient, NodeArgs};
@@ -66,14 +67,20 @@ pub async fn run(args: StatusArgs) -> anyhow::Result<()> {
             &state,
         ]);
     }
-    if !status
-        .members
-        .iter()
-        .any(|member| member.node_id == status.node_id)
-    {
+    let is_member = (status.members.iter()).any(|member| member.node_id == status.node_id);
+    if !is_member {
         writeln!(output, "{}: {}\n", status.node_id, describe_state(&status))?;
     }
     writeln!(output, "{}", members.trim_fmt())?;
+
+    // Only log nodes hear from the index nodes.
+    let mut statuses = is_member
+        .then_some(&status)
+        .into_iter()
+        .chain(member_statuses.iter().flatten());
+    if let Some(log_status) = statuses.find(|status| !status.index_nodes.is_empty()) {
+        writeln!(output, "\n{}", format_index_nodes(log_status))?;
+    }
 
     if !status.indexes.is_empty() {
         let mut indexes = create_table([
@@ -108,6 +115,35 @@ pub async fn run(args: StatusArgs) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// The lag includes the age of each node's last report.
+fn format_index_nodes(status: &NodeStatus) -> String {
+    let mut table = create_table([
+        "INDEX NODE",
+        "ZONE",
+        "URL",
+        "REPLICA",
+        "WATERMARK",
+        "LAG",
+        "STATE",
+    ]);
+    for node in &status.index_nodes {
+        table.add_row([
+            &node.node_id,
+            &node.zone,
+            &node.url,
+            &format_node_id(node.replica),
+            &node.watermark.0.to_string(),
+            &format_lag(status.applied_timestamp.0, node.watermark.0),
+            describe_readiness(node.is_ready),
+        ]);
+    }
+    table.trim_fmt()
+}
+
+fn describe_readiness(is_ready: bool) -> &'static str {
+    if is_ready { "ready" } else { "not ready" }
+}
+
 pub fn create_table<const N: usize>(header: [&str; N]) -> Table {
     let mut table = Table::new();
     table.load_style(presets::NOTHING).set_header(header);
@@ -136,11 +172,7 @@ fn get_role(status: &NodeStatus) -> &'static str {
 }
 
 fn describe_state(status: &NodeStatus) -> String {
-    let readiness = if status.is_ready {
-        "ready"
-    } else {
-        "not ready"
-    };
+    let readiness = describe_readiness(status.is_ready);
     let details = status.catch_up.as_ref().map(describe_progress);
     match details.or(status.recovery_cause.clone()) {
         Some(details) => format!("{readiness}: {details}"),
