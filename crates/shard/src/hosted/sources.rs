@@ -13,9 +13,12 @@ use super::ChangeSource;
 use crate::publisher::MAX_PULL_WAIT;
 
 const MIN_TIMEOUT: Duration = MAX_PULL_WAIT.saturating_add(Duration::from_millis(600));
-/// A snapshot page waits for a thread, and a large write on a slow network needs this long too.
-const MAX_TIMEOUT: Duration = Duration::from_secs(30);
+/// A snapshot page waits for a thread.
 const MIN_SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(5);
+/// The timeout doubles after this many without progress, which points to a large write or a slow
+/// network rather than to dead nodes.
+const TIMEOUTS_PER_DOUBLING: u32 = 3;
+const MAX_DOUBLING_COUNT: u32 = 5;
 const MIN_BACKOFF: Duration = Duration::from_millis(10);
 const MAX_BACKOFF: Duration = Duration::from_millis(500);
 /// How often a copy that has failed over tests its preferred log node.
@@ -24,7 +27,8 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(3);
 pub(super) struct Sources {
     source: Arc<dyn ChangeSource>,
     index: usize,
-    timeout: Duration,
+    /// The timeouts since the last response that the copy could apply.
+    timeout_count: u32,
     /// The delay before the next request.
     backoff: Duration,
     /// A pull from the preferred log node, which tells whether it is current. It runs beside the
@@ -38,7 +42,7 @@ impl Sources {
         Self {
             source,
             index: 0,
-            timeout: MIN_TIMEOUT,
+            timeout_count: 0,
             backoff: Duration::ZERO,
             probe: JoinSet::new(),
             probe_time: Instant::now(),
@@ -53,22 +57,28 @@ impl Sources {
         if !self.backoff.is_zero() {
             sleep(self.backoff.mul_f64(rand::random_range(0.5..1.0))).await;
         }
-        let mut duration = self.timeout;
-        if request.cursor != 0 {
-            duration = duration.max(MIN_SNAPSHOT_TIMEOUT);
-        } else if self.index != 0 {
+        if request.cursor == 0 && self.index != 0 {
             self.probe_preferred_source(request);
         }
+        let min_duration = match request.cursor {
+            0 => MIN_TIMEOUT,
+            _ => MIN_SNAPSHOT_TIMEOUT,
+        };
+        let duration = min_duration
+            * (1 << MAX_DOUBLING_COUNT.min(self.timeout_count / TIMEOUTS_PER_DOUBLING));
         let result = timeout(duration, self.source.pull_changes(self.index, request)).await;
         let result = result.unwrap_or_else(|_| {
-            self.timeout = (2 * duration).min(MAX_TIMEOUT);
+            self.timeout_count += 1;
             Err(Error::unavailable(format!(
                 "the log node did not answer within {duration:?}"
             )))
         });
         match &result {
             Ok(response) => {
-                (self.timeout, self.backoff) = (MIN_TIMEOUT, Duration::ZERO);
+                self.backoff = Duration::ZERO;
+                if response.timestamp != 0 {
+                    self.timeout_count = 0;
+                }
                 if response.is_lagging && !response.has_more {
                     self.fail_over();
                 }

@@ -14,7 +14,7 @@ use super::encoder::describe_upsert;
 use crate::encoding::append_record;
 
 /// Listing pauses after this long and returns an empty page, so the copy sees that it proceeds.
-const MAX_LISTING_DURATION: Duration = Duration::from_millis(100);
+const MAX_LISTING_DURATION: Duration = Duration::from_millis(30);
 const SLOTS_PER_STEP: u32 = 1_024;
 const PREFETCH_DISTANCE: usize = 8;
 
