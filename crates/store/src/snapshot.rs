@@ -7,7 +7,7 @@ use xxhash_rust::xxh3::{xxh3_128, xxh3_128_with_seed};
 
 use crate::catalog::CatalogEntry;
 use crate::pins::Pin;
-use crate::table::{Slots, Table, Tag};
+use crate::table::{PREFETCH_GROUP_SIZE, Slots, Table, Tag};
 use crate::{Collection, Lifetime, Metadata, Row};
 
 /// The collections and rows that were live at one timestamp.
@@ -148,6 +148,16 @@ impl<'a> TableView<'a> {
     pub fn find_by_id(self, id: &str) -> Option<u32> {
         self.table
             .find_visible(Tag::from_id(id), self.pin, |_, other| other == id)
+    }
+
+    /// Returns the visible rows among `ids`, in their order, prefetching the later ones.
+    pub fn find_rows(self, ids: &[impl AsRef<str>]) -> impl Iterator<Item = Row<'a>> {
+        ids.chunks(PREFETCH_GROUP_SIZE).flat_map(move |ids| {
+            let keys: smallvec::SmallVec<[RowKey; PREFETCH_GROUP_SIZE]> =
+                ids.iter().map(|id| RowKey::from_id(id.as_ref())).collect();
+            self.table.prefetch_rows(&keys);
+            (ids.iter()).filter_map(move |id| self.get_row(self.find_by_id(id.as_ref())?))
+        })
     }
 
     /// Returns the visible slot of a row whose id has `key`.

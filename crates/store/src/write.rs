@@ -72,9 +72,11 @@ impl<'a> WritePlan<'a> {
             .transpose()?
             .map(|filter| Box::new(FilterMatcher::new(filter)));
         for (index, condition) in write.conditions.iter().enumerate() {
+            prefetch_group(table, &write.conditions, index, |condition| condition.id);
             check_condition(index, condition, table)?;
         }
         for (index, update) in write.updates.iter().enumerate() {
+            prefetch_group(table, &write.updates, index, |update| update.id);
             plan.updated_rows
                 .push(prepare_update(index, update, table)?);
         }
@@ -118,12 +120,26 @@ impl<'a> WritePlan<'a> {
             }
             ids.iter().for_each(|id| table.delete(id, timestamp));
         }
-        for row in &self.updated_rows {
+        for (index, row) in self.updated_rows.iter().enumerate() {
+            prefetch_group(table, &self.updated_rows, index, |row| row.id);
             let upsert = Upsert::new(row.id, &row.vector, &row.attributes);
             table.upsert(upsert, timestamp);
             derived_bytes += upsert.vector.len() + upsert.attributes.len();
         }
         derived_bytes
+    }
+}
+
+/// Prefetches the rows of the group of `items` that starts at `index`, if one starts there.
+fn prefetch_group<'a, T>(
+    table: &'a TableWriter,
+    items: &[T],
+    index: usize,
+    get_id: impl Fn(&T) -> &'a str,
+) {
+    if index.is_multiple_of(PREFETCH_GROUP_SIZE) {
+        let group = items[index..].iter().take(PREFETCH_GROUP_SIZE);
+        prefetch_rows(group.map(|item| (table, get_id(item))));
     }
 }
 

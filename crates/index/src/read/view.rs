@@ -118,6 +118,14 @@ impl ReadView {
         Ok(table.find_by_id(id).and_then(|slot| table.get_row(slot)))
     }
 
+    /// Returns those of the rows called `ids` that exist, in that order.
+    pub fn get_rows<'a>(
+        &'a self,
+        ids: &[impl AsRef<str>],
+    ) -> Result<impl Iterator<Item = Row<'a>>> {
+        Ok(self.get_table()?.find_rows(ids))
+    }
+
     /// Counts the rows that pass `filter`.
     pub fn count_rows(&self, filter: Option<&Filter>) -> Result<usize> {
         let table = self.get_table()?;

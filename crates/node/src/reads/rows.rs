@@ -59,13 +59,10 @@ impl LocalRead for GetRequest {
     }
 
     fn execute(&self, (): &(), view: &ReadView, _: &[RowKey]) -> Result<GetResponse> {
-        view.get_collection()?;
         let mut size = ResponseSize::default();
         let mut rows = Vec::with_capacity(self.ids.len());
-        for id in &self.ids {
-            if let Some(row) = view.get_row(id)? {
-                rows.push(build_row(row, true, &mut size)?);
-            }
+        for row in view.get_rows(&self.ids)? {
+            rows.push(build_row(row, true, &mut size)?);
         }
         Ok(GetResponse {
             rows,

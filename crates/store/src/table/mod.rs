@@ -17,6 +17,7 @@ pub(crate) use id_index::Tag;
 use parking_lot::Mutex;
 use row_counts::RowCounts;
 pub(crate) use slots::{MappedFile, MappedVector, SlotLoader, Slots, has_external_vectors};
+use smallvec::SmallVec;
 pub use stored_vector::StoredVector;
 use tidegate_core::{RowKey, Timestamp};
 pub(crate) use writer::{PREFETCH_GROUP_SIZE, TableWriter, prefetch_rows};
@@ -74,6 +75,20 @@ impl Table {
 
     pub fn prefetch_key(&self, key: RowKey) {
         self.id_index.prefetch(Tag::from_key(key));
+    }
+
+    /// Loads what reading the rows of `keys` needs, in stages whose cache misses overlap.
+    pub fn prefetch_rows(&self, keys: &[RowKey]) {
+        keys.iter().for_each(|&key| self.prefetch_key(key));
+        let slots: SmallVec<[u32; PREFETCH_GROUP_SIZE]> = keys
+            .iter()
+            .filter_map(|&key| self.id_index.find_map(Tag::from_key(key), Some))
+            .inspect(|&slot| self.slots.prefetch_version(slot))
+            .collect();
+        for slot in slots {
+            self.slots.prefetch_text(slot);
+            self.slots.prefetch_vector(slot);
+        }
     }
 
     /// Passes slots that are visible to `pin`, with their ids, to `is_match` until it accepts one.
