@@ -78,8 +78,19 @@ noisy run, so they stay on.
 - At 30M rows one batch took 679 ms. The only large copy on that path was the doubling of the array
   of request records, which is now chunked. That run was not repeated.
 
-## Not solved
+## Delete by filter
 
-A delete by filter scans the collection inside the state machine, because the result must be the same
-on all replicas and the attribute index is derived and may lag. It stalls later writes for 56 to
-260 ms at 3M rows on 4 cores, and for 776 ms at 30M.
+A delete by filter runs inside the state machine, because the result must be the same on all replicas.
+At first it scanned the collection, on the grounds that the attribute index is derived and may lag. That
+stalled later writes for 56 to 260 ms at 3M rows on 4 cores, and for 776 ms at 30M.
+
+Lag does not matter, though. The index's runs, its whole backlog and the rows of the current batch
+together cover every live row, and the store tests each candidate itself. So a replica with an index and
+one without delete the same rows. A signature of each row's values inside the store was the alternative;
+it would have cost memory and a parse on every write, and not served ranges. The figures are in
+docs/benchmarks.md.
+
+## Counting rows
+
+A count without a filter scanned all timestamps, 3 ms for 1M rows through HTTP. A table now remembers its
+row count after each of the last 16 batches, and the request takes 0.16 ms (one run each, on different days).

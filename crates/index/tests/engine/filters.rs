@@ -317,3 +317,48 @@ fn new_filters_keep_their_recall_once_an_attribute_has_codes() {
         assert_recalls(&fixture, &queries);
     }
 }
+
+#[test]
+fn a_moving_range_gets_one_partial_index_and_finds_the_rows_outside_it() {
+    let mut fixture = Fixture::new(IndexKind::default(), Metric::Cosine);
+    let rows = generate_rows(0..10_000);
+    fixture.load(&rows);
+    fixture.wait_until_indexed();
+    let parse_range = |start: f64| {
+        let end = start + 3_000.0;
+        Filter::parse(&format!(r#"{{"number":{{"$gte":{start},"$lt":{end}}}}}"#)).unwrap()
+    };
+    let assert_recall = |filter: &Filter, queries: &[Vec<f32>]| {
+        let template = SearchQuery {
+            filter: Some(filter),
+            ..build_query(&[], 10)
+        };
+        fixture.assert_recall(queries, template);
+    };
+    let count_indexes = || fixture.engine.get_status().indexes[0].partial_index_count;
+    let queries = generate_queries(100);
+    let mut starts = (0..).map(|step| 1_000.0 + f64::from(step) * 1e-3);
+    wait_until("the partial index is built", || {
+        let filter = parse_range(starts.next()?);
+        let query = SearchQuery {
+            filter: Some(&filter),
+            ..build_query(&queries[0], 10)
+        };
+        search_numbers(&fixture.open_view(), &query);
+        (count_indexes() > 0).then_some(())
+    });
+    for start in [200, 1_800] {
+        let filter = parse_range(start as f64);
+        assert_recall(&filter, &queries);
+        let view = fixture.open_view();
+        for row in rows[..5_000].iter().step_by(10) {
+            let query = SearchQuery {
+                filter: Some(&filter),
+                ..build_query(&row.vector, 1)
+            };
+            let is_found = search_numbers(&view, &query) == [row.number];
+            assert_eq!(is_found, (start..start + 3_000).contains(&row.number));
+        }
+    }
+    assert_eq!(count_indexes(), 1);
+}
