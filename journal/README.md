@@ -30,6 +30,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Choosing the default index, and comparing it with other libraries](index-comparison.md)
 - [Recall calibration](recall-calibration.md)
 - [Filters](filters.md)
+- [Filters that no search has used before](filter-codes.md)
 
 ## Serving
 

@@ -76,7 +76,7 @@ unchanged, and a scan of packed codes exceeds the budget at about 3%.
 
 **The target is missed for filters from 0.1% to 10% that never repeat,** and for new filters whose matches
 are all far from the query. The commonest such filter is an equality plus a moving time bound, so the
-equality alone gets a partial index.
+equality alone gets a partial index. [filter-codes.md](filter-codes.md) later closed most of this gap.
 
 ## Recall for queries outside the matching region
 
