@@ -199,6 +199,7 @@ fn invalid_queries_are_refused() {
         (
             SearchQuery {
                 id: Some("absent"),
+                vector: &[],
                 ..valid
             },
             ErrorCode::NotFound,
