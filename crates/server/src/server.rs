@@ -46,9 +46,6 @@ impl Server {
     pub async fn start(listener: TcpListener, mut config: ServerConfig) -> anyhow::Result<Self> {
         let address = listener.local_addr()?;
         config.credentials.check_listen_address(address)?;
-        if !address.ip().to_canonical().is_loopback() && config.tls.is_none() {
-            tracing::warn!("TLS is off: API keys, requests and forwarded reads are not encrypted");
-        }
         let api_keys = config.credentials.apply_to(&mut config.node)?;
         let tls = config
             .tls

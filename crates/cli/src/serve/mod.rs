@@ -119,6 +119,13 @@ fn bind_listener(settings: &Settings) -> anyhow::Result<TcpListener> {
         .collect();
     for address in &addresses {
         settings.credentials.check_listen_address(*address)?;
+        ensure!(
+            address.ip().to_canonical().is_loopback()
+                || settings.shared.tls_cert.is_some()
+                || settings.shared.allow_plaintext,
+            "refusing to listen on {address}, which is not a loopback address, without TLS: set \
+             --tls-cert and --tls-key, or --allow-plaintext if the network encrypts all traffic"
+        );
     }
     let listener =
         TcpListener::bind(&*addresses).with_context(|| format!("cannot listen on {listen}"))?;

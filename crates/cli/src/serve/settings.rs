@@ -78,6 +78,9 @@ pub struct SharedSettings {
     /// PEM authority of the other nodes' certificates [default: the system's trust store]
     #[arg(long, env = "TIDEGATE_TLS_CA", value_name = "FILE")]
     pub tls_ca: Option<PathBuf>,
+    /// Listen beyond loopback without TLS. Only for a network that encrypts all traffic itself
+    #[arg(long, env = "TIDEGATE_ALLOW_PLAINTEXT", value_parser = BoolishValueParser::new())]
+    pub allow_plaintext: bool,
     /// Format of the log lines on standard error [default: text]
     #[arg(long, env = "TIDEGATE_LOG_FORMAT", value_name = "FORMAT")]
     pub log_format: Option<LogFormat>,
@@ -195,6 +198,7 @@ impl SharedSettings {
             tls_cert: self.tls_cert.or(fallback.tls_cert),
             tls_key: self.tls_key.or(fallback.tls_key),
             tls_ca: self.tls_ca.or(fallback.tls_ca),
+            allow_plaintext: self.allow_plaintext || fallback.allow_plaintext,
             log_format: self.log_format.or(fallback.log_format),
             require_api_key: self.require_api_key || fallback.require_api_key,
             enable_fault_injection: self.enable_fault_injection || fallback.enable_fault_injection,
@@ -233,6 +237,7 @@ impl SharedSettings {
             }
         }
         for (flag, is_set) in [
+            ("--allow-plaintext", self.allow_plaintext),
             ("--require-api-key", self.require_api_key),
             ("--enable-fault-injection", self.enable_fault_injection),
         ] {

@@ -51,6 +51,16 @@ async fn single_node_locks_its_directory_and_keeps_rows_across_restarts() {
 }
 
 #[test]
+fn listening_beyond_loopback_needs_tls() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut serve = create_command("serve --data-dir d --listen 0.0.0.0:0");
+    serve
+        .current_dir(&directory)
+        .env("TIDEGATE_ADMIN_KEY", "0123456789abcdef");
+    expect_failure(&mut serve, "without TLS");
+}
+
+#[test]
 fn bad_settings_are_named() {
     let directory = tempfile::tempdir().unwrap();
     for (arguments, expected) in [
