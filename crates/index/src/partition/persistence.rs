@@ -6,16 +6,21 @@
 //! Format, little-endian: the version and the rotated dimension as `u32`; then for each list its
 //! size as `u32`, its centroid as `f32` values and its slots as `u32`; then a size of zero.
 
-use std::io;
+use std::sync::mpsc;
+use std::{io, thread};
 
 use super::exact_matches::VectorHash;
 use super::layer::{Band, Location};
+use super::rebuild::ListImage;
 use super::tree::Tree;
-use super::writer::Writer;
+use super::writer::{Writer, WriterState};
 use crate::slot_set::SlotSet;
 use crate::vector_index::REMOVED_SLOT;
 
 const FORMAT_VERSION: u32 = 2;
+const LISTS_PER_BATCH: usize = 1024;
+/// Encoded batches that may wait to be added.
+const PIPELINE_DEPTH: usize = 2;
 
 fn write_words(writer: &mut dyn io::Write, words: impl IntoIterator<Item = u32>) -> io::Result<()> {
     writer.write_all(
@@ -62,6 +67,48 @@ pub(super) fn save_tree(tree: &Tree, writer: &mut dyn io::Write) -> io::Result<(
     write_words(writer, [0])
 }
 
+/// A list's centroid and slots.
+type SavedList = (Vec<f32>, Vec<u32>);
+
+fn read_lists(tree: &Tree, reader: &mut dyn io::Read) -> io::Result<Vec<SavedList>> {
+    let (dimension, capacity) = (tree.get_dimension(), tree.layers[0].capacity);
+    let (header, expected) = (read_words(reader, 2)?, [FORMAT_VERSION, dimension as u32]);
+    if header != expected {
+        return Err(create_format_error(format!(
+            "version and dimension are {header:?}, expected {expected:?}"
+        )));
+    }
+    let mut lists = Vec::new();
+    while let size @ 1.. = read_words(reader, 1)?[0] as usize {
+        if size > capacity {
+            return Err(create_format_error(format!(
+                "list size is {size}, expected at most {capacity}"
+            )));
+        }
+        let centroid: Vec<f32> = read_words(reader, dimension)?
+            .into_iter()
+            .map(f32::from_bits)
+            .collect();
+        if !tidegate_kernels::compute_dot(&centroid, &centroid).is_finite() {
+            return Err(create_format_error(
+                "a centroid's norm is not finite".into(),
+            ));
+        }
+        lists.push((centroid, read_words(reader, size)?));
+    }
+    Ok(lists)
+}
+
+/// Returns the current slots of the rows that were saved in `saved_slots`, in ascending order.
+fn map_slots(saved_slots: &[u32], slot_map: &[u32]) -> Vec<u32> {
+    let get_slot = |&slot: &u32| slot_map.get(slot as usize).copied().unwrap_or(REMOVED_SLOT);
+    let mut slots: Vec<u32> = saved_slots.iter().map(get_slot).collect();
+    slots.sort_unstable();
+    slots.dedup();
+    slots.pop_if(|slot| *slot == REMOVED_SLOT);
+    slots
+}
+
 impl Writer<'_> {
     /// Fills an empty tree from the output of [`save_tree`], and returns the slots that it holds.
     pub fn load_lists(
@@ -69,72 +116,70 @@ impl Writer<'_> {
         reader: &mut dyn io::Read,
         slot_map: &[u32],
     ) -> io::Result<SlotSet> {
-        let (dimension, layer) = (self.tree.get_dimension(), &self.tree.layers[0]);
-        let (header, expected) = (read_words(reader, 2)?, [FORMAT_VERSION, dimension as u32]);
-        if header != expected {
-            return Err(create_format_error(format!(
-                "version and dimension are {header:?}, expected {expected:?}"
-            )));
-        }
+        let mut lists = read_lists(self.tree, reader)?;
+        let mapped = self.map_chunks(&lists, 64, |lists| {
+            let mapped = lists.iter().map(|(_, slots)| map_slots(slots, slot_map));
+            mapped.collect::<Vec<_>>()
+        });
         let (mut loaded_slots, mut twice_loaded_slots) = (SlotSet::default(), SlotSet::default());
-        let mut lists = Vec::new();
-        while let size @ 1.. = read_words(reader, 1)?[0] as usize {
-            if size > layer.capacity {
-                return Err(create_format_error(format!(
-                    "list size is {size}, expected at most {}",
-                    layer.capacity
-                )));
-            }
-            let centroid: Vec<f32> = read_words(reader, dimension)?
-                .into_iter()
-                .map(f32::from_bits)
-                .collect();
-            if !tidegate_kernels::compute_dot(&centroid, &centroid).is_finite() {
-                return Err(create_format_error(
-                    "a centroid's norm is not finite".into(),
-                ));
-            }
-            let saved_slots = read_words(reader, size)?.into_iter();
-            let slots = saved_slots.filter_map(|slot| slot_map.get(slot as usize).copied());
-            let mut slots: Vec<u32> = slots.filter(|&slot| slot != REMOVED_SLOT).collect();
+        for ((_, slots), mapped_slots) in lists.iter_mut().zip(mapped.into_iter().flatten()) {
+            *slots = mapped_slots;
             // A row that moved during the save can appear more often than its two entries.
-            slots.sort_unstable();
-            slots.dedup();
             slots.retain(|&slot| loaded_slots.insert(slot) || twice_loaded_slots.insert(slot));
-            if !slots.is_empty() {
-                lists.push((centroid, slots));
-            }
         }
-        for lists in lists.chunks(1024) {
-            let encoded = self.map_chunks(lists, 8, |lists| {
-                let mut hashes = Vec::new();
-                let images = lists.iter().map(|(centroid, slots)| {
-                    let vectors = self.load_vectors(0, slots);
-                    let rows = slots.iter().copied().zip(vectors.chunks_exact(dimension));
-                    hashes.extend(
-                        rows.clone()
-                            .map(|(slot, vector)| (slot, VectorHash::new(vector))),
-                    );
-                    let band = Band::from_vector(self.tree.metric, &vectors[..dimension]);
-                    let entries = rows.map(|(slot, vector)| ((slot, Location::NONE), vector));
-                    self.encode_list(0, band, centroid.clone(), entries)
-                });
-                (images.collect::<Vec<_>>(), hashes)
+        lists.retain(|(_, slots)| !slots.is_empty());
+
+        // Adding lists and adding hashes are serial, so both overlap with encoding later lists.
+        let mut slot_hashes = std::mem::take(&mut self.state.slot_hashes);
+        let encoder = Writer {
+            tree: self.tree,
+            state: &mut WriterState::default(),
+            context: self.context,
+        };
+        thread::scope(|scope| {
+            let (image_sender, image_batches) = mpsc::sync_channel(PIPELINE_DEPTH);
+            let (hash_sender, hash_batches) = mpsc::sync_channel(PIPELINE_DEPTH);
+            let (encoder, lists, slot_hashes) = (&encoder, &lists, &mut slot_hashes);
+            scope.spawn(move || {
+                lists.chunks(LISTS_PER_BATCH).all(|lists| {
+                    let encoded = encoder.map_chunks(lists, 8, |lists| encoder.encode_lists(lists));
+                    let (images, hashes): (Vec<_>, Vec<_>) = encoded.into_iter().unzip();
+                    hash_sender.send(hashes.concat()).is_ok() && image_sender.send(images).is_ok()
+                })
             });
-            let mut all_images = Vec::new();
-            for (images, hashes) in encoded {
-                all_images.extend(images);
-                self.state
-                    .slot_hashes
-                    .update(&self.tree.exact_matches, &hashes);
-            }
-            let new_lists = self.add_lists(0, &all_images);
-            for (list, (_, slots)) in new_lists.into_iter().zip(lists) {
-                if slots.len() < layer.get_min_size() {
-                    self.mark_due(0, list);
+            scope.spawn(move || {
+                for hashes in hash_batches {
+                    slot_hashes.update(&encoder.tree.exact_matches, &hashes);
+                }
+            });
+            for images in image_batches {
+                let images: Vec<ListImage> = images.into_iter().flatten().collect();
+                for (list, image) in self.add_lists(0, &images).into_iter().zip(&images) {
+                    if image.members.len() < self.tree.layers[0].get_min_size() {
+                        self.mark_due(0, list);
+                    }
                 }
             }
-        }
+        });
+        self.state.slot_hashes = slot_hashes;
         Ok(loaded_slots)
+    }
+
+    /// Returns an image of each list, and the hash of each row's vector.
+    fn encode_lists(&self, lists: &[SavedList]) -> (Vec<ListImage>, Vec<(u32, VectorHash)>) {
+        let dimension = self.tree.get_dimension();
+        let mut hashes = Vec::new();
+        let images = lists.iter().map(|(centroid, slots)| {
+            let vectors = self.load_vectors(0, slots);
+            let rows = slots.iter().copied().zip(vectors.chunks_exact(dimension));
+            hashes.extend(
+                rows.clone()
+                    .map(|(slot, vector)| (slot, VectorHash::new(vector))),
+            );
+            let band = Band::from_vector(self.tree.metric, &vectors[..dimension]);
+            let entries = rows.map(|(slot, vector)| ((slot, Location::NONE), vector));
+            self.encode_list(0, band, centroid.clone(), entries)
+        });
+        (images.collect(), hashes)
     }
 }

@@ -33,7 +33,7 @@ pub(super) type Member = (u32, Location);
 pub(super) struct ListImage {
     centroid: Vec<f32>,
     band: Band,
-    members: Vec<Member>,
+    pub members: Vec<Member>,
     words: Vec<u32>,
     squared_norms: Vec<f32>,
 }
