@@ -8,8 +8,9 @@ use std::time::Duration;
 const MIN_DELAY: Duration = Duration::from_millis(15);
 /// A read is hedged when it has taken this multiple of the median latency.
 const LATENCY_FACTOR: u32 = 3;
-/// Each sample moves the estimated median by the inverse of this number.
-const STEP_DIVISOR: u32 = 32;
+/// Each sample moves the estimated median by the inverse of this number. The samples of one frame
+/// are alike, so a larger step would follow single nodes.
+const STEP_DIVISOR: u32 = 128;
 
 /// The delay after which a read is hedged.
 #[derive(Debug)]

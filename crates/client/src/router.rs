@@ -25,8 +25,11 @@ const QUEUE_MARGIN: u32 = 64;
 const RECENT_COST_DECAY: Duration = Duration::from_millis(200);
 /// Time constant of [`Node::mean_pending_reads`].
 const PENDING_READS_SMOOTHING: Duration = Duration::from_millis(100);
-/// A node with this many pending reads on average gets half the reads of a node with none.
-const HALF_SHARE_PENDING_READS: f64 = 16.0;
+/// A read costs one more for each multiple of this in a node's mean number of pending reads,
+/// counted from the first multiple. Nodes with room therefore get even shares.
+const PENDING_READS_PER_COST: f64 = 10.0;
+/// Keeps a single burst from raising the mean for long.
+const MAX_COUNTED_PENDING_READS: u32 = 80;
 /// What a write costs the node that receives it beyond what it costs every node, in reads.
 const WRITE_COST: f64 = 0.3;
 /// Reads leave the client's zone while its nodes exceed the mean load by this factor.
@@ -87,7 +90,8 @@ impl Node {
     /// Adds a request that costs as much as `read_count` reads. Requests cost more on a node that
     /// queues, which moves load from slow machines before they have to shed it.
     fn add_cost(&mut self, read_count: f64) {
-        self.recent_cost += read_count * (1.0 + self.mean_pending_reads / HALF_SHARE_PENDING_READS);
+        self.recent_cost +=
+            read_count * (self.mean_pending_reads / PENDING_READS_PER_COST).max(1.0);
     }
 
     fn has_longer_queue(&self, other: &Self) -> bool {
@@ -131,7 +135,8 @@ impl Router {
         for (node, report) in self.nodes.iter_mut().zip(reports) {
             node.report = report;
             node.recent_cost *= cost_decay;
-            let pending_reads = report.map_or(0.0, |report| report.pending_reads.into());
+            let pending_reads = report.map_or(0, |report| report.pending_reads);
+            let pending_reads = f64::from(pending_reads.min(MAX_COUNTED_PENDING_READS));
             node.mean_pending_reads =
                 pending_reads + (node.mean_pending_reads - pending_reads) * pending_decay;
         }

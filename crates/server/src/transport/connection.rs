@@ -110,7 +110,8 @@ impl Acceptor {
     ) -> io::Result<()> {
         match (&self.tls, is_tls) {
             (Some(tls), true) => {
-                let stream = timeout(IDLE_TIMEOUT, tls.accept(socket)).await??;
+                let handshake = self.service.pool.run_handshake(tls.accept(socket));
+                let stream = timeout(IDLE_TIMEOUT, handshake).await??;
                 self.serve_http(stream, None).await
             }
             (Some(_), false) => {

@@ -4,6 +4,9 @@
 //! threads as the load needs. Each I/O thread runs a single-threaded runtime. Connection `n`
 //! belongs to thread `n % active_count`, and moves when `active_count` changes. Large payloads
 //! would occupy an I/O thread for long, so they are handled on a work-stealing runtime, the compute pool.
+//!
+//! TLS handshakes have one thread of their own. Clients open connections when answers are slow, so
+//! handshakes on the I/O threads would slow the answers further.
 
 use std::cell::Cell;
 use std::future::{Future, poll_fn};
@@ -32,7 +35,7 @@ thread_local! {
     static CURRENT_THREAD_INDEX: Cell<Option<usize>> = const { Cell::new(None) };
 }
 
-/// Returns the index of the calling I/O thread, or `None` on any other thread.
+/// Returns the index of the calling I/O or handshake thread, or `None` on any other thread.
 pub(super) fn get_current_thread_index() -> Option<usize> {
     CURRENT_THREAD_INDEX.get()
 }
@@ -46,6 +49,7 @@ struct UtilizationSample {
 pub(crate) struct ThreadPool {
     io_threads: Vec<Handle>,
     compute_handle: Handle,
+    handshake_handle: Handle,
     active_count: AtomicUsize,
     connection_count: AtomicUsize,
     last_sample: Mutex<UtilizationSample>,
@@ -57,7 +61,7 @@ pub(crate) struct ThreadPoolGuard {
 }
 
 impl ThreadPool {
-    /// Starts `thread_count` I/O threads and as many compute threads.
+    /// Starts `thread_count` I/O threads, as many compute threads, and the handshake thread.
     pub(crate) fn start(thread_count: usize) -> io::Result<(Arc<Self>, ThreadPoolGuard)> {
         let mut stop_senders = Vec::new();
         let mut start_runtime = |builder: &mut Builder, name: String, index: Option<usize>| {
@@ -89,9 +93,15 @@ impl ThreadPool {
             "compute-owner".to_owned(),
             None,
         )?;
+        let handshake_handle = start_runtime(
+            &mut Builder::new_current_thread(),
+            "handshake".to_owned(),
+            Some(thread_count),
+        )?;
         let pool = Self {
             io_threads,
             compute_handle,
+            handshake_handle,
             active_count: AtomicUsize::new(1),
             connection_count: AtomicUsize::new(0),
             last_sample: Mutex::new(UtilizationSample {
@@ -117,15 +127,15 @@ impl ThreadPool {
     where
         F: Future<Output: Send> + Send + 'static,
     {
-        let task = AbortOnDropHandle::new(self.compute_handle.spawn(future));
-        async move {
-            match task.await {
-                Ok(output) => output,
-                Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-                // The pool is stopping, which also cancels the caller.
-                Err(_) => std::future::pending().await,
-            }
-        }
+        spawn_cancellable(&self.compute_handle, future)
+    }
+
+    /// Runs `handshake` on the handshake thread.
+    pub(super) async fn run_handshake<F>(&self, handshake: F) -> F::Output
+    where
+        F: Future<Output: Send> + Send + 'static,
+    {
+        spawn_cancellable(&self.handshake_handle, handshake).await
     }
 
     /// Returns the number of I/O threads that connections are assigned to.
@@ -174,6 +184,21 @@ impl ThreadPool {
         }
         let active_count = choose_active_count(self.get_active_count(), &utilizations);
         self.active_count.store(active_count, Ordering::Relaxed);
+    }
+}
+
+fn spawn_cancellable<F>(runtime: &Handle, future: F) -> impl Future<Output = F::Output> + use<F>
+where
+    F: Future<Output: Send> + Send + 'static,
+{
+    let task = AbortOnDropHandle::new(runtime.spawn(future));
+    async move {
+        match task.await {
+            Ok(output) => output,
+            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            // The pool is stopping, which also cancels the caller.
+            Err(_) => std::future::pending().await,
+        }
     }
 }
 
