@@ -28,6 +28,8 @@ const PENDING_READS_SMOOTHING: Duration = Duration::from_millis(100);
 /// A read costs one more for each multiple of this in a node's mean number of pending reads,
 /// counted from the first multiple. Nodes with room therefore get even shares.
 const PENDING_READS_PER_COST: f64 = 10.0;
+/// A queue on the leader counts this many times, because a busy leader delays every write.
+const LEADER_QUEUE_WEIGHT: f64 = 5.0;
 /// Keeps a single burst from raising the mean for long.
 const MAX_COUNTED_PENDING_READS: u32 = 80;
 /// What a write costs the node that receives it beyond what it costs every node, in reads.
@@ -85,13 +87,6 @@ impl Node {
             (self.lag_ms <= CURRENT_LAG_MS && !is_stalled)
                 || (self.lag_ms <= MAX_LAG_MS && report.watermark >= minimum)
         })
-    }
-
-    /// Adds a request that costs as much as `read_count` reads. Requests cost more on a node that
-    /// queues, which moves load from slow machines before they have to shed it.
-    fn add_cost(&mut self, read_count: f64) {
-        self.recent_cost +=
-            read_count * (self.mean_pending_reads / PENDING_READS_PER_COST).max(1.0);
     }
 
     fn has_longer_queue(&self, other: &Self) -> bool {
@@ -211,8 +206,19 @@ impl Router {
         } else {
             self.select_among(&eligible, rng)
         };
-        self.nodes[selected].add_cost(1.0);
+        self.add_cost(selected, 1.0);
         Some(selected)
+    }
+
+    /// Adds a request that costs as much as `read_count` reads. Requests cost more on a node that
+    /// queues, which moves load from slow machines before they have to shed it.
+    fn add_cost(&mut self, index: usize, read_count: f64) {
+        let node = &mut self.nodes[index];
+        let mut factor = node.mean_pending_reads / PENDING_READS_PER_COST;
+        if self.leader == Some(index) {
+            factor *= LEADER_QUEUE_WEIGHT;
+        }
+        node.recent_cost += read_count * factor.max(1.0);
     }
 
     fn select_among(&self, eligible: &[usize], rng: &mut impl Rng) -> usize {
@@ -291,7 +297,7 @@ impl Router {
         let allowed = (0..self.nodes.len()).filter(|&index| is_allowed(index));
         let selected = (self.get_leader().filter(|&index| is_allowed(index)))
             .or_else(|| self.select_fallback(allowed, rng))?;
-        self.nodes[selected].add_cost(WRITE_COST);
+        self.add_cost(selected, WRITE_COST);
         Some(selected)
     }
 }
@@ -364,7 +370,7 @@ mod tests {
         );
     }
 
-    /// Node 0 has half the capacity that an even share needs, and the others have room for its excess.
+    /// Node 1 has half the capacity that an even share needs, and the others have room for its excess.
     #[test]
     fn slow_node_keeps_a_short_queue() {
         const READS_PER_STEP: usize = 144;
@@ -380,7 +386,7 @@ mod tests {
             router.update(reports.into_iter().map(Some), now);
             let counts = count_reads(&mut router, NEWEST, READS_PER_STEP);
             for (index, count) in counts.into_iter().enumerate() {
-                let capacity = if index == 0 { 6 } else { 15 };
+                let capacity = if index == 1 { 6 } else { 15 };
                 queues[index] = (queues[index] + count as u32).saturating_sub(capacity);
             }
             assert!(step < 1000 || queues.iter().all(|&length| length < 60));

@@ -187,7 +187,8 @@ class Call(Generic[T]):
             return
 
         can_switch_node = self._node_id is None and (self._is_read or is_disconnected)
-        if self._backoff == _INITIAL_BACKOFF_SECONDS and can_switch_node and not is_overloaded:
+        can_switch_node &= not is_overloaded or len(context.cluster.members) > 1
+        if self._backoff == _INITIAL_BACKOFF_SECONDS and can_switch_node:
             delay = 0.0
         else:
             delay = max((error.retry_after_ms or 0) / 1000, self._backoff * random.uniform(0.5, 1))

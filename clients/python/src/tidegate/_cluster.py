@@ -16,9 +16,9 @@ _DISCOVERY_RETRY_INTERVAL_SECONDS = 0.25
 _MIN_PING_INTERVAL_SECONDS = 0.02
 _MAX_PING_INTERVAL_SECONDS = 1.0
 _REQUESTS_PER_PING = 8
-_MIN_HEDGE_DELAY_SECONDS = 0.025
-_HEDGE_LATENCY_FACTOR = 4
-_LATENCY_SMOOTHING = 16
+_MIN_HEDGE_DELAY_SECONDS = 0.015
+_HEDGE_LATENCY_FACTOR = 3
+_HEDGE_STEP_FACTOR = 1.06
 _RETRY_CREDIT_PER_REQUEST = 0.1
 _RETRY_CREDIT_PER_SECOND = 20.0
 _MAX_RETRY_CREDIT = 200.0
@@ -44,7 +44,7 @@ class Cluster:
         self._request_count = 0
         self._maintained_at = 0.0
         self._next_discovery_time = 0.0
-        self._mean_read_latency = 0.0
+        self._hedge_delay = _MIN_HEDGE_DELAY_SECONDS
         self._retry_credit = _MAX_RETRY_CREDIT
 
     def close(self) -> None:
@@ -73,12 +73,14 @@ class Cluster:
             return True
 
     def record_read_latency(self, seconds: float) -> None:
-        """Update the mean latency, from which the hedge delay follows."""
-        self._mean_read_latency += (seconds - self._mean_read_latency) / _LATENCY_SMOOTHING
+        """Move the hedge delay one step toward a multiple of the median latency."""
+        is_slow = _HEDGE_LATENCY_FACTOR * seconds > self._hedge_delay
+        factor = _HEDGE_STEP_FACTOR if is_slow else 1 / _HEDGE_STEP_FACTOR
+        self._hedge_delay = max(_MIN_HEDGE_DELAY_SECONDS, factor * self._hedge_delay)
 
     def get_hedge_delay(self) -> float:
         """Return the seconds after which an unanswered read is also sent to another node."""
-        return max(_MIN_HEDGE_DELAY_SECONDS, _HEDGE_LATENCY_FACTOR * self._mean_read_latency)
+        return self._hedge_delay
 
     def select_member(
         self, minimum: int | None, node_id: str | None, excluded: Collection[Member], now: float
