@@ -6,6 +6,7 @@ mod collection;
 pub mod command;
 mod error;
 pub mod limits;
+pub mod priority;
 mod timestamp;
 mod token;
 pub mod validation;

@@ -9,6 +9,7 @@ use std::time::Duration;
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 use rayon::ThreadPoolBuilder;
+use tidegate_core::priority::ThreadPriority;
 use tidegate_core::{Timestamp, Watermark};
 use tidegate_store::Store;
 use tokio::sync::watch;
@@ -64,7 +65,10 @@ impl IndexEngine {
         };
         engine.spawn_thread("indexer", move |state| run_indexer(state, &thread_pool))?;
         engine.spawn_thread("index-compact", run_compactor)?;
-        engine.spawn_thread("index-calibrate", run_calibrator)?;
+        engine.spawn_thread("index-calibrate", |state| {
+            ThreadPriority::Deferrable.apply_to_current_thread();
+            run_calibrator(state);
+        })?;
         engine.spawn_thread("index-save", run_checkpointer)?;
         Ok(engine)
     }

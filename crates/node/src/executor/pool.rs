@@ -6,14 +6,10 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
+use tidegate_core::priority::ThreadPriority;
 use tokio::sync::oneshot;
 
 use super::codel::Codel;
-
-/// Added to the workers' nice value, so that under overload the log, the indexer and the I/O
-/// threads still get the CPU that they need.
-#[cfg(target_os = "linux")]
-const WORKER_NICE_INCREMENT: i32 = 5;
 
 /// The job was not run because the pool is overloaded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -134,11 +130,7 @@ fn wake_worker(shared: &Shared, queue: &mut Queue) {
 }
 
 fn run_worker(shared: &Shared) {
-    // On Linux the nice value belongs to the calling thread.
-    #[cfg(target_os = "linux")]
-    if let Err(error) = rustix::process::nice(WORKER_NICE_INCREMENT) {
-        tracing::debug!(%error, "cannot lower the priority of a read worker");
-    }
+    ThreadPriority::Deferrable.apply_to_current_thread();
     let mut queue = shared.queue.lock();
     while !queue.is_closed {
         let Some(job) = queue.jobs.pop_front() else {

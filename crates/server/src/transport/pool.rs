@@ -18,6 +18,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use tidegate_core::priority::ThreadPriority;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
@@ -70,6 +71,7 @@ impl ThreadPool {
             let (stop_sender, stop_receiver) = oneshot::channel::<()>();
             stop_senders.push(stop_sender);
             std::thread::Builder::new().name(name).spawn(move || {
+                ThreadPriority::Connections.apply_to_current_thread();
                 CURRENT_THREAD_INDEX.set(index);
                 runtime.block_on(stop_receiver).ok();
             })?;
@@ -89,6 +91,7 @@ impl ThreadPool {
         let compute_handle = start_runtime(
             Builder::new_multi_thread()
                 .worker_threads(thread_count)
+                .on_thread_start(|| ThreadPriority::Connections.apply_to_current_thread())
                 .thread_name("compute"),
             "compute-owner".to_owned(),
             None,

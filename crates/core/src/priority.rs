@@ -1,0 +1,40 @@
+//! The order in which a node's threads get a saturated CPU.
+//!
+//! The log and the indexer keep the process's priority. If they fall behind, every write waits and
+//! every search scans a longer tail, which takes still more of the CPU. See `journal/overload.md`.
+
+/// A priority below that of the process. The value is added to the nice value.
+#[derive(Clone, Copy, Debug)]
+pub enum ThreadPriority {
+    /// Reads and answers requests, also those that it refuses.
+    Connections = 4,
+    /// Does work that can be shed or postponed.
+    Deferrable = 8,
+}
+
+impl ThreadPriority {
+    /// Lowers the calling thread, which must have the process's priority. Only Linux has a nice
+    /// value for each thread; elsewhere this does nothing.
+    pub fn apply_to_current_thread(self) {
+        // The priority affects only speed, so a sandbox that refuses the call is no error.
+        #[cfg(target_os = "linux")]
+        let _ = rustix::process::nice(self as i32);
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_calling_thread_is_lowered() {
+        let get_nice = || rustix::process::getpriority_process(None).unwrap();
+        let initial_nice = get_nice();
+        let thread = std::thread::spawn(move || {
+            ThreadPriority::Connections.apply_to_current_thread();
+            get_nice()
+        });
+        assert_eq!(thread.join().unwrap(), (initial_nice + 4).min(19));
+        assert_eq!(get_nice(), initial_nice);
+    }
+}
