@@ -6,12 +6,15 @@ use std::sync::atomic::{AtomicU16, Ordering};
 
 use parking_lot::Mutex;
 use tidegate_core::CollectionId;
-use tidegate_kernels::SegmentedArray;
+use tidegate_kernels::{SegmentedArray, prefetch};
 use tidegate_store::{Row, TableView};
 
 use crate::{Layout, MAX_SHARD_COUNT};
 
 const _: () = assert!(MAX_SHARD_COUNT < u16::MAX as u32);
+
+/// The entries of this many slots are contiguous, which makes a scan of them cheap.
+pub(super) const SLOTS_PER_BLOCK: u32 = 128;
 
 /// The assignments of all collections under one layout.
 pub(super) struct LayoutAssignment {
@@ -34,11 +37,11 @@ impl LayoutAssignment {
         let assignment = tables.entry(collection).or_insert_with(|| TableAssignment {
             collection,
             layout: Arc::clone(&self.layout),
-            shards: Arc::new(SegmentedArray::new(1)),
+            shards: Arc::new(SegmentedArray::new(SLOTS_PER_BLOCK as usize)),
         });
         assignment
             .shards
-            .reserve_rows(table.get_slot_count() as usize);
+            .reserve_rows(table.get_slot_count().div_ceil(SLOTS_PER_BLOCK) as usize);
         assignment.clone()
     }
 
@@ -62,12 +65,19 @@ pub(super) struct TableAssignment {
 impl TableAssignment {
     #[inline]
     fn get_entry(&self, slot: u32) -> &AtomicU16 {
-        &self.shards.get_row(slot as usize)[0]
+        &self.shards.get_row((slot / SLOTS_PER_BLOCK) as usize)[(slot % SLOTS_PER_BLOCK) as usize]
     }
 
     #[inline]
     pub fn find_shard(&self, slot: u32) -> Option<u32> {
-        u32::from(self.get_entry(slot).load(Ordering::Relaxed)).checked_sub(1)
+        load_shard(self.get_entry(slot))
+    }
+
+    /// Returns each slot of the block `index` with its shard.
+    #[inline]
+    pub fn scan_block(&self, index: u32) -> impl Iterator<Item = (u32, Option<u32>)> {
+        let shards = self.shards.get_row(index as usize).iter().map(load_shard);
+        (index * SLOTS_PER_BLOCK..).zip(shards)
     }
 
     /// Computes and records the shard of `row`, which is in `slot`.
@@ -105,6 +115,11 @@ impl TableAssignment {
 
     #[inline]
     pub fn prefetch_slot(&self, slot: u32) {
-        self.shards.prefetch_row(slot as usize);
+        prefetch(std::slice::from_ref(self.get_entry(slot)));
     }
+}
+
+#[inline]
+fn load_shard(entry: &AtomicU16) -> Option<u32> {
+    u32::from(entry.load(Ordering::Relaxed)).checked_sub(1)
 }

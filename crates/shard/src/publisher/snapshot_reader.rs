@@ -9,13 +9,13 @@ use tidegate_core::{CollectionId, Timestamp};
 use tidegate_proto::{PullChangesResponse, SnapshotPage};
 use tidegate_store::{Snapshot, TableView};
 
-use super::assignment::{LayoutAssignment, TableAssignment};
+use super::assignment::{LayoutAssignment, SLOTS_PER_BLOCK, TableAssignment};
 use super::encoder::describe_upsert;
 use crate::encoding::append_record;
 
 /// Listing pauses after this long and returns an empty page, so the copy sees that it proceeds.
 const MAX_LISTING_DURATION: Duration = Duration::from_millis(30);
-const SLOTS_PER_STEP: u32 = 1_024;
+const BLOCKS_PER_STEP: u32 = 32;
 const PREFETCH_DISTANCE: usize = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,7 +29,7 @@ struct ListedRow {
 struct ListedTable {
     collection: CollectionId,
     assignment: TableAssignment,
-    slot_count: u32,
+    block_count: u32,
 }
 
 pub(super) struct SnapshotReader {
@@ -56,8 +56,8 @@ impl SnapshotReader {
     ) -> Self {
         let list_table = |table: TableView<'_>| ListedTable {
             collection: table.get_collection().id,
-            // The table can grow meanwhile, and the assignment must cover these slots.
-            slot_count: table.get_slot_count(),
+            // The table can grow meanwhile, and the assignment must cover these blocks.
+            block_count: table.get_slot_count().div_ceil(SLOTS_PER_BLOCK),
             assignment: assignment.get_table(table),
         };
         Self {
@@ -158,7 +158,7 @@ impl SnapshotReader {
         let deadline = Instant::now() + MAX_LISTING_DURATION;
         while let Some(table) = self.tables.get(self.listing_position.0) {
             let (table_index, step) = self.listing_position;
-            let step_count = table.slot_count.div_ceil(SLOTS_PER_STEP);
+            let step_count = table.block_count.div_ceil(BLOCKS_PER_STEP);
             if step == step_count {
                 self.listing_position = (table_index + 1, 0);
                 continue;
@@ -171,7 +171,7 @@ impl SnapshotReader {
                 u64::from(step_count) * u64::from(self.shard) / u64::from(self.shard_count);
             self.list_slots(
                 table_index,
-                (offset as u32 + step) % step_count * SLOTS_PER_STEP,
+                (offset as u32 + step) % step_count * BLOCKS_PER_STEP,
             );
             self.listing_position.1 += 1;
         }
@@ -179,27 +179,27 @@ impl SnapshotReader {
     }
 
     /// Lists the shard's rows among the slots of one step.
-    fn list_slots(&mut self, table_index: usize, first_slot: u32) {
+    fn list_slots(&mut self, table_index: usize, first_block: u32) {
         let ListedTable {
             collection,
             assignment,
-            slot_count,
+            block_count,
         } = &self.tables[table_index];
         let table = self
             .snapshot
             .get_table(*collection)
             .expect("a listed table exists");
-        let slots = (first_slot..*slot_count).take(SLOTS_PER_STEP as usize);
+        let blocks = (first_block..*block_count).take(BLOCKS_PER_STEP as usize);
         let mut unassigned_slots = Vec::new();
         let mut shard_slots = Vec::new();
-        for slot in slots {
-            match assignment.find_shard(slot) {
-                None if table.is_visible(slot) => unassigned_slots.push(slot),
-                Some(shard) if shard == self.shard => {
+        for block in blocks {
+            for (slot, shard) in assignment.scan_block(block) {
+                if shard == Some(self.shard) {
                     table.prefetch_version(slot);
                     shard_slots.push(slot);
+                } else if shard.is_none() && table.is_visible(slot) {
+                    unassigned_slots.push(slot);
                 }
-                _ => {}
             }
         }
         for (slot, row) in assignment.read_rows(table, unassigned_slots.into_iter()) {
