@@ -24,7 +24,9 @@ pub(crate) type CollectionMap = FxHashMap<CollectionId, Arc<CollectionIndexes>>;
 
 /// The rows of one collection that expired in one change batch.
 pub(crate) struct ExpiredRows {
-    pub timestamp: Timestamp,
+    /// The end of the batch before this one.
+    previous_timestamp: Timestamp,
+    timestamp: Timestamp,
     pub collection: CollectionId,
     pub slots: Vec<u32>,
 }
@@ -159,15 +161,20 @@ impl ChangeFeed {
         state.expired_row_count > 0 || state.drop_timestamp > floor
     }
 
-    /// Takes the rows that expired through `timestamp`.
-    pub fn take_expired_rows(&self, timestamp: Timestamp) -> Vec<ExpiredRows> {
+    /// Takes the expired rows of the batches that end at or before `timestamp`. Also returns the
+    /// timestamp through which no expired row is left, which is lower if a batch spans `timestamp`.
+    pub fn take_expired_rows(&self, timestamp: Timestamp) -> (Vec<ExpiredRows>, Timestamp) {
         let mut state = self.state.lock();
         let end = state
             .expired_rows
             .partition_point(|rows| rows.timestamp <= timestamp);
         let taken: Vec<_> = state.expired_rows.drain(..end).collect();
         state.expired_row_count -= taken.iter().map(|rows| rows.slots.len()).sum::<usize>();
-        taken
+        let next = state.expired_rows.front();
+        (
+            taken,
+            next.map_or(timestamp, |rows| rows.previous_timestamp.min(timestamp)),
+        )
     }
 
     /// Frees the indexes of dropped collections on the calling thread.
@@ -288,6 +295,7 @@ impl ChangeListener for ChangeFeed {
             if !changes.expired.is_empty() {
                 state.expired_row_count += changes.expired.len();
                 state.expired_rows.push_back(ExpiredRows {
+                    previous_timestamp,
                     timestamp: batch.timestamp,
                     collection: changes.collection,
                     slots: changes.expired.clone(),

@@ -73,9 +73,12 @@ impl Reclaimer {
         let target = self
             .choose_floor(pipeline, &collections, snapshot, available)
             .min(history_start);
-        self.floor = pipeline.raise_floor(target.max(self.floor));
+        // The oldest view can be inside a batch, none of whose slots may be released then.
+        let oldest_view = pipeline.raise_floor(target.max(self.floor));
+        let expired_rows;
+        (expired_rows, self.floor) = pipeline.feed.take_expired_rows(oldest_view);
         let mut expired_slots = FxHashMap::<_, Vec<u32>>::default();
-        for rows in pipeline.feed.take_expired_rows(self.floor) {
+        for rows in expired_rows {
             expired_slots
                 .entry(rows.collection)
                 .or_default()

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use tidegate_core::command::Operation;
-use tidegate_core::{IndexKind, Metric, Timestamp, Watermark};
+use tidegate_core::command::{Operation, Write};
+use tidegate_core::{Command, IndexKind, Metric, Timestamp, Watermark};
 use tidegate_index::{Lag, ReadTarget, ViewRefusal};
 
 use crate::fixture::*;
@@ -222,4 +222,58 @@ fn a_sharded_engine_drops_its_vector_index_and_retains_history() {
     wait_for_index_count(&fixture, 2);
     let after_insert = fixture.write(&generate_rows(7..8), &[]);
     assert_eq!(find_nearest(&fixture, after_insert), 7);
+}
+
+#[test]
+fn a_view_inside_a_batch_does_not_release_slots_that_the_indexes_hold() {
+    let mut fixture = Fixture::new(IndexKind::Partitioned, Metric::L2);
+    fixture.write(&generate_rows(0..1_000), &[]);
+    fixture.wait_until_indexed();
+    fixture.engine.set_indexing_delay(ENDLESS_DELAY);
+    let commands = ["7", "8"].map(|id| {
+        let operation = Operation::Write(Write {
+            deletes: [id].into(),
+            ..Write::default()
+        });
+        Command {
+            request_id: None,
+            collection: COLLECTION,
+            operation,
+        }
+        .encode()
+    });
+    let old_slot = fixture
+        .store
+        .pin_latest()
+        .find_table(COLLECTION)
+        .unwrap()
+        .find_by_id("7");
+    let first_delete = fixture
+        .writer
+        .apply_batch(Timestamp::ZERO, &commands)
+        .remove(0)
+        .unwrap();
+    let open_view = |fixture: &Fixture| {
+        fixture
+            .engine
+            .open_view_at(ReadTarget::Rows(COLLECTION), first_delete)
+    };
+    let view = open_view(&fixture).unwrap();
+    fixture.engine.set_indexing_delay(Duration::ZERO);
+    wait_until("the floor has passed the view", || {
+        open_view(&fixture).err()
+    });
+    // The second wait ends after the step in which the floor rose.
+    for numbers in [1_000..1_300, 1_300..1_600] {
+        fixture.write(&generate_rows(numbers), &[]);
+        fixture.wait_until_indexed();
+    }
+    let snapshot = fixture.store.pin_latest();
+    assert!(
+        !snapshot
+            .find_table(COLLECTION)
+            .unwrap()
+            .is_visible(old_slot.unwrap())
+    );
+    drop(view);
 }
