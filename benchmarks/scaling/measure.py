@@ -43,7 +43,8 @@ def measure_rates(arguments: argparse.Namespace, machines: list[Machine], own: M
         if start_time is None:
             return
         record_path = arguments.directory / f"{name}.partial"
-        record_path.touch()
+        # If bench fails, the merge refuses this content instead of waiting for the record.
+        record_path.write_text("incomplete")
         command = [
             *create_bench_command(arguments, machines),
             *(f"--search-rate={search_rate}", f"--write-rate={write_rate}"),

@@ -26,6 +26,7 @@ def read_counters(directory: Path) -> dict[str, float]:
     ticks = [int(field) for field in Path("/proc/stat").read_text().split()[1:9]]
     counters: dict[str, float] = collections.defaultdict(float, time=time.time())
     counters["machine_cores"] = (sum(ticks) - ticks[3] - ticks[4]) / os.sysconf("SC_CLK_TCK")
+    counters["stolen_cores"] = ticks[7] / os.sysconf("SC_CLK_TCK")
     tcp = [line.split() for line in Path("/proc/net/snmp").read_text().splitlines()]
     names, values = [fields for fields in tcp if fields[0] == "Tcp:"]
     counters["sent_segments"] = int(values[names.index("OutSegs")])

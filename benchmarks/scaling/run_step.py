@@ -31,6 +31,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--dimension", type=int, default=64)
     add("--seed", type=int, default=4242)
     add("--keep-data", action="store_true", help="start: restart from the existing data")
+    add("--nice", type=int, default=15, help="start: nice value of the server's scheduling group")
     add("--settings", default="", help="found: flags of `tidegate shards set`")
     add("--name", default="run", help="measure: prefix of the reports; must not repeat")
     add("--search-rates", type=int, nargs="+", default=[], help="measure: searches/s, ascending")
@@ -75,6 +76,10 @@ def start_server(arguments: argparse.Namespace, machines: list[Machine], own: Ma
         *([f"--index-node={own.rank}"] if own.role == "index" else []),
     ]
     spawn_process(command, arguments.directory / "server.pid", arguments.reports / "server.log")
+    # Where a user process carries the machine's packets, a busy server must not starve it.
+    pid = (arguments.directory / "server.pid").read_text()
+    with contextlib.suppress(OSError):
+        Path("/proc", pid, "autogroup").write_text(str(arguments.nice))
 
 
 def start_machine(arguments: argparse.Namespace, machines: list[Machine], own: Machine) -> None:
