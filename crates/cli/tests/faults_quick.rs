@@ -45,8 +45,22 @@ fn assert_passed(outcome: &Outcome) {
 }
 
 async fn check_faults(replica_count: usize, seed: u64, faults: &[Fault]) -> Result<()> {
+    check_cluster(ClusterOptions::new(BINARY, replica_count), seed, faults).await
+}
+
+/// Runs 3 replicas of 2 shards. About every third round starts during a change of the shard map.
+async fn check_sharded_faults(seed: u64, faults: &[Fault]) -> Result<()> {
+    check_cluster(
+        ClusterOptions::new(BINARY, 3).with_shards(2, 1),
+        seed,
+        faults,
+    )
+    .await
+}
+
+async fn check_cluster(cluster: ClusterOptions, seed: u64, faults: &[Fault]) -> Result<()> {
     let directory = tempfile::tempdir()?;
-    let cluster = ClusterOptions::new(BINARY, replica_count).with_small_log();
+    let cluster = cluster.with_small_log();
     let schedule = Schedule {
         faults: faults.to_vec(),
         minimum_duration: Duration::ZERO,
@@ -159,4 +173,35 @@ async fn loses_no_acknowledged_write_in_power_loss() -> Result<()> {
 #[tokio::test]
 async fn keeps_promises_through_membership_changes() -> Result<()> {
     check_faults(3, 9, &[Fault::MembershipChange; 3]).await
+}
+
+#[tokio::test]
+async fn sharded_cluster_keeps_promises_through_crashes_and_partitions() -> Result<()> {
+    let faults = [
+        Fault::Kill,
+        Fault::Pause,
+        Fault::Partition,
+        Fault::SlowIndexing,
+        Fault::FullRestart,
+    ];
+    check_sharded_faults(11, &faults).await
+}
+
+#[tokio::test]
+async fn sharded_cluster_keeps_promises_through_damaged_disks() -> Result<()> {
+    let faults = [
+        Fault::EmptyDirectory,
+        Fault::RollBackDirectory,
+        Fault::BitFlip,
+    ];
+    check_sharded_faults(12, &faults).await
+}
+
+#[tokio::test]
+async fn sharded_cluster_keeps_promises_through_map_changes() -> Result<()> {
+    check_sharded_faults(
+        13,
+        &[Fault::Reshard, Fault::Reshard, Fault::IndexNodeChange],
+    )
+    .await
 }

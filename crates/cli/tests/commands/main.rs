@@ -4,4 +4,5 @@ mod bench;
 mod cluster;
 mod harness;
 mod serve;
+mod shards;
 mod transfer;
