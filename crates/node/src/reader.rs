@@ -11,7 +11,7 @@ use tidegate_proto::NodeState;
 use tidegate_shard::coordinator::Coordinator;
 
 use crate::counters::{Counter, Limiter};
-use crate::executor::Executor;
+use crate::executor::{Executor, Throttle};
 use crate::forwarding::Forwarder;
 use crate::gate::{Gate, GateSource, WAIT_QUEUE_CAPACITY};
 use crate::sharded::LinkSettings;
@@ -23,7 +23,10 @@ const SHED_RETRY_AFTER_MS: std::ops::Range<u32> = 20..100;
 const FORWARD_CREDIT: u32 = 256;
 /// Time constant of the smoothed read rate.
 const RATE_SMOOTHING: Duration = Duration::from_millis(500);
-/// The searches that a node coordinates at once, for each of its threads.
+/// The ordinary searches that a node has in flight to shards, for each of its threads. At the
+/// rate that a saturated core answers, they take about 25 ms.
+const THROTTLE_PERMITS_PER_THREAD: usize = 64;
+/// All searches that a node coordinates at once, queued and waiting ones included.
 const COORDINATED_SEARCHES_PER_THREAD: usize = 1024;
 
 /// Admits, executes and counts the reads of one node.
@@ -34,6 +37,7 @@ pub(crate) struct Reader<S> {
     pub(crate) coordinator: Coordinator,
     pub(crate) links: Arc<LinkSettings>,
     pub(crate) coordinated_searches: Limiter,
+    pub(crate) throttle: Throttle,
     /// Parts of other nodes' searches that wait for their watermark.
     pub(crate) waiting_parts: Limiter,
     executor: Executor,
@@ -74,6 +78,7 @@ impl<S: GateSource> Reader<S> {
             coordinated_searches: Limiter::new(
                 config.thread_count * COORDINATED_SEARCHES_PER_THREAD,
             ),
+            throttle: Throttle::new(config.thread_count * THROTTLE_PERMITS_PER_THREAD),
             waiting_parts: Limiter::new(WAIT_QUEUE_CAPACITY),
             executor: Executor::start(config.thread_count)?,
             shed_reads: Counter::default(),

@@ -6,6 +6,7 @@
 
 mod codel;
 mod pool;
+mod throttle;
 
 use std::cell::Cell;
 use std::io;
@@ -16,6 +17,7 @@ use tokio::runtime::Handle;
 use self::codel::Codel;
 use self::pool::Pool;
 pub(crate) use self::pool::Shed;
+pub(crate) use self::throttle::Throttle;
 
 /// An I/O thread that has not run out of work for this long has a backlog.
 const MAX_BUSY_PERIOD: Duration = Duration::from_millis(3);

@@ -1,6 +1,7 @@
 //! The ways to the nodes of a sharded cluster, this one included.
 
 use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use futures::FutureExt;
@@ -14,6 +15,10 @@ use tidegate_shard::coordinator::{Link, Location, Part, RouteBuilder};
 use tokio::time::Instant;
 
 use crate::NodeConfig;
+
+/// The interval between frames on a busy link. A frame costs each side about as much as searching
+/// a shard, and the latency target has room for several rounds of it.
+const LINGER: Duration = Duration::from_millis(3);
 
 /// What the links of one node share.
 pub(crate) struct LinkSettings {
@@ -30,7 +35,10 @@ impl LinkSettings {
                 replica: config.member.replica,
                 zone: config.member.zone.clone(),
             },
-            options: config.build_shard_connection_options(),
+            options: ConnectionOptions {
+                linger: LINGER,
+                ..config.build_shard_connection_options()
+            },
             blocked_node_ids: ArcSwap::default(),
         }
     }

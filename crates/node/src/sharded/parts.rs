@@ -81,6 +81,9 @@ impl<S: GateSource> Reader<S> {
         assert_eq!(view.get_watermark().to_u64(), query.watermark);
         let filter = parse_filter(&query.filter)?;
         let is_expensive = view.is_expensive(&borrow_query(part, &query, filter.as_ref()));
+        if query.is_throttled && !is_expensive {
+            return search_part(part, &query, filter.as_ref(), &view);
+        }
         let deadline = std::time::Instant::now() + Duration::from_millis(query.timeout_ms.into());
         let search = move || search_part(part, &query, filter.as_ref(), &view);
         self.execute(is_expensive, deadline, search).await

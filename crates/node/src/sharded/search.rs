@@ -1,7 +1,7 @@
 //! The path of a search in a sharded cluster: the gate, the coordinator and the receipt.
 
 use tidegate_core::{ClusterIdentity, Result, Timestamp, Watermark};
-use tidegate_shard::coordinator::SearchBatch;
+use tidegate_shard::coordinator::{SearchBatch, is_ordinary};
 
 use crate::ResponseCharge;
 use crate::gate::{Admission, Demand, GateSource};
@@ -29,6 +29,14 @@ impl<S: CoordinatorSource> Reader<S> {
         };
         let _permit = (self.coordinated_searches.try_acquire()).ok_or_else(|| self.shed_read())?;
 
+        let searches = request.list_searches(&parsed);
+        let throttle_permit = if is_ordinary(&searches) {
+            let acquired = self.throttle.acquire(demand.get_deadline()).await;
+            Some(acquired.map_err(|_| self.shed_read())?)
+        } else {
+            None
+        };
+
         // Every part is answered in this epoch, so the token must be valid in it.
         let source = self.gate.get_source();
         let identity = source
@@ -40,7 +48,7 @@ impl<S: CoordinatorSource> Reader<S> {
         let minimum = find_minimum(source, &demand, admitted);
         let batch = SearchBatch {
             collection: request.get_collection(),
-            searches: &request.list_searches(&parsed),
+            searches: &searches,
             own_rows: &collect_own_rows(&demand),
             identity,
             minimum,
@@ -48,7 +56,7 @@ impl<S: CoordinatorSource> Reader<S> {
             may_wait: demand.on_lag != tidegate_proto::OnLag::Fail,
             deadline: demand.get_deadline(),
         };
-        let answer = self.coordinator.search(&batch).await?;
+        let answer = self.coordinator.search(&batch, throttle_permit).await?;
         assert!(
             answer.watermark.covers(minimum),
             "answer at {} was requested for {minimum}",

@@ -176,10 +176,9 @@ fn get_topology(call: &Call) -> tidegate_core::Result<&Topology> {
 }
 
 /// Get the shards, their copies and the index nodes.
-#[utoipa::path(get, path = "/v1/cluster/shards", tag = "admin",
+#[utoipa::path(get, path = "/v1/cluster/shards", tag = "monitoring",
     responses((status = OK, description = "The answering node's view", body = ShardsStatus)))]
-async fn get_shards(mut call: Call) -> HttpResult<Json<ShardsStatus>> {
-    call.check_admin_request().await?;
+async fn get_shards(call: Call) -> HttpResult<Json<ShardsStatus>> {
     let topology = get_topology(&call)?;
     let overview = topology.get_overview();
     let map = &overview.state.map;

@@ -11,7 +11,7 @@ use tidegate_proto::{Hit, PartialQuery, PartialResult};
 
 use super::merge::MergedHits;
 use super::peer::Part;
-use super::{Coordinator, Routes, Search, SearchBatch, SearchError};
+use super::{Coordinator, Routes, Search, SearchBatch, SearchError, is_ordinary};
 use crate::{ProbeQuery, ShardKey};
 
 /// The searches of a batch that run at once request at most about this many hits from each shard.
@@ -140,6 +140,7 @@ impl Attempt<'_> {
             include_attributes: search.include_attributes,
             score_threshold: query.score_threshold,
             own_rows: own_rows.iter().map(|key| key.0).collect(),
+            is_throttled: is_ordinary(batch.searches),
             ..PartialQuery::default()
         }
     }

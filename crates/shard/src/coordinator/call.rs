@@ -27,8 +27,6 @@ use super::peer::{Part, Peer};
 /// After this many nodes have refused, the cause is more likely the watermark than the nodes.
 const MAX_REFUSALS: usize = 3;
 const MAX_CONCURRENT_REQUESTS: usize = 3;
-/// A search with a larger `k` takes too long to be hedged by the usual latency.
-const MAX_CHEAP_K: u32 = 100;
 /// A node that waits in vain is expected to have refused this much later.
 const REFUSAL_TRANSIT_TIME: Duration = Duration::from_millis(5);
 /// After the deadline, a call ends when its nodes have been silent for this long.
@@ -115,9 +113,7 @@ impl<'a> Call<'a> {
     }
 
     fn is_cheap(&self) -> bool {
-        let query = self.query;
-        self.part == Part::OwnRows
-            || (!query.exact && query.filter.is_empty() && query.k <= MAX_CHEAP_K)
+        self.part == Part::OwnRows || self.query.is_throttled
     }
 
     /// Counts the call, and returns the interval at which to check on its nodes.

@@ -48,6 +48,7 @@ const MAX_WAIT: Duration = Duration::from_millis(240);
 const MAX_IMMEDIATE_ATTEMPTS: u32 = 3;
 /// An attempt that fails after this long may have outlasted the history that copies keep.
 const LONG_ATTEMPT: Duration = Duration::from_millis(500);
+const MAX_ORDINARY_K: usize = 100;
 const RETRY_AFTER_MS: std::ops::Range<u32> = 50..200;
 
 /// One search of a request.
@@ -80,6 +81,13 @@ pub struct SearchBatch<'a> {
     pub may_wait: bool,
     /// No wait lasts beyond this time. A copy that is executing the search may.
     pub deadline: Instant,
+}
+
+/// Returns whether `searches` is a single search of the usual cost. The caller throttles such
+/// requests, and they are hedged by their usual latency.
+pub fn is_ordinary(searches: &[Search<'_>]) -> bool {
+    matches!(searches, [Search { query, .. }]
+        if !query.is_exact && query.filter.is_none() && query.k <= MAX_ORDINARY_K)
 }
 
 /// An error of one search of a batch.
@@ -163,11 +171,18 @@ impl Coordinator {
 
     /// Answers all searches of `batch` at one watermark.
     ///
+    /// `permit` is dropped after the first attempt, so a search that waits for a lagging shard does
+    /// not hold up the others.
+    ///
     /// # Errors
     ///
     /// `NOT_READY` if some shard has no copy that answers in time, and `OVERLOADED` if its copies
     /// shed the search.
-    pub async fn search(&self, batch: &SearchBatch<'_>) -> Result<Answer> {
+    pub async fn search(
+        &self,
+        batch: &SearchBatch<'_>,
+        mut permit: Option<impl Sized>,
+    ) -> Result<Answer> {
         let mut started_at = Instant::now();
         let (mut watermark, usual_watermark) = {
             let watermarks = &mut self.state.lock().watermarks;
@@ -207,6 +222,7 @@ impl Coordinator {
                 return Err(error);
             }
 
+            drop(permit.take());
             attempt_count += 1;
             let now = Instant::now();
             is_single_round |= now - started_at >= LONG_ATTEMPT;

@@ -330,7 +330,7 @@ impl Cluster {
             may_wait: request.may_wait,
             deadline: Instant::now() + request.timeout,
         };
-        self.coordinator.search(&batch).await
+        self.coordinator.search(&batch, None::<()>).await
     }
 }
 
