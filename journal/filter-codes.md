@@ -37,6 +37,15 @@ does not depend on correlation: it was 0.983 or more in every cell.
 Codes cost 18 bytes for each value, so only attributes that searches filter on get them. Compaction copies
 them instead of encoding again, because a row is merged about eight times and its vector can be on disk.
 
+## A bug: tight clusters
+
+The margin assumes independent errors. Rows whose distances from each other are tiny against their distance
+from the mean all have the same code, and so the same error. A test with 300 such clusters found a recall of 0.2
+in one of them. A floor of 2.5 more standard errors on the limit still failed. We suspect clipped coordinates,
+which make the errors heavy-tailed. The floor is now 0.3 times the query's squared distance from the mean, which is below
+the result of an ordinary search. Under `dot` there is no such distance, so its margin is 2.5 standard errors
+throughout, and about one such cluster in a hundred should still be affected.
+
 ## Above 7%
 
 | Attempt | 10% | 30% | 30%, outside |

@@ -143,8 +143,7 @@ impl CodeScan<'_, '_> {
     }
 
     fn get_bound(&self) -> f32 {
-        self.query
-            .convert_distance(self.reranker.get_distance_bound())
+        self.query.compute_limit(self.reranker.get_distance_bound())
     }
 
     /// Scores about `count` of the best pending candidates, and drops those that then cannot win.
@@ -161,7 +160,7 @@ impl CodeScan<'_, '_> {
         slots.extend((best.get_items().iter()).map(|&item| get_slot(self.chunks, item)));
         self.filter.submit(slots, self.reranker);
 
-        remaining.reset((self.query).convert_distance(self.reranker.get_distance_bound()));
+        remaining.reset((self.query).compute_limit(self.reranker.get_distance_bound()));
         remaining.extend_from(pending, best.get_limit());
         if self.filter.is_active() {
             remaining.retain_from(0, |item| self.filter.contains(*get_slot(self.chunks, item)));

@@ -17,6 +17,12 @@ const SAMPLE_ROW_COUNT: u32 = 512;
 const MAX_SPREAD_RATIO: f32 = 1.5;
 /// A lower bound lies this many standard errors below the estimate.
 const ERROR_MARGIN: f32 = 1.7;
+/// The rows of a tight cluster share one error, so a search there would miss all its hits or none.
+/// Lower bounds under this share of the query's squared distance from the centroid are therefore
+/// always scored. That also covers a coordinate that the codes clip.
+const CLUSTER_DISTANCE_FRACTION: f32 = 0.3;
+/// Under `dot` no distance marks a cluster, so all lower bounds have a wider margin.
+const DOT_ERROR_MARGIN: f32 = 2.5;
 /// Norms are stored with 8 significant bits, so a lower bound uses this share of their square.
 const SQUARED_NORM_FACTOR: f32 = 0.992;
 
@@ -42,6 +48,7 @@ pub(super) struct CodeQuery {
     width: CodeWidth,
     residual: Residual,
     formula: ScoreFormula,
+    min_limit: f32,
 }
 
 impl Quantizer {
@@ -134,14 +141,20 @@ impl Quantizer {
         };
         let standard_error =
             self.width.get_standard_error(rotated.len()) * residual.get_squared_norm().sqrt();
+        let (margin, min_limit) = if self.metric == Metric::Dot {
+            (DOT_ERROR_MARGIN, f32::NEG_INFINITY)
+        } else {
+            (ERROR_MARGIN, CLUSTER_DISTANCE_FRACTION * constant)
+        };
         CodeQuery {
+            min_limit,
             metric: self.metric,
             width: self.width,
             residual,
             formula: ScoreFormula {
                 // Covers the rounding of scores that are large against their differences.
                 constant: constant - 1e-5 * constant.abs(),
-                linear: ERROR_MARGIN * dot_factor * standard_error,
+                linear: margin * dot_factor * standard_error,
                 quadratic,
                 dot_factor,
             },
@@ -168,14 +181,15 @@ impl CodeQuery {
         );
     }
 
-    /// Converts an exact distance to the scale of the lower bounds.
-    pub fn convert_distance(&self, distance: f32) -> f32 {
+    /// Returns the limit for the lower bounds of rows that can be nearer than the exact `distance`.
+    pub fn compute_limit(&self, distance: f32) -> f32 {
         // Unit vectors at a squared distance `s` have a negated cosine of `s / 2 - 1`.
-        if self.metric == Metric::Cosine {
+        let limit = if self.metric == Metric::Cosine {
             2.0 + 2.0 * distance + 1e-6
         } else {
             distance
-        }
+        };
+        limit.max(self.min_limit)
     }
 }
 

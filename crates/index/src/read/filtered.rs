@@ -101,7 +101,7 @@ impl FilteredSearch<'_> {
         }
         if code_bytes.is_some() {
             scan_codes(&self.candidates, hits);
-            return true;
+            return hits.is_full();
         }
         if self.candidates.get_max_count() <= get_max_scan_rows(hits) {
             return false;
@@ -232,9 +232,9 @@ impl FilteredSearch<'_> {
             let max_length = DISTANT_HITS_COST_RATIO * index_cost;
             if (self.plan_code_scan(&self.candidates, max_length, hits)).is_some() {
                 scan_codes(&self.candidates, hits);
-                return true;
+            } else {
+                structure.search_distant(self.indexes, effort * FILTER_EFFORT_MARGIN, hits);
             }
-            structure.search_distant(self.indexes, effort * FILTER_EFFORT_MARGIN, hits);
         }
         hits.is_full()
     }

@@ -362,3 +362,41 @@ fn a_moving_range_gets_one_partial_index_and_finds_the_rows_outside_it() {
     }
     assert_eq!(count_indexes(), 1);
 }
+
+#[test]
+fn codes_find_the_neighbors_within_every_tight_cluster() {
+    const CLUSTER_COUNT: u64 = 300;
+    let generate_member = |index: u64| -> Vec<f32> {
+        let center = generate_vector(index % CLUSTER_COUNT);
+        let offset = generate_vector(1_000 + index);
+        (center.iter().zip(offset))
+            .map(|(center, offset)| center + 0.002 * offset)
+            .collect()
+    };
+    let mut fixture = Fixture::new(IndexKind::default(), Metric::L2);
+    let rows: Vec<_> = (0..100 * CLUSTER_COUNT)
+        .map(|number| TestRow::new(number, generate_member(number)))
+        .collect();
+    fixture.load(&rows);
+    fixture.wait_until_indexed();
+    let get_bytes = || fixture.engine.get_status().indexes[1].memory_bytes;
+    let initial_bytes = get_bytes();
+    let mut steps = 0..;
+    wait_until("the attribute has codes", || {
+        let step = steps.next()?;
+        let has_codes = get_bytes() > initial_bytes + 15 * rows.len() as u64;
+        // It matches too many rows for a partial index.
+        let filter = Filter::parse(&format!(r#"{{"number":{{"$lt":14000.{step}}}}}"#)).unwrap();
+        let view = fixture.open_view();
+        for cluster in 0..CLUSTER_COUNT {
+            let vector = generate_member(1_000 * CLUSTER_COUNT + cluster);
+            let query = SearchQuery {
+                filter: Some(&filter),
+                ..build_query(&vector, 10)
+            };
+            let recall = measure_recall(&view, &query);
+            assert!(!has_codes || recall >= 0.9, "cluster {cluster}: {recall}");
+        }
+        has_codes.then_some(())
+    });
+}
