@@ -30,7 +30,7 @@ use self::reader::ShardReader;
 use crate::ShardKey;
 
 /// Coordinators pick a watermark that the slowest of their shards has reached.
-const MIN_HISTORY_DURATION: Duration = Duration::from_secs(1);
+const DEFAULT_HISTORY_DURATION: Duration = Duration::from_secs(1);
 
 /// The connections from an index node to the log nodes.
 pub trait ChangeSource: Send + Sync + 'static {
@@ -50,7 +50,7 @@ pub struct HostedShardConfig {
     pub key: ShardKey,
     /// Belongs to this copy alone, which may delete it.
     pub directory: PathBuf,
-    /// A `history_duration` below 1 s is raised to that.
+    /// A `history_duration` of zero selects 1 s.
     pub engine_options: EngineOptions,
 }
 
@@ -106,7 +106,9 @@ impl HostedShard {
     /// Starts loading the copy's files and pulling changes, on the current tokio runtime.
     pub fn start(mut config: HostedShardConfig, source: Arc<dyn ChangeSource>) -> Self {
         let history_duration = &mut config.engine_options.history_duration;
-        *history_duration = MIN_HISTORY_DURATION.max(*history_duration);
+        if history_duration.is_zero() {
+            *history_duration = DEFAULT_HISTORY_DURATION;
+        }
         let shared = Arc::new(Shared {
             config,
             reader: ArcSwapOption::empty(),

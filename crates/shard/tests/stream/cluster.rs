@@ -178,6 +178,8 @@ pub struct Cluster {
     pub layouts: Vec<Arc<Layout>>,
     pub copies: BTreeMap<ShardKey, HostedShard>,
     pub batches: Vec<(Timestamp, Vec<Vec<u8>>)>,
+    /// Applies to the copies that start later.
+    pub history_duration: Duration,
     history: History,
     options: PublisherOptions,
     /// Applies every batch at once, and retains every version.
@@ -207,6 +209,7 @@ impl Cluster {
             layouts: Vec::new(),
             copies: BTreeMap::new(),
             batches: Vec::new(),
+            history_duration: Duration::from_secs(3_600),
             history,
             options,
             reference,
@@ -308,7 +311,7 @@ impl Cluster {
             engine_options: EngineOptions {
                 thread_count: 1,
                 exact_scan_bytes: 0,
-                history_duration: Duration::from_secs(3_600),
+                history_duration: self.history_duration,
                 ..EngineOptions::default()
             },
         };
@@ -365,10 +368,18 @@ impl Cluster {
         let Some(view) = self.open_view(key, ReadTarget::Rows(name), timestamp) else {
             return false;
         };
+        self.check_view(key, name, &view);
+        true
+    }
+
+    /// Checks the rows of a view of the copy `key`.
+    pub fn check_view(&self, key: ShardKey, name: &str, view: &ReadView) {
+        let timestamp = view.get_watermark().0;
         let (actual, expected) = (
-            scan_view(&view),
+            scan_view(view),
             self.list_expected_rows(key, name, timestamp),
         );
+        assert_eq!(view.count_rows(None).ok(), actual.as_ref().map(Rows::len));
         let list_versions = |rows: &Option<Rows>| {
             rows.as_ref()
                 .map(|rows| Vec::from_iter(rows.iter().map(|(id, row)| (id.clone(), row.0))))
@@ -382,7 +393,6 @@ impl Cluster {
             actual == expected,
             "the content of {key:?} of {name} differs at {timestamp}"
         );
-        true
     }
 
     /// Waits until every copy is ready at the newest timestamp, and checks the collection `name`.

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use rand::prelude::*;
 use tidegate_core::Timestamp;
 use tidegate_filter::Filter;
-use tidegate_index::{ReadTarget, SearchQuery};
+use tidegate_index::{ReadTarget, ReadView, SearchQuery};
 use tidegate_shard::{Layout, PublisherOptions, ShardKey};
 
 use crate::cluster::{Cluster, History};
@@ -47,6 +48,8 @@ struct Simulation {
     timestamps: Vec<Timestamp>,
     /// The files of each copy at its earlier stops.
     old_files: BTreeMap<ShardKey, Vec<Files>>,
+    /// Views that stay open while their copies go on.
+    open_views: Vec<(ShardKey, ReadView)>,
     checked_view_count: usize,
 }
 
@@ -59,6 +62,10 @@ impl Simulation {
         };
         let mut cluster = Cluster::new(LOG_NODE_COUNT, options, History::default());
         *cluster.network.loss.lock() = (0.05, StdRng::seed_from_u64(seed));
+        // A long history lets every timestamp be checked, and a short one reuses slots.
+        if seed % 2 == 1 {
+            cluster.history_duration = Duration::from_millis(50);
+        }
         let timestamps = vec![cluster.commit(encode_creation(DIMENSIONS[0]))];
         let keys = cluster.add_layout(Layout::new(1, 2));
         keys.iter().for_each(|&key| cluster.start_copy(key));
@@ -68,6 +75,7 @@ impl Simulation {
             keys,
             timestamps,
             old_files: BTreeMap::new(),
+            open_views: Vec::new(),
             checked_view_count: 0,
         }
     }
@@ -142,6 +150,22 @@ impl Simulation {
                     usize::from(self.cluster.check_copy(key, name, timestamp));
                 self.check_search(key, name, timestamp);
             }
+        }
+    }
+
+    /// Opens views at a recent timestamp, and checks some older ones before it closes them.
+    fn rotate_open_views(&mut self) {
+        let Self {
+            random, cluster, ..
+        } = self;
+        for (key, view) in self.open_views.extract_if(.., |_| random.random_bool(0.05)) {
+            cluster.check_view(key, NOTES, &view);
+        }
+        let recent = self.timestamps.iter().rev().take(100);
+        let timestamp = *recent.choose(random).unwrap();
+        for &key in cluster.copies.keys().filter(|_| random.random_bool(0.1)) {
+            let view = cluster.open_view(key, ReadTarget::Rows(NOTES), timestamp);
+            self.open_views.extend(view.map(|view| (key, view)));
         }
     }
 
@@ -221,13 +245,14 @@ async fn run_simulation(seed: u64) {
         simulation.append_batch();
         simulation.inject_fault().await;
         simulation.check_random_views(3);
+        simulation.rotate_open_views();
         if step == STEP_COUNT / 5 {
             simulation.add_second_layout();
         }
         if step % STEPS_PER_CONVERGENCE == 0 {
             simulation.converge().await;
         }
-        tokio::time::sleep(std::time::Duration::from_millis(2)).await;
+        tokio::time::sleep(Duration::from_millis(2)).await;
     }
     let traffic = *simulation.cluster.network.traffic.lock();
     println!(
