@@ -11,6 +11,7 @@
 
 mod arch;
 mod candidates;
+mod centroid_table;
 mod entry_layout;
 mod float;
 mod int8;
@@ -21,6 +22,7 @@ mod rotation;
 pub use arch::lanes::LANE_COUNT;
 pub use arch::{INSTRUCTION_SET_VARIABLE, InstructionSet, run_vectorized};
 pub use candidates::Candidates;
+pub use centroid_table::{CentroidCode, CentroidScan, CentroidTable};
 pub use entry_layout::EntryLayout;
 pub use float::{ExactQuery, compute_dot, compute_dot_matrix, compute_squared_l2, normalize};
 pub use int8::{QuantizedQuery, QuantizedRows};

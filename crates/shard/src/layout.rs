@@ -1,5 +1,6 @@
 //! The function from rows to shards.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
@@ -9,6 +10,8 @@ use tidegate_store::Snapshot;
 use crate::{Placement, PlacementPolicy, TrainedCollection};
 
 const METADATA_KEY_PREFIX: &str = "layout/";
+/// Beyond this size, the remaining and smaller collections are placed by hash.
+const MAX_LAYOUT_BYTES: usize = 8 << 20;
 
 /// Identifies a layout: the timestamp of the rows from which it was planned. A counter would
 /// repeat after a forced recovery, and name two different layouts.
@@ -59,17 +62,36 @@ impl Layout {
     pub fn train(
         snapshot: &Snapshot,
         shard_count: u32,
-        _policy: PlacementPolicy,
+        policy: PlacementPolicy,
     ) -> (Self, BTreeMap<CollectionId, TrainedCollection>) {
-        (
-            Self::new(snapshot.get_timestamp().0, shard_count),
-            BTreeMap::new(),
-        )
+        let mut layout = Self::new(snapshot.get_timestamp().0, shard_count);
+        let mut tables: Vec<_> = snapshot.list_tables().collect();
+        tables.sort_by_key(|table| Reverse(table.get_row_count()));
+        let mut trained_collections = BTreeMap::new();
+        for table in tables {
+            let (id, row_count) = (table.get_collection().id, table.get_row_count() as u64);
+            let placement = match layout.encode().len() < MAX_LAYOUT_BYTES {
+                true => Placement::train(table, shard_count, policy),
+                false => Some(Placement::Hash),
+            };
+            let Some(placement) = placement else { continue };
+            let trained = TrainedCollection {
+                row_count,
+                is_neighborhood: placement.depends_on_vector(),
+            };
+            trained_collections.insert(id, trained);
+            layout.placements.insert(id, placement);
+        }
+        (layout, trained_collections)
     }
 
     /// Returns the collections whose rows in `snapshot` no longer fit their placement.
-    pub(crate) fn find_drifted_collections(&self, _snapshot: &Snapshot) -> Vec<CollectionId> {
-        Vec::new()
+    pub(crate) fn find_drifted_collections(&self, snapshot: &Snapshot) -> Vec<CollectionId> {
+        let ids = snapshot.list_tables().filter_map(|table| {
+            let id = table.get_collection().id;
+            self.get_placement(id).has_drifted(table).then_some(id)
+        });
+        ids.collect()
     }
 
     /// Returns the layout's id.

@@ -11,19 +11,22 @@ const MIN_SIDE_FRACTION: f32 = 0.38;
 
 /// Contiguous vectors, addressed by index.
 #[derive(Clone, Copy)]
-pub(super) struct Vectors<'a> {
+pub struct Vectors<'a> {
+    /// The components of all vectors.
     pub values: &'a [f32],
+    /// The components of one vector.
     pub dimension: usize,
 }
 
 impl<'a> Vectors<'a> {
+    /// Returns the vector `index`.
     #[inline(always)]
     pub fn get_vector(self, index: usize) -> &'a [f32] {
         &self.values[index * self.dimension..][..self.dimension]
     }
 
     /// Returns the mean of the vectors `members`, of which there must be at least one.
-    fn compute_mean(self, members: &[usize]) -> Vec<f32> {
+    pub fn compute_mean(self, members: &[usize]) -> Vec<f32> {
         self.compute_weighted_mean(members, |_| 1.0)
     }
 

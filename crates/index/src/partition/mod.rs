@@ -11,7 +11,7 @@
 //!
 //! A search is bound by memory traffic; `journal/partitioned-index.md` has the arithmetic.
 
-mod clustering;
+pub mod clustering;
 mod exact_matches;
 mod layer;
 mod persistence;

@@ -1,10 +1,30 @@
 //! How one collection's rows are divided among shards.
 
+mod neighborhoods;
+mod packing;
+#[cfg(test)]
+mod tests;
+mod training;
+
 use serde::{Deserialize, Serialize};
+use tidegate_core::RowKey;
+use tidegate_store::TableView;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+pub use self::neighborhoods::Neighborhoods;
+pub(crate) use self::neighborhoods::{ShardRanking, compute_norm};
+pub(crate) use self::training::count_sample_rows;
+use crate::PlacementPolicy;
 
 /// Makes the shard independent of the row key, by which each shard's id index is ordered.
 const HASH_SEED: u64 = 0x7368_6172_6473;
+/// Limits the memory that training takes on the leader.
+const MAX_SAMPLE_BYTES: usize = 384 << 20;
+/// If searches would ask a greater share of the shards, hashing is simpler and as fast.
+const MAX_PROBED_SHARE: f32 = 0.85;
+const DRIFT_SAMPLE_ROWS: usize = 3000;
+/// Rows have drifted when their squared distance to their cells has grown by this factor.
+const MAX_ERROR_GROWTH: f32 = 1.15;
 
 /// The function from one collection's rows to shards. The variant order is part of the stored
 /// format.
@@ -12,9 +32,43 @@ const HASH_SEED: u64 = 0x7368_6172_6473;
 pub enum Placement {
     /// By hash of the id. A row never moves, and a search asks every shard.
     Hash,
+    /// By the nearest cell. A search asks the shards near the query.
+    Neighborhood(Box<Neighborhoods>),
 }
 
 impl Placement {
+    /// Returns the placement that `policy` selects for `table`, or `None` if it has too few rows.
+    pub(crate) fn train(
+        table: TableView<'_>,
+        shard_count: u32,
+        policy: PlacementPolicy,
+    ) -> Option<Self> {
+        let min_row_count = count_min_training_rows(policy, shard_count)?;
+        let settings = table.get_collection().settings;
+        let row_limit = count_sample_rows(shard_count)
+            .min(MAX_SAMPLE_BYTES / size_of::<f32>() / settings.dimension);
+        let sample = read_sample(table, row_limit);
+        let sample_count = (sample.len() / settings.dimension) as u64;
+        if sample_count < min_row_count.min(row_limit as u64) {
+            return None;
+        }
+        let row_count = sample_count.max(table.get_row_count() as u64);
+        let (neighborhoods, probe_count) =
+            training::train_neighborhoods(sample, row_count, settings, shard_count);
+        let collection = &table.get_collection().name;
+        tracing::info!(
+            collection,
+            ?neighborhoods,
+            probe_count,
+            "trained a placement"
+        );
+        let is_useful = probe_count <= MAX_PROBED_SHARE * shard_count as f32;
+        Some(match policy {
+            PlacementPolicy::Auto if !is_useful => Self::Hash,
+            _ => Self::Neighborhood(Box::new(neighborhoods)),
+        })
+    }
+
     /// Returns whether an overwrite can move a row to another shard.
     pub fn depends_on_vector(&self) -> bool {
         !matches!(self, Self::Hash)
@@ -24,29 +78,55 @@ impl Placement {
         &self,
         shard_count: u32,
         id: &str,
-        _read_vector: impl FnOnce() -> &'a [f32],
+        read_vector: impl FnOnce() -> &'a [f32],
     ) -> u32 {
         match self {
             Self::Hash => hash_id(id, shard_count),
+            Self::Neighborhood(neighborhoods) => neighborhoods.assign_row(id, read_vector()),
         }
     }
+
+    /// Returns whether the rows of `table` are much farther from their cells than at training.
+    pub(crate) fn has_drifted(&self, table: TableView<'_>) -> bool {
+        let Self::Neighborhood(neighborhoods) = self else {
+            return false;
+        };
+        // With fewer rows, then or now, the difference could be noise.
+        table.get_row_count() >= 8 * DRIFT_SAMPLE_ROWS
+            && neighborhoods.measure_error(&read_sample(table, DRIFT_SAMPLE_ROWS))
+                > MAX_ERROR_GROWTH * neighborhoods.mean_error + 1e-3
+    }
+}
+
+/// Returns the rows that a collection needs for training, or `None` if it is never trained.
+pub(crate) fn count_min_training_rows(policy: PlacementPolicy, shard_count: u32) -> Option<u64> {
+    let shard_count = u64::from(shard_count);
+    match policy {
+        _ if shard_count == 1 => None,
+        PlacementPolicy::Hash => None,
+        PlacementPolicy::Auto => Some((250 * shard_count).max(10_000)),
+        PlacementPolicy::Neighborhood => Some(16 * shard_count),
+    }
+}
+
+/// Returns the vectors of up to `row_limit` random rows, in random order.
+fn read_sample(table: TableView<'_>, row_limit: usize) -> Vec<f32> {
+    let start = RowKey(xxh3_64_with_seed(&[], table.get_timestamp().0));
+    let wrapped_rows = table.scan_by_key(RowKey(0)).take_while(|row| row.0 < start);
+    let slots = table
+        .scan_by_key(start)
+        .chain(wrapped_rows)
+        .map(|row| row.1);
+    let dimension = table.get_collection().settings.dimension;
+    let mut sample = Vec::with_capacity(row_limit.min(table.get_row_count()) * dimension);
+    for (_, row) in table.read_rows_with_vectors(slots.take(row_limit)) {
+        sample.extend_from_slice(row.vector.read());
+    }
+    sample
 }
 
 /// Returns a number below `count` that is uniform over ids.
 fn hash_id(id: &str, count: u32) -> u32 {
     let hash = xxh3_64_with_seed(id.as_bytes(), HASH_SEED);
     ((u128::from(hash) * u128::from(count)) >> 64) as u32
-}
-
-/// Returns the rows that a collection needs for training, or `None` if it is never trained.
-pub(crate) fn count_min_training_rows(
-    _policy: crate::PlacementPolicy,
-    _shard_count: u32,
-) -> Option<u64> {
-    None
-}
-
-/// Returns the most rows that training reads.
-pub(crate) fn count_sample_rows(shard_count: u32) -> usize {
-    shard_count as usize * 2048
 }

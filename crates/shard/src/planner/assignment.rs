@@ -159,6 +159,14 @@ impl Round<'_> {
         }
         let ready_nodes: Vec<_> = self.list_live_nodes().collect();
         for replica in incomplete_replicas {
+            let copy_bytes = self.estimate_copy_bytes(next).max(1);
+            let capacity: u64 = (replica.usable_nodes.iter())
+                .map(|&index| self.get_usable_bytes(&self.map.nodes[index]) / copy_bytes)
+                .map(|copy_count| copy_count.min(next.shard_count.into()))
+                .sum();
+            if capacity * (replica_count as u64 / 2) < u64::from(next.shard_count) {
+                continue;
+            }
             let mut is_elsewhere = vec![false; active.shard_count as usize];
             let other_nodes = ready_nodes.iter().map(|&index| &self.map.nodes[index]);
             for node in other_nodes.filter(|node| node.replica != replica.number) {
@@ -251,13 +259,16 @@ impl Round<'_> {
         self.observation.sum_memory_bytes() / u64::from(layout.shard_count)
     }
 
-    fn estimate_free_bytes(&self, node: &IndexNode) -> u64 {
+    fn get_usable_bytes(&self, node: &IndexNode) -> u64 {
         let observed = self.observation.nodes.get(&node.id);
-        let limit_bytes = match observed.map(|node| node.report.memory_limit_bytes) {
+        match observed.map(|node| node.report.memory_limit_bytes) {
             None => 0,
             Some(0) => u64::MAX,
             Some(limit_bytes) => (limit_bytes as f64 * MEMORY_FRACTION) as u64,
-        };
+        }
+    }
+
+    fn estimate_free_bytes(&self, node: &IndexNode) -> u64 {
         let used_bytes = self.map.list_layouts().map(|layout| {
             let copies = node
                 .copies
@@ -265,7 +276,7 @@ impl Round<'_> {
                 .filter(|copy| copy.key.layout == layout.id);
             copies.count() as u64 * self.estimate_copy_bytes(layout)
         });
-        limit_bytes.saturating_sub(used_bytes.sum())
+        self.get_usable_bytes(node).saturating_sub(used_bytes.sum())
     }
 
     fn create_pool(&mut self, layout: &LayoutSummary, replica: &Replica) -> Pool<'_> {

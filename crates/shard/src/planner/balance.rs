@@ -42,7 +42,16 @@ impl Pool<'_> {
     /// Removes the copies above the minimum that relieve no node.
     pub(super) fn remove_surplus_copies(&mut self) {
         let cold_load = COLD_RATIO * self.compute_even_load();
+        // One at a time, each removal could look like a loss although all of them are a gain.
+        let is_crowded = self.nodes.iter().any(|node| node.shards.len() > 1);
+        let sufficient_counts = self.plan_unshared_nodes().filter(|_| is_crowded);
         for shard in 0..self.holders.len() {
+            let sufficient_count = sufficient_counts.as_ref().map(|counts| counts[shard]);
+            while sufficient_count.is_some_and(|count| self.holders[shard].len() > count) {
+                let holders = self.holders[shard].iter().copied();
+                let node = holders.max_by_key(|&node| self.nodes[node].shards.len());
+                self.remove_copy(node.expect("the shard has copies"), shard);
+            }
             while self.holders[shard].len() > self.min_copy_count {
                 let candidates = (self.holders[shard].iter().copied())
                     .filter(|&node| self.keeps_spares || self.nodes[node].shards.len() > 1);
@@ -88,6 +97,19 @@ impl Pool<'_> {
         }
     }
 
+    /// Returns the copies that each shard needs to be cold, if each of them can have its own node.
+    fn plan_unshared_nodes(&self) -> Option<Vec<usize>> {
+        let max_search_load =
+            COLD_RATIO * self.compute_even_load() - MAINTENANCE_LOAD / self.holders.len() as f64;
+        let counts: Vec<_> = (self.search_shares.iter())
+            .map(|share| {
+                self.min_copy_count
+                    .max((share / max_search_load).ceil() as usize)
+            })
+            .collect();
+        (counts.iter().sum::<usize>() <= self.nodes.len()).then_some(counts)
+    }
+
     fn find_move(&self) -> Option<(usize, usize, usize)> {
         let count_copies = |node: usize| self.nodes[node].shards.len();
         let source = (0..self.nodes.len()).max_by_key(|&node| count_copies(node))?;
@@ -101,7 +123,10 @@ impl Pool<'_> {
     fn find_relief(&self, hot_node: usize) -> Option<Change> {
         let hot_shards = self.nodes[hot_node].shards.iter().copied();
         let shard = find_max(hot_shards, |shard| self.estimate_copy_load(shard, 0))?;
-        let min_count = self.nodes.iter().map(|node| node.shards.len()).min()?;
+        let min_count = match self.plan_unshared_nodes() {
+            Some(_) => 0,
+            None => self.nodes.iter().map(|node| node.shards.len()).min()?,
+        };
         let mut changes = Vec::new();
         for node in (0..self.nodes.len()).filter(|node| !self.holders[shard].contains(node)) {
             let shards = &self.nodes[node].shards;

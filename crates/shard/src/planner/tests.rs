@@ -1,1 +1,481 @@
+//! The planner against simulated index nodes.
 
+use std::collections::{BTreeMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use tidegate_core::{CollectionId, Timestamp};
+use tidegate_log::Member;
+use tidegate_proto::{CopyReport, IndexNodeReport};
+
+use super::*;
+use crate::{IndexNode, LayoutSummary, ShardKey};
+
+const ROUND_INTERVAL: Duration = Duration::from_millis(500);
+const BUILD_TIME: Duration = Duration::from_secs(2);
+const GIB: u64 = 1 << 30;
+
+struct SimulatedNode {
+    zone: String,
+    replica: Option<u32>,
+    is_running: bool,
+    /// Its copies never become ready.
+    is_stuck: bool,
+    /// When each copy is ready.
+    copies: BTreeMap<ShardKey, Duration>,
+}
+
+#[derive(Default)]
+struct Cluster {
+    planner: Planner,
+    elected_at: Duration,
+    now: Duration,
+    map: ShardMap,
+    observation: Observation,
+    nodes: BTreeMap<String, SimulatedNode>,
+    /// Searches per second of each shard of the active layout.
+    search_rates: Vec<f32>,
+    activity: Option<String>,
+    map_count: usize,
+    built_copy_count: usize,
+}
+
+impl Cluster {
+    fn new(replica_count: u32, shard_count: Option<u32>, copy_count: Option<u32>) -> Self {
+        let mut cluster = Self::default();
+        cluster.map.settings.shard_count = shard_count;
+        cluster.map.settings.copy_count = copy_count;
+        cluster.observation.log_nodes = Vec::from_iter((0..replica_count).map(|replica| Member {
+            replica,
+            url: String::new(),
+            zone: format!("z{}", replica % 3),
+        }));
+        cluster
+    }
+
+    /// Returns a settled cluster of three replicas.
+    fn start(nodes_per_replica: usize, shard_count: u32, copy_count: Option<u32>) -> Self {
+        let mut cluster = Self::new(3, Some(shard_count), copy_count);
+        cluster.add_nodes(3 * nodes_per_replica);
+        cluster.wait_until_settled();
+        cluster
+    }
+
+    fn add_nodes(&mut self, count: usize) {
+        for number in (self.nodes.len()..).take(count) {
+            let node = SimulatedNode {
+                zone: format!("z{}", number % 3),
+                replica: None,
+                is_running: true,
+                is_stuck: false,
+                copies: BTreeMap::new(),
+            };
+            self.nodes.insert(format!("i{number}"), node);
+        }
+    }
+
+    fn set_collection(&mut self, row_count: u64, memory_bytes: u64) {
+        self.observation.collections = vec![CollectionObservation {
+            id: CollectionId(Timestamp(1)),
+            row_count,
+            memory_bytes,
+            has_drifted: false,
+        }];
+    }
+
+    fn set_running(&mut self, id: &str, is_running: bool) {
+        self.nodes.get_mut(id).unwrap().is_running = is_running;
+    }
+
+    fn remove_node(&mut self, id: &str) {
+        let index = self.map.search_node(id).unwrap();
+        self.map.nodes[index].is_leaving = true;
+    }
+
+    fn change_leader(&mut self) {
+        (self.planner, self.elected_at) = (Planner::default(), self.now);
+    }
+
+    fn get_active(&self) -> &LayoutSummary {
+        self.map.active.as_ref().unwrap()
+    }
+
+    fn send_heartbeats(&mut self) {
+        let groups = self
+            .map
+            .active
+            .as_ref()
+            .map(|layout| self.map.group_copies(layout));
+        for observed in self.observation.nodes.values_mut() {
+            observed.age += ROUND_INTERVAL;
+        }
+        for (id, node) in self.nodes.iter_mut().filter(|(_, node)| node.is_running) {
+            let assigned = self.map.find_node(id).map_or(&[][..], |node| &node.copies);
+            node.copies
+                .retain(|key, _| assigned.iter().any(|copy| copy.key == *key));
+            for copy in assigned {
+                node.copies.entry(copy.key).or_insert_with(|| {
+                    self.built_copy_count += 1;
+                    self.now + BUILD_TIME
+                });
+            }
+            let search_rates = node.copies.keys().map(|key| {
+                let rate = self.search_rates.get(key.shard as usize)?;
+                Some(rate / groups.as_ref()?.get(key.shard as usize)?.len() as f32)
+            });
+            let copies = node.copies.iter().map(|(key, &ready_at)| CopyReport {
+                layout: key.layout,
+                shard: key.shard,
+                is_ready: ready_at <= self.now && !node.is_stuck,
+                ..CopyReport::default()
+            });
+            let observed = NodeObservation {
+                age: Duration::ZERO,
+                search_rates: search_rates.map(|rate| rate.unwrap_or(0.0)).collect(),
+                report: Arc::new(IndexNodeReport {
+                    node_id: id.clone(),
+                    zone: node.zone.clone(),
+                    replica: node.replica,
+                    copies: copies.collect(),
+                    memory_limit_bytes: 4 * GIB,
+                    ..IndexNodeReport::default()
+                }),
+            };
+            self.observation.nodes.insert(id.clone(), observed);
+        }
+    }
+
+    /// Returns whether every active shard has a ready copy on a node that is not known to be down.
+    fn is_searchable(&self) -> bool {
+        let live_nodes = self
+            .map
+            .nodes
+            .iter()
+            .filter_map(|node| Some((node, self.observation.find_live_node(&node.id)?)));
+        let ready_keys: HashSet<_> = live_nodes
+            .flat_map(|(node, observed)| {
+                let keys = node.copies.iter().map(|copy| copy.key);
+                keys.filter(|&key| observed.find_copy(key).is_some_and(|copy| copy.is_ready))
+            })
+            .collect();
+        self.map.active.as_ref().is_some_and(|layout| {
+            let layout_keys = ready_keys.iter().filter(|key| key.layout == layout.id);
+            layout_keys.count() == layout.shard_count as usize
+        })
+    }
+
+    /// Checks that no decision takes away a shard's last ready copy or overfills a node.
+    fn run_round(&mut self) {
+        self.now += ROUND_INTERVAL;
+        self.send_heartbeats();
+        let was_searchable = self.is_searchable();
+        let decision =
+            (self.planner).decide(&self.map, &self.observation, self.now - self.elected_at);
+        self.map_count += usize::from(decision.map != self.map);
+        (self.map, self.activity) = (decision.map, decision.activity);
+        if let Some(request) = decision.layout_request {
+            self.map.adopt_layout(self.train_layout(&request));
+        }
+        assert!(self.is_searchable() || !was_searchable, "{:?}", self.map);
+        for node in &self.map.nodes {
+            let copy_sizes = node.copies.iter().map(|copy| {
+                let layout = self
+                    .map
+                    .list_layouts()
+                    .find(|layout| layout.id == copy.key.layout);
+                self.observation.sum_memory_bytes() / u64::from(layout.unwrap().shard_count)
+            });
+            assert!(copy_sizes.sum::<u64>() <= 3 * GIB, "{node:?}");
+        }
+    }
+
+    fn train_layout(&self, request: &LayoutRequest) -> LayoutSummary {
+        let trained_collections = self.observation.collections.iter().map(|collection| {
+            let trained = crate::TrainedCollection {
+                row_count: collection.row_count,
+                is_neighborhood: true,
+            };
+            (collection.id, trained)
+        });
+        LayoutSummary {
+            id: self.now.as_millis() as u64,
+            shard_count: request.shard_count,
+            placement: request.placement,
+            rebalance_count: request.rebalance_count,
+            trained_collections: trained_collections.collect(),
+        }
+    }
+
+    fn run_for(&mut self, seconds: u64) {
+        let end = self.now + Duration::from_secs(seconds);
+        while self.now < end {
+            self.run_round();
+        }
+    }
+
+    fn wait_until_settled(&mut self) {
+        for _ in 0..1000 {
+            self.run_round();
+            if self.activity.is_none() {
+                return assert!(self.is_searchable());
+            }
+        }
+        panic!("the cluster is still {:?}: {:?}", self.activity, self.map);
+    }
+
+    /// Returns the serving copies of each active shard on the live nodes of `replica`.
+    fn count_copies(&self, replica: u32) -> Vec<usize> {
+        let is_counted = |&&(index, state): &&(usize, CopyState)| {
+            let node = &self.map.nodes[index];
+            node.replica == replica && !node.is_down && state == CopyState::Serving
+        };
+        let groups = self.map.group_copies(self.get_active()).into_iter();
+        groups
+            .map(|copies| copies.iter().filter(is_counted).count())
+            .collect()
+    }
+
+    fn list_node_sizes(&self) -> HashSet<usize> {
+        self.map
+            .nodes
+            .iter()
+            .map(|node| node.copies.len())
+            .collect()
+    }
+
+    fn get_node(&self, id: &str) -> &IndexNode {
+        self.map.find_node(id).unwrap()
+    }
+}
+
+#[test]
+fn a_thousand_nodes_join_in_a_few_maps_and_get_replicas_in_their_zones() {
+    let mut cluster = Cluster::new(12, None, None);
+    for _ in 0..4 {
+        cluster.add_nodes(252);
+        cluster.run_round();
+    }
+    cluster.wait_until_settled();
+    assert!(cluster.map_count <= 8, "{} maps", cluster.map_count);
+    assert_eq!(cluster.built_copy_count, 1008);
+    assert_eq!(cluster.list_node_sizes(), [1].into());
+    for replica in 0..12 {
+        assert_eq!(cluster.count_copies(replica), [3; 28]);
+    }
+    let is_in_zone = |node: &IndexNode| node.zone == format!("z{}", node.replica % 3);
+    assert!(cluster.map.nodes.iter().all(is_in_zone));
+}
+
+#[test]
+fn one_stray_node_does_not_take_over_the_searches() {
+    let mut cluster = Cluster::new(3, None, None);
+    cluster.add_nodes(1);
+    cluster.nodes.get_mut("i0").unwrap().replica = Some(2);
+    cluster.run_for(30);
+    assert_eq!(
+        (&cluster.map.active, cluster.get_node("i0").replica),
+        (&None, 2)
+    );
+    cluster.add_nodes(1);
+    cluster.wait_until_settled();
+}
+
+#[test]
+fn a_restart_and_a_zone_outage_move_nothing() {
+    let mut cluster = Cluster::start(4, 4, None);
+    let original = cluster.map.clone();
+    for (ids, seconds) in [
+        (&["i1"][..], 40),
+        (&["i0", "i3", "i6", "i9"], 7200),
+        (&["i0", "i3", "i6"], 600),
+    ] {
+        ids.iter().for_each(|id| cluster.set_running(id, false));
+        cluster.run_for(seconds);
+        assert!(ids.iter().all(|id| cluster.get_node(id).is_down));
+        ids.iter().for_each(|id| cluster.set_running(id, true));
+        cluster.wait_until_settled();
+        assert_eq!((&cluster.map, cluster.built_copy_count), (&original, 12));
+    }
+}
+
+#[test]
+fn a_new_leader_without_reports_marks_no_node_down() {
+    let mut cluster = Cluster::start(2, 2, None);
+    cluster.change_leader();
+    cluster.observation.nodes.clear();
+    let decision = (cluster.planner).decide(&cluster.map, &cluster.observation, ROUND_INTERVAL);
+    assert_eq!(decision.map, cluster.map);
+}
+
+#[test]
+fn a_lost_node_is_replaced_by_a_spare_at_once_and_by_a_busy_node_later() {
+    let mut cluster = Cluster::start(5, 4, Some(1));
+    for (id, seconds) in [("i0", 10), ("i3", 70)] {
+        assert_eq!(cluster.get_node(id).copies.len(), 1);
+        cluster.set_running(id, false);
+        cluster.run_for(seconds);
+        assert!(!cluster.count_copies(0).contains(&0));
+    }
+    cluster.run_for(3600);
+    assert_eq!(cluster.map.nodes.len(), 13);
+}
+
+#[test]
+fn a_shard_without_a_live_copy_is_rebuilt_at_once() {
+    let mut cluster = Cluster::start(2, 2, None);
+    for (index, _) in cluster.map.group_copies(cluster.get_active()).remove(0) {
+        cluster.set_running(&cluster.map.nodes[index].id.clone(), false);
+    }
+    cluster.run_for(9);
+    assert!(cluster.is_searchable());
+    assert_eq!(cluster.built_copy_count, 7);
+}
+
+#[test]
+fn removed_nodes_hand_over_their_copies_and_the_last_one_keeps_them() {
+    let mut cluster = Cluster::start(2, 2, None);
+    for id in ["i0", "i3", "i1", "i4", "i2"] {
+        cluster.remove_node(id);
+        cluster.wait_until_settled();
+        assert_eq!(cluster.get_node(id).copies, []);
+        cluster.set_running(id, false);
+    }
+    cluster.remove_node("i5");
+    cluster.run_for(60);
+    assert_eq!(cluster.map.nodes.len(), 1);
+    assert_eq!(cluster.count_copies(2), [1, 1]);
+}
+
+#[test]
+fn new_nodes_take_copies_from_crowded_ones() {
+    let mut cluster = Cluster::start(2, 8, None);
+    cluster.add_nodes(6);
+    cluster.wait_until_settled();
+    assert_eq!(cluster.list_node_sizes(), [2].into());
+    assert_eq!(cluster.built_copy_count, 24 + 12);
+}
+
+#[test]
+fn the_shard_count_follows_the_nodes_and_the_operator() {
+    let mut cluster = Cluster::new(3, None, None);
+    for (added_count, expected_shard_count) in [(6, 2), (6, 4), (3, 4), (9, 8)] {
+        cluster.add_nodes(added_count);
+        cluster.wait_until_settled();
+        assert_eq!(cluster.get_active().shard_count, expected_shard_count);
+    }
+    for (shards, copies, expected) in [
+        (4, None, [2; 4]),
+        (4, Some(1), [1; 4]),
+        (4, Some(3), [3; 4]),
+    ] {
+        cluster.map.settings.shard_count = Some(shards);
+        cluster.map.settings.copy_count = copies;
+        cluster.wait_until_settled();
+        assert_eq!(cluster.count_copies(1), expected);
+    }
+}
+
+#[test]
+fn hot_shards_get_copies_from_spare_or_cold_nodes_and_keep_them_while_idle() {
+    for (node_count, copy_count, expected) in [
+        (8, None, [5, 1, 1, 1]),
+        (8, Some(1), [3, 1, 1, 1]),
+        (4, None, [4, 1, 1, 1]),
+    ] {
+        let mut cluster = Cluster::start(node_count, 4, copy_count);
+        cluster.search_rates = vec![7000.0, 1000.0, 1000.0, 1000.0];
+        cluster.run_for(120);
+        assert_eq!(cluster.count_copies(0), expected);
+        let map_count = cluster.map_count;
+        cluster.run_for(60);
+        cluster.search_rates.clear();
+        cluster.run_for(300);
+        assert_eq!(cluster.map_count, map_count);
+
+        cluster.search_rates = vec![2500.0; 4];
+        cluster.run_for(120);
+        let even_count = copy_count.map_or(node_count / 4, |count| count as usize);
+        assert_eq!(cluster.count_copies(0), [even_count; 4]);
+    }
+}
+
+#[test]
+fn a_layout_that_does_not_fit_beside_the_old_one_takes_over_replica_by_replica() {
+    let mut cluster = Cluster::new(3, Some(4), None);
+    cluster.set_collection(10_000_000, 8 * GIB);
+    cluster.add_nodes(12);
+    cluster.wait_until_settled();
+    cluster.map.rebalance_count += 1;
+    cluster.wait_until_settled();
+    assert_eq!(cluster.get_active().rebalance_count, 1);
+    (0..3).for_each(|replica| assert_eq!(cluster.count_copies(replica), [1; 4]));
+
+    cluster.map.settings.shard_count = Some(2);
+    cluster.run_for(120);
+    assert!(cluster.activity.as_ref().unwrap().contains("4096 MiB"));
+    (0..3).for_each(|replica| assert_eq!(cluster.count_copies(replica), [1; 4]));
+}
+
+#[test]
+fn growth_and_drift_each_cause_one_new_layout() {
+    let mut cluster = Cluster::start(4, 4, None);
+    for step in 1..=40 {
+        cluster.set_collection(step * step * 1000, GIB);
+        cluster.run_round();
+    }
+    cluster.wait_until_settled();
+    assert_eq!(cluster.built_copy_count, 24);
+    cluster.observation.collections[0].has_drifted = true;
+    while cluster.map.next.is_none() {
+        cluster.run_round();
+    }
+    cluster.observation.collections[0].has_drifted = false;
+    cluster.run_for(600);
+    assert_eq!(cluster.built_copy_count, 36);
+}
+
+#[test]
+fn a_stuck_node_does_not_block_a_new_layout() {
+    let mut cluster = Cluster::start(2, 2, None);
+    cluster.nodes.get_mut("i0").unwrap().is_stuck = true;
+    cluster.map.rebalance_count += 1;
+    cluster.run_for(20);
+    assert_eq!(cluster.get_active().rebalance_count, 1);
+}
+
+#[test]
+fn random_failures_and_requests_end_in_complete_replicas() {
+    for seed in 0..40 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let mut cluster = Cluster::start(4, 4, None);
+        cluster.set_collection(1_000_000, rng.random_range(1..=5) * GIB);
+        for _ in 0..30 {
+            let id = format!("i{}", rng.random_range(0..cluster.nodes.len()));
+            match rng.random_range(0..8) {
+                0 => cluster.set_running(&id, false),
+                1 => cluster.set_running(&id, true),
+                2 => cluster.add_nodes(rng.random_range(1..3)),
+                3 if cluster.map.find_node(&id).is_some() => cluster.remove_node(&id),
+                4 => cluster.map.settings.shard_count = Some(rng.random_range(3..9)),
+                5 => cluster.map.settings.copy_count = rng.random_bool(0.5).then_some(2),
+                6 => cluster.search_rates = (0..8).map(|_| rng.random_range(0.0..5e3)).collect(),
+                _ => cluster.change_leader(),
+            }
+            cluster.run_for(rng.random_range(1..8));
+        }
+        cluster.add_nodes(12);
+        cluster.run_for(300);
+        let map_count = cluster.map_count;
+        cluster.run_for(100);
+        assert_eq!(
+            (cluster.map_count, &cluster.activity),
+            (map_count, &None),
+            "seed {seed}"
+        );
+        for replica in 0..3 {
+            assert!(!cluster.count_copies(replica).contains(&0), "seed {seed}");
+        }
+    }
+}

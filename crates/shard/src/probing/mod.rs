@@ -1,12 +1,29 @@
 //! Decides which shards a search asks.
+//!
+//! The first round asks the likeliest shards. The second asks the others up to a calibrated
+//! remoteness, and their score bound spares them most of the work of returning hits.
 
+mod calibration;
+
+use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Instant;
 
+use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tidegate_core::CollectionId;
 use tidegate_filter::Filter;
 
-use crate::Layout;
+use self::calibration::Calibration;
+pub(crate) use self::calibration::{Histogram, Remoteness};
+use crate::placement::{ShardRanking, compute_norm};
+use crate::{Layout, Neighborhoods, Placement};
+
+/// The layout's prior holds for unfiltered searches up to this `k`.
+const PRIOR_K: usize = 10;
+/// The classes of other searches differ by this factor in the squared distance of the k-th hit.
+const RADIUS_STEP: f32 = 1.15;
+const MAX_RADIUS_STEPS: f32 = 12.0;
 
 /// The shards that a search asks in parallel.
 pub type ShardList = SmallVec<[u32; 16]>;
@@ -26,15 +43,27 @@ pub struct ProbeQuery<'a> {
     pub is_exact: bool,
 }
 
+/// Searches that share a calibration. A selective filter or a large `k` puts the hits farther
+/// away, so the first round's radius tells how many shards such a search needs.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum SearchClass {
+    Plain { k: usize },
+    Wide { is_filtered: bool, radius_steps: i8 },
+}
+
 /// A layout with the calibration of its searches. A node keeps one for each layout.
 pub struct Prober {
     layout: Arc<Layout>,
+    calibrations: Mutex<HashMap<(CollectionId, SearchClass), Calibration>>,
 }
 
 impl Prober {
-    /// Creates an uncalibrated prober.
+    /// Creates a prober that knows only what the layout's training found.
     pub fn new(layout: Arc<Layout>) -> Self {
-        Self { layout }
+        Self {
+            layout,
+            calibrations: Mutex::default(),
+        }
     }
 
     /// Returns the layout.
@@ -43,9 +72,29 @@ impl Prober {
     }
 
     /// Ranks the shards for `query`.
-    pub fn start_probe(&self, _query: ProbeQuery<'_>) -> Probe {
+    pub fn start_probe(&self, query: ProbeQuery<'_>) -> Probe<'_> {
+        let shard_count = self.layout.get_shard_count();
+        let selection = match self.layout.get_placement(query.collection) {
+            Placement::Neighborhood(neighborhoods) if !query.is_exact => {
+                let is_filtered = query.filter.is_some_and(|filter| !filter.is_empty());
+                Some(Selection {
+                    neighborhoods,
+                    ranking: neighborhoods.rank_shards(query.vector, shard_count),
+                    collection: query.collection,
+                    k: query.k,
+                    is_filtered,
+                    query_norm: compute_norm(query.vector),
+                    asked_limit: None,
+                    is_complete: false,
+                    sampled_class: None,
+                })
+            }
+            _ => None,
+        };
         Probe {
-            remaining: (0..self.layout.get_shard_count()).collect(),
+            prober: self,
+            selection,
+            is_started: false,
         }
     }
 }
@@ -54,19 +103,100 @@ impl Prober {
 ///
 /// Ask the shards of [`Self::take_next_round`] and merge their hits until it returns none, then
 /// call [`Self::finish`]. Drop the probe instead if the search fails.
-pub struct Probe {
-    remaining: ShardList,
+pub struct Probe<'a> {
+    prober: &'a Prober,
+    /// `None` asks every shard.
+    selection: Option<Selection<'a>>,
+    is_started: bool,
 }
 
-impl Probe {
-    /// Returns the shards to ask next, best first. None means that the search is complete.
+struct Selection<'a> {
+    neighborhoods: &'a Neighborhoods,
+    ranking: ShardRanking,
+    collection: CollectionId,
+    k: usize,
+    is_filtered: bool,
+    query_norm: f32,
+    /// The shards up to this remoteness have been asked.
+    asked_limit: Option<Remoteness>,
+    is_complete: bool,
+    sampled_class: Option<SearchClass>,
+}
+
+impl Probe<'_> {
+    /// Returns the shards to ask next. None means that the search is complete.
     ///
     /// `score_bound` is the score that a further hit must beat: that of the k-th hit so far, or
     /// with fewer hits the search's `score_threshold`. Without one, the rounds cover every shard.
-    pub fn take_next_round(&mut self, _score_bound: Option<f32>) -> ShardList {
-        std::mem::take(&mut self.remaining)
+    pub fn take_next_round(&mut self, score_bound: Option<f32>) -> ShardList {
+        let is_first_round = !std::mem::replace(&mut self.is_started, true);
+        let all_shards = 0..self.prober.layout.get_shard_count();
+        let Some(selection) = self
+            .selection
+            .as_mut()
+            .filter(|selection| !selection.is_complete)
+        else {
+            return all_shards.filter(|_| is_first_round).collect();
+        };
+        let limit = if is_first_round {
+            let nearest = selection.ranking.remoteness.iter().min();
+            nearest.expect("a layout has a shard").quarter_weight()
+        } else {
+            selection.is_complete = true;
+            score_bound.map_or(Remoteness::MAX, |score| {
+                selection.choose_limit(self.prober, score)
+            })
+        };
+        let asked_limit = selection.asked_limit.replace(limit);
+        let is_due = |&shard: &u32| {
+            let remoteness = selection.ranking.remoteness[shard as usize];
+            Some(remoteness) > asked_limit && remoteness <= limit
+        };
+        all_shards.filter(is_due).collect()
     }
 
     /// Feeds the calibration with the shard of each final hit that a shard returned.
-    pub fn finish(self, _hit_shards: impl IntoIterator<Item = u32>) {}
+    pub fn finish(self, hit_shards: impl IntoIterator<Item = u32>) {
+        let Some(selection) = self.selection else {
+            return;
+        };
+        let Some(class) = selection.sampled_class else {
+            return;
+        };
+        let hits = hit_shards.into_iter();
+        let hits: Vec<_> = hits
+            .map(|shard| selection.ranking.remoteness[shard as usize])
+            .collect();
+        let mut calibrations = self.prober.calibrations.lock();
+        if let Some(calibration) = calibrations.get_mut(&(selection.collection, class)) {
+            calibration.record_sample(hits.into_iter());
+        }
+    }
+}
+
+impl Selection<'_> {
+    fn choose_limit(&mut self, prober: &Prober, score_bound: f32) -> Remoteness {
+        let (class, prior) = if !self.is_filtered && self.k <= PRIOR_K {
+            (
+                SearchClass::Plain { k: self.k },
+                Some(&self.neighborhoods.prior),
+            )
+        } else {
+            let radius = self
+                .neighborhoods
+                .convert_score(score_bound, self.query_norm);
+            let steps = (radius.max(0.0) / self.ranking.reference_distance).log(RADIUS_STEP);
+            let class = SearchClass::Wide {
+                is_filtered: self.is_filtered,
+                radius_steps: steps.clamp(-MAX_RADIUS_STEPS, MAX_RADIUS_STEPS).floor() as i8,
+            };
+            (class, None)
+        };
+        let now = Instant::now();
+        let limit = (prober.calibrations.lock().entry((self.collection, class)))
+            .or_insert_with(|| Calibration::new(prior, now))
+            .admit_search(&self.ranking.remoteness, now);
+        self.sampled_class = limit.is_none().then_some(class);
+        limit.unwrap_or(Remoteness::MAX)
+    }
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use rayon::ThreadPoolBuilder;
 use tidegate_core::{CollectionId, CollectionSettings, Error, Result, Timestamp};
 use tidegate_store::TableView;
 use tokio::task::JoinSet;
@@ -156,8 +157,15 @@ async fn create_layout(shared: Arc<Shared>, request: LayoutRequest) -> Result<La
     tracing::info!(request.shard_count, request.reason, "planning a layout");
     let snapshot = shared.store.pin_latest();
     let train = move || {
+        let train = || Layout::train(&snapshot, request.shard_count, request.placement);
+        // The other cores keep the log responsive.
+        let thread_count =
+            std::thread::available_parallelism().map_or(1, |count| count.get().div_ceil(2));
         let (layout, trained_collections) =
-            Layout::train(&snapshot, request.shard_count, request.placement);
+            match ThreadPoolBuilder::new().num_threads(thread_count).build() {
+                Ok(pool) => pool.install(train),
+                Err(_) => train(),
+            };
         let summary = LayoutSummary {
             id: layout.get_id(),
             shard_count: request.shard_count,

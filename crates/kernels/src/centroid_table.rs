@@ -1,0 +1,209 @@
+//! Centroids of four bits a dimension, whose distances are identical on every CPU.
+
+use std::array::from_fn;
+
+use crate::arch::lanes::{CodeSums, Lanes, QueryBuffer, QueryGroup, vectorize};
+use crate::int8::{find_max_magnitude, quantize_symmetric};
+use crate::{AtomicLine, InstructionSet, LANE_COUNT, compute_dot, compute_squared_l2};
+
+const BITS: usize = 4;
+/// The dimensions of a [`QueryGroup`].
+const GROUP_DIMENSION: usize = size_of::<QueryGroup>();
+const MAX_CODE: f32 = 15.0;
+/// The code that would stand for zero.
+const CODE_OFFSET: f32 = MAX_CODE / 2.0;
+
+/// A quantized centroid. Its encoding is part of stored formats.
+#[derive(Clone, Debug)]
+pub struct CentroidCode {
+    /// The difference between adjacent values.
+    pub step: f32,
+    /// Two dimensions in each byte, the first in the low half.
+    pub bytes: Vec<u8>,
+}
+
+impl CentroidCode {
+    /// Quantizes `vector`, clipping its largest values where that lowers the error.
+    pub fn quantize(vector: &[f32]) -> Self {
+        let magnitude = find_max_magnitude(vector).max(1e-30);
+        let candidates = [1.0, 0.85, 0.7, 0.55].map(|fraction| {
+            let step = fraction * magnitude / CODE_OFFSET;
+            let encode = |value: f32| (value / step + CODE_OFFSET + 0.5).min(MAX_CODE) as u8;
+            let encode_pair = |pair: &[f32]| encode(pair[0]) | encode(pair[pair.len() - 1]) << BITS;
+            let bytes = vector.chunks(2).map(encode_pair).collect();
+            let code = Self { step, bytes };
+            (compute_squared_l2(vector, &code.decode(vector.len())), code)
+        });
+        let best = candidates.into_iter().min_by(|a, b| a.0.total_cmp(&b.0));
+        best.expect("there are candidates").1
+    }
+
+    fn iter_codes(&self, dimension: usize) -> impl Iterator<Item = u8> {
+        let codes = self.bytes.iter().flat_map(|byte| [byte & 15, byte >> BITS]);
+        codes.take(dimension)
+    }
+
+    fn decode(&self, dimension: usize) -> Vec<f32> {
+        (self.iter_codes(dimension))
+            .map(|code| (f32::from(code) - CODE_OFFSET) * self.step)
+            .collect()
+    }
+}
+
+/// The buffers and the result of [`CentroidTable::scan`]. Reuse it to avoid allocation.
+#[derive(Default)]
+pub struct CentroidScan {
+    query: Vec<QueryGroup>,
+    query_buffer: QueryBuffer,
+    distances: Vec<[f32; LANE_COUNT]>,
+    min_distance: f32,
+}
+
+impl CentroidScan {
+    /// Returns the squared distance to each centroid, followed by infinite padding.
+    pub fn get_distances(&self) -> &[f32] {
+        self.distances.as_flattened()
+    }
+
+    /// Returns the lowest distance. Rounding can make it slightly negative.
+    pub fn get_min_distance(&self) -> f32 {
+        self.min_distance
+    }
+
+    /// Appends the centroids at or below `limit` to `indexes`, in ascending order.
+    pub fn select_centroids(&self, limit: f32, indexes: &mut Vec<u32>) {
+        let set = InstructionSet::get_active();
+        vectorize!(set, select_below(&self.distances, limit.next_up(), indexes));
+    }
+}
+
+/// An immutable array of centroids that is scanned in full.
+pub struct CentroidTable {
+    dimension: usize,
+    /// For each block of 16 centroids, four lines for every 32 dimensions.
+    lines: Vec<AtomicLine>,
+    /// The steps and the squared norms of each block.
+    factors: Vec<[[f32; LANE_COUNT]; 2]>,
+}
+
+impl CentroidTable {
+    /// Arranges `codes` for scanning.
+    pub fn new<'a>(
+        dimension: usize,
+        codes: impl ExactSizeIterator<Item = &'a CentroidCode>,
+    ) -> Self {
+        let block_length = dimension.div_ceil(GROUP_DIMENSION) * BITS;
+        let block_count = codes.len().div_ceil(LANE_COUNT);
+        let lines: Vec<AtomicLine> = (0..block_count * block_length)
+            .map(|_| AtomicLine::default())
+            .collect();
+        let mut factors = vec![[[0.0; LANE_COUNT], [f32::INFINITY; LANE_COUNT]]; block_count];
+        for (index, code) in codes.enumerate() {
+            let (block, lane) = (index / LANE_COUNT, index % LANE_COUNT);
+            for (position, value) in code.iter_codes(dimension).enumerate() {
+                let line = &lines[block * block_length + position / 8];
+                let shift = position % 4 * 8 + position / 4 % 2 * BITS;
+                line.set_word(lane, line.get_word(lane) | u32::from(value) << shift);
+            }
+            let vector = code.decode(dimension);
+            factors[block][0][lane] = code.step;
+            factors[block][1][lane] = compute_dot(&vector, &vector);
+        }
+        Self {
+            dimension,
+            lines,
+            factors,
+        }
+    }
+
+    /// Computes the squared distance from `vector`, rounded to eight bits a dimension, to every
+    /// centroid. The squared norms of both must be finite.
+    pub fn scan(&self, vector: &[f32], scan: &mut CentroidScan) {
+        assert_eq!(
+            vector.len(),
+            self.dimension,
+            "vector has the wrong dimension"
+        );
+        vectorize!(InstructionSet::get_active(), scan_table(self, vector, scan));
+    }
+}
+
+/// The dot products are exact integers, and no operation on them is fused.
+#[inline(always)]
+fn scan_table<L: Lanes>(table: &CentroidTable, vector: &[f32], scan: &mut CentroidScan) {
+    scan.query.clear();
+    (scan.query).resize(vector.len().div_ceil(GROUP_DIMENSION), [[0; 4]; 8]);
+    let integers: &mut [i8] = bytemuck::cast_slice_mut(&mut scan.query);
+    let step = quantize_symmetric(vector, i8::MAX.into(), integers);
+    let sum: i32 = integers.iter().map(|&value| i32::from(value)).sum();
+    let square_sum: i32 = integers.iter().map(|&value| i32::from(value).pow(2)).sum();
+    let offset = L::splat(CODE_OFFSET * sum as f32);
+    let (dot_factor, query_norm) = (
+        L::splat(2.0 * step),
+        L::splat(square_sum as f32 * step * step),
+    );
+    let query = L::Sums::prepare_query(&scan.query, &mut scan.query_buffer);
+    scan.distances
+        .resize(table.factors.len(), [0.0; LANE_COUNT]);
+    let blocks = table.lines.as_chunks::<BITS>().0.chunks_exact(query.len());
+    let mut minimum = L::splat(f32::INFINITY);
+    for ((block, &[steps, norms]), output) in blocks.zip(&table.factors).zip(&mut scan.distances) {
+        let mut sums = L::Sums::create_zero();
+        for (lines, group) in block.iter().zip(query) {
+            sums.add_lines::<BITS>(lines, group);
+        }
+        let dots = L::convert_i32(sums.get_totals::<BITS>()).sub(offset);
+        let distances =
+            (L::load(norms).add(query_norm)).sub(dots.mul(L::load(steps).mul(dot_factor)));
+        minimum = minimum.min(distances);
+        *output = distances.to_array();
+    }
+    scan.min_distance = minimum.reduce(L::min);
+}
+
+#[inline(always)]
+fn select_below<L: Lanes>(distances: &[[f32; LANE_COUNT]], limit: f32, indexes: &mut Vec<u32>) {
+    for (block, &values) in distances.iter().enumerate() {
+        let mask = L::load(values).compare_below(L::splat(limit));
+        if mask != 0 {
+            let mut selected = [0; LANE_COUNT];
+            let items = from_fn(|lane| (block * LANE_COUNT + lane) as u32);
+            L::compress(items, mask, &mut selected);
+            indexes.extend_from_slice(&selected[..mask.count_ones() as usize]);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn every_instruction_set_gives_the_same_accurate_distances(
+            dimension in 1usize..100,
+            values in prop::collection::vec(-3.0f32..3.0, 2000),
+        ) {
+            let mut vectors = values.chunks_exact(dimension).take(20);
+            let query = vectors.next().unwrap();
+            let codes: Vec<_> = vectors.map(CentroidCode::quantize).collect();
+            let table = CentroidTable::new(dimension, codes.iter());
+            let mut expected = CentroidScan::default();
+            table.scan(query, &mut expected);
+            for (code, distance) in codes.iter().zip(expected.get_distances()) {
+                let exact = compute_squared_l2(query, &code.decode(dimension));
+                prop_assert!((distance - exact).abs() <= 0.15 * dimension as f32);
+            }
+            let mut nearest = Vec::new();
+            expected.select_centroids(expected.get_min_distance(), &mut nearest);
+            prop_assert_eq!(expected.get_distances()[nearest[0] as usize], expected.min_distance);
+            for set in InstructionSet::list_supported() {
+                let mut scan = CentroidScan::default();
+                vectorize!(set, scan_table(&table, query, &mut scan));
+                prop_assert_eq!(&scan.distances, &expected.distances, "{:?}", set);
+            }
+        }
+    }
+}

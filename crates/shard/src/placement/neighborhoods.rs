@@ -1,0 +1,227 @@
+//! Placement by the nearest cell, and the ranking of shards for a query.
+
+use std::cell::RefCell;
+use std::fmt;
+use std::sync::OnceLock;
+
+use serde::{Deserialize, Serialize};
+use smallvec::{SmallVec, smallvec};
+use tidegate_core::Metric;
+use tidegate_kernels::{
+    CentroidCode, CentroidScan, CentroidTable, LANE_COUNT, compute_dot, normalize, run_vectorized,
+};
+
+use super::hash_id;
+use crate::probing::{Histogram, Remoteness};
+
+/// Keeps every distance finite.
+const MAX_PROJECTED_MAGNITUDE: f32 = 1e6;
+
+thread_local! {
+    static SEARCH: RefCell<CellSearch> = RefCell::default();
+}
+
+/// Maps vectors to the space of the cells, in which nearness is Euclidean and the rows have mean
+/// zero and a root mean square length of one. That keeps a common offset out of the quantization.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Projection {
+    /// Under dot, as under cosine, only the direction counts.
+    pub metric: Metric,
+    pub center: Vec<f32>,
+    pub scale: f32,
+    /// The greatest length of a sampled row.
+    pub max_norm: f32,
+}
+
+impl Projection {
+    pub(super) fn project(&self, vector: &mut [f32]) {
+        if self.metric != Metric::L2 {
+            normalize(vector);
+        }
+        for (value, center) in vector.iter_mut().zip(&self.center) {
+            *value = ((*value - center) * self.scale)
+                .clamp(-MAX_PROJECTED_MAGNITUDE, MAX_PROJECTED_MAGNITUDE);
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "CentroidCode")]
+struct StoredCentroid {
+    step: f32,
+    bytes: Vec<u8>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Cell {
+    #[serde(with = "StoredCentroid")]
+    pub centroid: CentroidCode,
+    /// A cell with too many rows for one shard, such as duplicates, is divided by hash of the id.
+    pub shards: SmallVec<[u16; 4]>,
+}
+
+/// The buffers of a search for cells.
+#[derive(Default)]
+pub(super) struct CellSearch {
+    pub scan: CentroidScan,
+    pub cells: Vec<u32>,
+    projected: Vec<f32>,
+    weights: Vec<f32>,
+}
+
+impl CellSearch {
+    /// Returns the cell nearest to the scanned vector. Of equally near cells the first wins.
+    pub(super) fn find_nearest_cell(&mut self) -> usize {
+        self.cells.clear();
+        (self.scan).select_centroids(self.scan.get_min_distance(), &mut self.cells);
+        self.cells[0] as usize
+    }
+}
+
+/// What is derived from the cells on first use.
+pub(super) struct Tables {
+    centroids: CentroidTable,
+    /// Runs of cells with the same shards: the first cell and the one after the last.
+    runs: Vec<(usize, usize)>,
+}
+
+/// How likely each shard is to hold the neighbors of a query.
+pub(crate) struct ShardRanking {
+    /// By shard.
+    pub remoteness: SmallVec<[Remoteness; 128]>,
+    /// The squared distance at which the query's neighbors are expected.
+    pub reference_distance: f32,
+}
+
+/// K-means cells, packed into shards. The encoding is part of the stored format.
+#[derive(Serialize, Deserialize)]
+pub struct Neighborhoods {
+    pub(super) projection: Projection,
+    /// Ordered by their shards.
+    pub(super) cells: Vec<Cell>,
+    /// The mean squared distance to their cells of rows that were not trained on.
+    pub(super) mean_error: f32,
+    /// A cell's weight halves with each such fraction of the reference distance.
+    pub(super) bandwidth: f32,
+    /// The remoteness of the shards that held the neighbors of such rows.
+    pub(crate) prior: Histogram,
+    #[serde(skip)]
+    pub(super) tables: OnceLock<Tables>,
+}
+
+impl Neighborhoods {
+    pub(super) fn assign_row(&self, id: &str, vector: &[f32]) -> u32 {
+        let shard = match &self.cells[self.find_cell(vector).0].shards[..] {
+            [shard] => *shard,
+            shards => shards[hash_id(id, shards.len() as u32) as usize],
+        };
+        shard.into()
+    }
+
+    /// Returns the nearest cell and its squared distance.
+    pub(super) fn find_cell(&self, vector: &[f32]) -> (usize, f32) {
+        self.scan_cells(vector, |search| {
+            (search.find_nearest_cell(), search.scan.get_min_distance())
+        })
+    }
+
+    /// Weighs each shard by all its cells near `vector`, which predicts the neighbors better than
+    /// its nearest cell does (journal/shard-placement.md).
+    pub(crate) fn rank_shards(&self, vector: &[f32], shard_count: u32) -> ShardRanking {
+        self.scan_cells(vector, |CellSearch { scan, weights, .. }| {
+            let min_distance = scan.get_min_distance();
+            let reference_distance = (0.5 * (min_distance + self.mean_error)).max(1e-6);
+            let decay = (self.bandwidth * reference_distance).recip();
+            let mut shard_weights: SmallVec<[f32; 128]> = smallvec![0.0; shard_count as usize];
+            weights.resize(scan.get_distances().len(), 0.0);
+            run_vectorized(
+                #[inline(always)]
+                || {
+                    for (weight, distance) in weights.iter_mut().zip(scan.get_distances()) {
+                        *weight = estimate_exp2((min_distance - distance) * decay);
+                    }
+                    for &(start, end) in &self.get_tables().runs {
+                        let weight = sum_values(&weights[start..end]);
+                        for &shard in &self.cells[start].shards {
+                            shard_weights[usize::from(shard)] += weight;
+                        }
+                    }
+                },
+            );
+            let inverse_total = shard_weights.iter().sum::<f32>().recip();
+            ShardRanking {
+                remoteness: (shard_weights.iter())
+                    .map(|weight| Remoteness::from_share(weight * inverse_total))
+                    .collect(),
+                reference_distance,
+            }
+        })
+    }
+
+    /// Returns the squared distance, in the space of the cells, of a hit with `score`.
+    pub(crate) fn convert_score(&self, score: f32, query_norm: f32) -> f32 {
+        let squared_distance = match self.projection.metric {
+            Metric::L2 => score * score,
+            Metric::Cosine => 2.0 - 2.0 * score,
+            Metric::Dot => 2.0 - 2.0 * score / (query_norm * self.projection.max_norm),
+        };
+        squared_distance * self.projection.scale * self.projection.scale
+    }
+
+    fn get_tables(&self) -> &Tables {
+        self.tables.get_or_init(|| {
+            let mut end = 0;
+            let runs = self.cells.chunk_by(|a, b| a.shards == b.shards).map(|run| {
+                end += run.len();
+                (end - run.len(), end)
+            });
+            let centroids = self.cells.iter().map(|cell| &cell.centroid);
+            Tables {
+                centroids: CentroidTable::new(self.projection.center.len(), centroids),
+                runs: runs.collect(),
+            }
+        })
+    }
+
+    fn scan_cells<T>(&self, vector: &[f32], read: impl FnOnce(&mut CellSearch) -> T) -> T {
+        SEARCH.with_borrow_mut(|search| {
+            vector.clone_into(&mut search.projected);
+            self.projection.project(&mut search.projected);
+            (self.get_tables().centroids).scan(&search.projected, &mut search.scan);
+            read(search)
+        })
+    }
+}
+
+impl fmt::Debug for Neighborhoods {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "Neighborhoods({} cells, bandwidth {})",
+            self.cells.len(),
+            self.bandwidth
+        )
+    }
+}
+
+/// Returns the length of `vector`.
+pub(crate) fn compute_norm(vector: &[f32]) -> f32 {
+    compute_dot(vector, vector).sqrt()
+}
+
+/// Returns 2 to the power of `exponent`, which must not be positive, within 6%.
+#[inline(always)]
+fn estimate_exp2(exponent: f32) -> f32 {
+    // The mantissa of a number in 256..512 is a fixed-point number, which becomes the exponent.
+    f32::from_bits((exponent.max(-100.0) + 383.0).to_bits() << 9 >> 1)
+}
+
+/// Sums in an order that vectorizes.
+#[inline(always)]
+fn sum_values(values: &[f32]) -> f32 {
+    let (chunks, remainder) = values.as_chunks::<LANE_COUNT>();
+    let lanes = chunks.iter().fold([0.0; LANE_COUNT], |lanes, chunk| {
+        std::array::from_fn(|lane| lanes[lane] + chunk[lane])
+    });
+    lanes.iter().sum::<f32>() + remainder.iter().sum::<f32>()
+}

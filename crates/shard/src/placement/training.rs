@@ -1,0 +1,283 @@
+//! Finds cells in a sample of the rows, and packs them into shards.
+
+use std::collections::BTreeMap;
+use std::sync::OnceLock;
+
+use rayon::prelude::*;
+use smallvec::SmallVec;
+use tidegate_core::{CollectionSettings, Metric};
+use tidegate_dataset::{GroundTruth, Matrix};
+use tidegate_index::partition::clustering::Vectors;
+use tidegate_kernels::{CentroidCode, CentroidTable};
+
+use super::neighborhoods::{Cell, CellSearch, Neighborhoods, Projection, compute_norm};
+use super::packing::{Item, pack_items};
+use crate::probing::Histogram;
+
+/// More cells route better, and cost time for every write and search.
+const CELLS_PER_SHARD: usize = 128;
+const CELL_COUNT_RANGE: (usize, usize) = (1024, 4096);
+/// Keeps the centroids of long vectors within a second-level cache.
+const MAX_CENTROID_VALUES: usize = 2 << 20;
+const MIN_CELLS_PER_SHARD: usize = 8;
+const SAMPLE_ROWS_PER_CELL: usize = 128;
+const MIN_ROWS_PER_CELL: usize = 16;
+const ITERATION_COUNT: usize = 12;
+/// A row links its cell to this many of the next nearest ones.
+const LINKS_PER_ROW: usize = 16;
+/// A cell with more than this share of a shard's rows is divided by hash.
+const MAX_CELL_SHARE: f32 = 0.25;
+/// Rows that are kept out of the training, and serve as queries.
+const MAX_QUERY_COUNT: usize = 3000;
+const BANDWIDTHS: [f32; 9] = [0.01, 0.017, 0.028, 0.045, 0.07, 0.12, 0.2, 0.4, 1.0];
+
+/// Returns the most rows that training reads.
+pub(crate) fn count_sample_rows(shard_count: u32) -> usize {
+    SAMPLE_ROWS_PER_CELL * count_cells(shard_count as usize, 1)
+}
+
+fn count_cells(shard_count: usize, dimension: usize) -> usize {
+    (CELLS_PER_SHARD * shard_count)
+        .clamp(CELL_COUNT_RANGE.0, CELL_COUNT_RANGE.1)
+        .min(MAX_CENTROID_VALUES / dimension)
+        .max(MIN_CELLS_PER_SHARD * shard_count)
+}
+
+/// Trains on `sample`, at least eight vectors in random order out of `row_count`. Also returns the
+/// mean number of shards that a search is expected to ask.
+pub(super) fn train_neighborhoods(
+    mut sample: Vec<f32>,
+    row_count: u64,
+    settings: CollectionSettings,
+    shard_count: u32,
+) -> (Neighborhoods, f32) {
+    let dimension = settings.dimension;
+    let query_count = MAX_QUERY_COUNT.min(sample.len() / dimension / 8);
+    let queries = Matrix {
+        dimension,
+        values: sample.split_off(sample.len() - query_count * dimension),
+    };
+    // These are about as near as the ten nearest of all rows, or farther, which is safe.
+    let neighbor_count = (10 * (sample.len() / dimension) as u64).div_ceil(row_count);
+    let mut truth = GroundTruth::new(settings.metric, &queries, neighbor_count as usize);
+    truth.add_rows(0, &sample);
+
+    let projection = project_sample(&mut sample, settings);
+    let rows = Vectors {
+        values: &sample,
+        dimension,
+    };
+    let centroids = find_centroids(rows, shard_count as usize);
+    let table = CentroidTable::new(dimension, centroids.iter());
+    let row_cells = assign_cells(&table, rows);
+    let items = measure_affinities(&table, centroids.len(), rows, &row_cells);
+    let cell_shards = pack_cells(&items, shard_count as usize);
+    let list_neighbor_shards = |query| {
+        let neighbors = truth.get_neighbors(query).iter();
+        neighbors
+            .map(|neighbor| cell_shards[row_cells[neighbor.row as usize]][0])
+            .collect()
+    };
+    let neighbor_shards: Vec<Vec<u16>> = (0..query_count).map(list_neighbor_shards).collect();
+    let mut cells: Vec<_> = (centroids.into_iter().zip(cell_shards))
+        .map(|(centroid, shards)| Cell { centroid, shards })
+        .collect();
+    cells.sort_by(|a, b| a.shards.cmp(&b.shards));
+    let mut neighborhoods = Neighborhoods {
+        projection,
+        cells,
+        mean_error: 0.0,
+        bandwidth: 0.0,
+        prior: Histogram::default(),
+        tables: OnceLock::new(),
+    };
+    neighborhoods.mean_error = neighborhoods.measure_error(&queries.values);
+    let probe_count = neighborhoods.calibrate(&queries, &neighbor_shards, shard_count);
+    (neighborhoods, probe_count)
+}
+
+impl Neighborhoods {
+    /// Returns the mean squared distance of the contiguous `vectors` to their cells.
+    pub(super) fn measure_error(&self, vectors: &[f32]) -> f32 {
+        let vectors = vectors.chunks_exact(self.projection.center.len());
+        let count = vectors.len().max(1) as f32;
+        vectors
+            .map(|vector| self.find_cell(vector).1.max(0.0))
+            .sum::<f32>()
+            / count
+    }
+
+    /// Sets the bandwidth and the prior with which `queries` ask the fewest shards, and returns
+    /// their mean number.
+    fn calibrate(
+        &mut self,
+        queries: &Matrix,
+        neighbor_shards: &[Vec<u16>],
+        shard_count: u32,
+    ) -> f32 {
+        let trials = BANDWIDTHS.map(|bandwidth| {
+            self.bandwidth = bandwidth;
+            let rankings: Vec<_> = (queries.values.par_chunks_exact(queries.dimension))
+                .map(|query| self.rank_shards(query, shard_count).remoteness)
+                .collect();
+            let mut prior = Histogram::default();
+            for (ranking, shards) in rankings.iter().zip(neighbor_shards) {
+                prior.add_search(shards.iter().map(|&shard| ranking[usize::from(shard)]));
+            }
+            let limit = prior.find_limit();
+            let probe_counts = (rankings.iter()).map(|ranking| {
+                ranking
+                    .iter()
+                    .filter(|&&shard| shard <= limit)
+                    .count()
+                    .max(1)
+            });
+            (probe_counts.sum::<usize>(), bandwidth, prior)
+        });
+        let best = trials.into_iter().min_by_key(|trial| trial.0);
+        let probe_count;
+        (probe_count, self.bandwidth, self.prior) = best.expect("there are bandwidths");
+        probe_count as f32 / neighbor_shards.len() as f32
+    }
+}
+
+fn project_sample(sample: &mut [f32], settings: CollectionSettings) -> Projection {
+    let CollectionSettings { dimension, metric } = settings;
+    let row_count = (sample.len() / dimension) as f64;
+    let max_norm = sample
+        .chunks_exact(dimension)
+        .map(compute_norm)
+        .fold(0.0, f32::max);
+    let mut sums = vec![0.0; dimension];
+    for vector in sample.chunks_exact_mut(dimension) {
+        if metric != Metric::L2 {
+            tidegate_kernels::normalize(vector);
+        }
+        sums.iter_mut()
+            .zip(vector)
+            .for_each(|(sum, value)| *sum += f64::from(*value));
+    }
+    let center: Vec<_> = sums.iter().map(|sum| (sum / row_count) as f32).collect();
+    let deviations = sample.iter().zip(center.iter().cycle());
+    let square_sum: f64 = deviations
+        .map(|(value, center)| f64::from(value - center).powi(2))
+        .sum();
+    let projection = Projection {
+        metric,
+        center,
+        scale: (row_count / square_sum).sqrt().min(1e18) as f32,
+        max_norm,
+    };
+    sample
+        .chunks_exact_mut(dimension)
+        .for_each(|vector| projection.project(vector));
+    projection
+}
+
+/// Runs k-means from clusters of equal size.
+fn find_centroids(rows: Vectors<'_>, shard_count: usize) -> Vec<CentroidCode> {
+    let row_count = rows.values.len() / rows.dimension;
+    let cell_count = count_cells(shard_count, rows.dimension)
+        .min((row_count / MIN_ROWS_PER_CELL).max(MIN_CELLS_PER_SHARD * shard_count));
+    let take_rows = |count: usize| Vectors {
+        values: &rows.values[..count.min(row_count) * rows.dimension],
+        ..rows
+    };
+    let compute_centroids = |clusters: Vec<Vec<usize>>| -> Vec<_> {
+        (clusters.par_iter().filter(|members| !members.is_empty()))
+            .map(|members| CentroidCode::quantize(&rows.compute_mean(members)))
+            .collect()
+    };
+    let initial_count = row_count.min(cell_count * MIN_ROWS_PER_CELL);
+    // Halving leaves clusters of about 0.7 of the limit.
+    let size_limit = (initial_count * 10).div_ceil(cell_count * 7);
+    let mut centroids = compute_centroids(take_rows(initial_count).divide(size_limit));
+    for iteration in 1..=ITERATION_COUNT {
+        // Early iterations move the centroids far, which fewer rows show as well.
+        let rows = take_rows(initial_count.max(row_count * iteration / ITERATION_COUNT));
+        let table = CentroidTable::new(rows.dimension, centroids.iter());
+        let mut clusters = vec![Vec::new(); centroids.len()];
+        for (row, cell) in assign_cells(&table, rows).into_iter().enumerate() {
+            clusters[cell].push(row);
+        }
+        centroids = compute_centroids(clusters);
+    }
+    centroids
+}
+
+fn assign_cells(table: &CentroidTable, rows: Vectors<'_>) -> Vec<usize> {
+    let vectors = rows
+        .values
+        .par_chunks_exact(rows.dimension)
+        .with_min_len(256);
+    let cells = vectors.map_init(CellSearch::default, |search, vector| {
+        table.scan(vector, &mut search.scan);
+        search.find_nearest_cell()
+    });
+    cells.collect()
+}
+
+/// Returns an item for each cell.
+fn measure_affinities(
+    table: &CentroidTable,
+    cell_count: usize,
+    rows: Vectors<'_>,
+    row_cells: &[usize],
+) -> Vec<Item> {
+    let link_count = LINKS_PER_ROW.min(cell_count - 1);
+    let row_count = row_cells.len().min(cell_count * 2 * MIN_ROWS_PER_CELL);
+    let find_links = |search: &mut CellSearch, row| {
+        table.scan(rows.get_vector(row), &mut search.scan);
+        let distances = &search.scan.get_distances()[..cell_count];
+        let mut ranked: Vec<_> = distances.iter().copied().zip(0u32..).collect();
+        ranked.select_nth_unstable_by(link_count, |a, b| a.0.total_cmp(&b.0));
+        ranked[..=link_count].sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
+        Vec::from_iter(ranked[..=link_count].iter().map(|pair| pair.1))
+    };
+    let row_indexes = (0..row_count).into_par_iter().with_min_len(256);
+    let row_links: Vec<_> = row_indexes
+        .map_init(CellSearch::default, find_links)
+        .collect();
+    let mut affinities = vec![BTreeMap::<u32, f32>::new(); cell_count];
+    for (links, &cell) in row_links.iter().zip(row_cells) {
+        let others = links.iter().filter(|&&other| other as usize != cell);
+        for (&other, rank) in others.zip(1u16..) {
+            let affinity = f32::from(rank).sqrt().recip();
+            *affinities[cell].entry(other).or_default() += affinity;
+            *affinities[other as usize].entry(cell as u32).or_default() += affinity;
+        }
+    }
+    let mut items: Vec<_> = (affinities.into_iter())
+        .map(|affinities| Item {
+            row_count: 0.0,
+            affinities: affinities.into_iter().collect(),
+        })
+        .collect();
+    row_cells
+        .iter()
+        .for_each(|&cell| items[cell].row_count += 1.0);
+    items
+}
+
+/// Returns the shards of each cell.
+fn pack_cells(cells: &[Item], shard_count: usize) -> Vec<SmallVec<[u16; 4]>> {
+    let row_count: f32 = cells.iter().map(|cell| cell.row_count).sum();
+    let max_size = (MAX_CELL_SHARE * row_count / shard_count as f32).max(1.0);
+    let mut items = cells.to_vec();
+    let mut item_cells = Vec::from_iter(0..cells.len());
+    for (index, cell) in cells
+        .iter()
+        .enumerate()
+        .filter(|pair| pair.1.row_count > max_size)
+    {
+        let part_count = (cell.row_count / max_size).ceil();
+        items[index].row_count /= part_count;
+        items.extend(vec![items[index].clone(); part_count as usize - 1]);
+        item_cells.resize(items.len(), index);
+    }
+    let mut cell_shards = vec![SmallVec::new(); cells.len()];
+    for (cell, shard) in item_cells.into_iter().zip(pack_items(&items, shard_count)) {
+        cell_shards[cell].push(shard);
+    }
+    cell_shards
+}

@@ -1,0 +1,145 @@
+//! Learns how remote a shard can be and still hold hits, from searches that ask every shard.
+
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+
+/// The share of hits that may lie in shards that are not asked. Each shard's own index misses 3 to
+/// 4%, so recall stays above 0.95.
+const MAX_MISSED_SHARE: f32 = 0.01;
+const STEPS_PER_HALVING: u32 = 4;
+const REMOTENESS_COUNT: usize = 256;
+/// Searches ask every shard until this many have been sampled. A prior counts as this many.
+const MIN_SAMPLE_COUNT: f32 = 250.0;
+/// Older samples fade once there are this many.
+const MAX_SAMPLE_COUNT: f32 = 1500.0;
+/// The shard requests that sampling adds, as a share of the others.
+const SAMPLING_OVERHEAD: f32 = 0.02;
+/// The same, while a prior is being checked against real queries.
+const INITIAL_SAMPLING_OVERHEAD: f32 = 0.25;
+const INITIAL_SAMPLE_COUNT: f32 = 50.0;
+/// A node with few searches has the time to sample more of them.
+const MAX_SAMPLING_INTERVAL: Duration = Duration::from_secs(1);
+
+/// How unlikely a shard is to hold a query's neighbors: the negated logarithm of its weight.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Remoteness(u8);
+
+impl Remoteness {
+    /// At or above that of every shard.
+    pub(super) const MAX: Self = Self(u8::MAX);
+
+    /// Converts a share of the total weight, which is between 0 and 1.
+    pub(crate) fn from_share(share: f32) -> Self {
+        // The bits of a float are a piecewise linear logarithm.
+        let bits = 1f32.to_bits().saturating_sub(share.to_bits());
+        let steps = bits / ((1 << (f32::MANTISSA_DIGITS - 1)) / STEPS_PER_HALVING);
+        Self(steps.min(u8::MAX.into()) as u8)
+    }
+
+    /// Returns the remoteness of a shard with a quarter of this one's weight.
+    pub(super) fn quarter_weight(self) -> Self {
+        Self(self.0.saturating_add(2 * STEPS_PER_HALVING as u8))
+    }
+}
+
+/// The hits of sampled searches, by the remoteness of their shards. Each search weighs 1.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Histogram {
+    weights: Vec<f32>,
+}
+
+impl Default for Histogram {
+    fn default() -> Self {
+        Self {
+            weights: vec![0.0; REMOTENESS_COUNT],
+        }
+    }
+}
+
+impl Histogram {
+    pub(crate) fn add_search(&mut self, hits: impl ExactSizeIterator<Item = Remoteness>) {
+        let weight = (hits.len() as f32).recip();
+        hits.for_each(|hit| self.weights[usize::from(hit.0)] += weight);
+    }
+
+    /// Returns the lowest remoteness above which few enough hits lie.
+    pub(crate) fn find_limit(&self) -> Remoteness {
+        // One more search is assumed to miss everything, which makes a small sample cautious.
+        let mut allowance = MAX_MISSED_SHARE * (self.count_searches() + 1.0) - 1.0;
+        let index = self.weights.iter().rposition(|weight| {
+            allowance -= weight;
+            allowance < 0.0
+        });
+        index.map_or(Remoteness::MAX, |index| Remoteness(index as u8))
+    }
+
+    fn count_searches(&self) -> f32 {
+        self.weights.iter().sum()
+    }
+
+    fn limit_searches(&mut self, max_count: f32) {
+        let factor = (max_count / self.count_searches()).min(1.0);
+        self.weights.iter_mut().for_each(|weight| *weight *= factor);
+    }
+}
+
+/// The calibration of one class of searches.
+pub(super) struct Calibration {
+    histogram: Histogram,
+    limit: Remoteness,
+    sample_count: f32,
+    /// The mean number of shards that the limit admits.
+    mean_probe_count: f32,
+    /// Sampling does not depend on the query, so the samples are representative.
+    searches_until_sample: u32,
+    sampled_at: Instant,
+}
+
+impl Calibration {
+    pub(super) fn new(prior: Option<&Histogram>, now: Instant) -> Self {
+        let mut histogram = prior.cloned().unwrap_or_default();
+        let limit = histogram.find_limit();
+        histogram.limit_searches(MAX_SAMPLE_COUNT / 3.0);
+        Self {
+            sample_count: histogram.count_searches().min(MIN_SAMPLE_COUNT),
+            histogram,
+            limit,
+            mean_probe_count: 1.0,
+            searches_until_sample: 0,
+            sampled_at: now,
+        }
+    }
+
+    /// Returns the limit for a search, or `None` if it is a sample and asks every shard.
+    pub(super) fn admit_search(
+        &mut self,
+        shards: &[Remoteness],
+        now: Instant,
+    ) -> Option<Remoteness> {
+        let probe_count = shards.iter().filter(|&&shard| shard <= self.limit).count();
+        self.mean_probe_count += 0.05 * (probe_count as f32 - self.mean_probe_count);
+        if self.sample_count >= MIN_SAMPLE_COUNT
+            && self.searches_until_sample > 0
+            && now.saturating_duration_since(self.sampled_at) < MAX_SAMPLING_INTERVAL
+        {
+            self.searches_until_sample -= 1;
+            return Some(self.limit);
+        }
+        let overhead = match self.sample_count < MIN_SAMPLE_COUNT + INITIAL_SAMPLE_COUNT {
+            true => INITIAL_SAMPLING_OVERHEAD,
+            false => SAMPLING_OVERHEAD,
+        };
+        let extra_ratio = shards.len() as f32 / self.mean_probe_count.max(1.0) - 1.0;
+        self.searches_until_sample = (extra_ratio / overhead).ceil() as u32;
+        self.sampled_at = now;
+        None
+    }
+
+    pub(super) fn record_sample(&mut self, hits: impl ExactSizeIterator<Item = Remoteness>) {
+        self.sample_count += f32::from(hits.len() > 0);
+        self.histogram.add_search(hits);
+        self.histogram.limit_searches(MAX_SAMPLE_COUNT);
+        self.limit = self.histogram.find_limit();
+    }
+}
