@@ -105,6 +105,8 @@ pub struct Neighborhoods {
     pub(super) bandwidth: f32,
     /// The remoteness of the shards that held the neighbors of such rows.
     pub(crate) prior: Histogram,
+    /// A search whose hits are farther than this, in squared distance, is unlike those of the prior.
+    pub(crate) max_prior_radius: f32,
     #[serde(skip)]
     pub(super) tables: OnceLock<Tables>,
 }

@@ -29,6 +29,8 @@ const LINKS_PER_ROW: usize = 16;
 const MAX_CELL_SHARE: f32 = 0.25;
 /// Rows that are kept out of the training, and serve as queries.
 const MAX_QUERY_COUNT: usize = 3000;
+/// A search's first round finds a larger radius than all shards together.
+const PRIOR_RADIUS_MARGIN: f32 = 1.05;
 const BANDWIDTHS: [f32; 9] = [0.01, 0.017, 0.028, 0.045, 0.07, 0.12, 0.2, 0.4, 1.0];
 
 /// Returns the most rows that training reads.
@@ -89,8 +91,20 @@ pub(super) fn train_neighborhoods(
         mean_error: 0.0,
         bandwidth: 0.0,
         prior: Histogram::default(),
+        max_prior_radius: 0.0,
         tables: OnceLock::new(),
     };
+    let mut radii = Vec::from_iter((0..query_count).filter_map(|query| {
+        let distance = truth.get_neighbors(query).last()?.distance;
+        let score = if settings.metric == Metric::L2 {
+            distance.sqrt()
+        } else {
+            -distance
+        };
+        Some(neighborhoods.convert_score(score, compute_norm(queries.get_row(query))))
+    }));
+    radii.sort_unstable_by(f32::total_cmp);
+    neighborhoods.max_prior_radius = PRIOR_RADIUS_MARGIN * radii[radii.len() * 99 / 100];
     neighborhoods.mean_error = neighborhoods.measure_error(&queries.values);
     let probe_count = neighborhoods.calibrate(&queries, &neighbor_shards, shard_count);
     (neighborhoods, probe_count)

@@ -18,6 +18,10 @@ const SAMPLING_OVERHEAD: f32 = 0.02;
 /// The same, while a prior is being checked against real queries.
 const INITIAL_SAMPLING_OVERHEAD: f32 = 0.25;
 const INITIAL_SAMPLE_COUNT: f32 = 50.0;
+/// A sample that misses more than this share of its hits is evidence that the queries have changed.
+const TOLERATED_MISSED_SHARE: f32 = 0.04;
+/// With this much evidence, in whole searches, the calibration starts again.
+const MAX_EXCESS_MISSES: f32 = 2.0;
 /// A node with few searches has the time to sample more of them.
 const MAX_SAMPLING_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -89,6 +93,8 @@ pub(super) struct Calibration {
     histogram: Histogram,
     limit: Remoteness,
     sample_count: f32,
+    /// A cumulative sum of the samples' missed shares above the tolerated one.
+    excess_misses: f32,
     /// The mean number of shards that the limit admits.
     mean_probe_count: f32,
     /// Sampling does not depend on the query, so the samples are representative.
@@ -105,6 +111,7 @@ impl Calibration {
             sample_count: histogram.count_searches().min(MIN_SAMPLE_COUNT),
             histogram,
             limit,
+            excess_misses: 0.0,
             mean_probe_count: 1.0,
             searches_until_sample: 0,
             sampled_at: now,
@@ -136,9 +143,18 @@ impl Calibration {
         None
     }
 
-    pub(super) fn record_sample(&mut self, hits: impl ExactSizeIterator<Item = Remoteness>) {
-        self.sample_count += f32::from(hits.len() > 0);
-        self.histogram.add_search(hits);
+    pub(super) fn record_sample(&mut self, hits: &[Remoteness]) {
+        if hits.is_empty() {
+            return;
+        }
+        let missed_count = hits.iter().filter(|&&hit| hit > self.limit).count();
+        let missed_share = missed_count as f32 / hits.len() as f32;
+        self.excess_misses = (self.excess_misses + missed_share - TOLERATED_MISSED_SHARE).max(0.0);
+        if self.excess_misses > MAX_EXCESS_MISSES {
+            *self = Self::new(None, self.sampled_at);
+        }
+        self.sample_count += 1.0;
+        self.histogram.add_search(hits.iter().copied());
         self.histogram.limit_searches(MAX_SAMPLE_COUNT);
         self.limit = self.histogram.find_limit();
     }

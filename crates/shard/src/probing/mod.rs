@@ -43,8 +43,8 @@ pub struct ProbeQuery<'a> {
     pub is_exact: bool,
 }
 
-/// Searches that share a calibration. A selective filter or a large `k` puts the hits farther
-/// away, so the first round's radius tells how many shards such a search needs.
+/// Searches that share a calibration. A selective filter, a large `k` or an unusual query puts the
+/// hits farther away, so the first round's radius tells how many shards such a search needs.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum SearchClass {
     Plain { k: usize },
@@ -169,22 +169,24 @@ impl Probe<'_> {
             .collect();
         let mut calibrations = self.prober.calibrations.lock();
         if let Some(calibration) = calibrations.get_mut(&(selection.collection, class)) {
-            calibration.record_sample(hits.into_iter());
+            calibration.record_sample(&hits);
         }
     }
 }
 
 impl Selection<'_> {
     fn choose_limit(&mut self, prober: &Prober, score_bound: f32) -> Remoteness {
-        let (class, prior) = if !self.is_filtered && self.k <= PRIOR_K {
+        let radius = self
+            .neighborhoods
+            .convert_score(score_bound, self.query_norm);
+        let is_plain =
+            !self.is_filtered && self.k <= PRIOR_K && radius <= self.neighborhoods.max_prior_radius;
+        let (class, prior) = if is_plain {
             (
                 SearchClass::Plain { k: self.k },
                 Some(&self.neighborhoods.prior),
             )
         } else {
-            let radius = self
-                .neighborhoods
-                .convert_score(score_bound, self.query_norm);
             let steps = (radius.max(0.0) / self.ranking.reference_distance).log(RADIUS_STEP);
             let class = SearchClass::Wide {
                 is_filtered: self.is_filtered,
