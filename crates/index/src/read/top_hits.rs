@@ -80,8 +80,14 @@ impl<'a> TopHits<'a> {
         }
     }
 
+    /// Declares that `k` rows outside this table are nearer than `distance`.
+    pub fn set_distance_bound(&mut self, distance: f32) {
+        self.distance_bound = distance;
+    }
+
+    /// Returns whether `k` rows are known, here or elsewhere.
     pub fn is_full(&self) -> bool {
-        self.hits.len() == self.criteria.k
+        self.distance_bound < f32::INFINITY
     }
 
     /// Runs `search`, and returns whether it rejected at most `max_count` candidates. Beyond that,
@@ -130,12 +136,13 @@ impl<'a> TopHits<'a> {
         if !self.seen_slots.insert(neighbor.slot) {
             return;
         }
-        if !self.is_full() {
+        let k = self.criteria.k;
+        if self.hits.len() < k {
             self.hits.push(neighbor);
         } else if let Some(mut worst) = self.hits.peek_mut() {
             *worst = neighbor;
         }
-        if let Some(worst) = self.hits.peek().filter(|_| self.is_full()) {
+        if let Some(worst) = self.hits.peek().filter(|_| self.hits.len() == k) {
             self.distance_bound = worst.distance;
         }
     }

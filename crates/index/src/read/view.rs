@@ -57,6 +57,9 @@ pub struct SearchQuery<'a> {
     pub is_exact: bool,
     /// Leaves out hits that score worse: below it, or above it under `l2`.
     pub score_threshold: Option<f32>,
+    /// Whether the caller has `k` hits within `score_threshold` from other shards. The search then
+    /// does not look for worse rows to complete its own `k`.
+    pub has_hits_elsewhere: bool,
     /// Rows to score exactly, whatever the approximate index finds.
     pub own_rows: &'a [RowKey],
     /// Considers no rows but `own_rows`.
@@ -215,7 +218,10 @@ impl ReadView {
             filter,
             excluded_slot,
         });
-        if let Some(indexes) = self
+        if let Some(score) = query.score_threshold.filter(|_| query.has_hits_elsewhere) {
+            // Such a query may be far from all rows here, so it does not calibrate the effort.
+            hits.set_distance_bound(get_distance_above(metric, score));
+        } else if let Some(indexes) = self
             .indexes
             .as_ref()
             .filter(|_| self.has_vector_index && filter.is_none())
@@ -342,6 +348,14 @@ fn get_score(metric: Metric, distance: f32) -> f32 {
         // Subtracting from zero never gives negative zero.
         Metric::Cosine | Metric::Dot => 0.0 - distance,
         Metric::L2 => distance.sqrt(),
+    }
+}
+
+/// Returns a distance just above that of every row with `score`.
+fn get_distance_above(metric: Metric, score: f32) -> f32 {
+    match metric {
+        Metric::Cosine | Metric::Dot => (-score).next_up(),
+        Metric::L2 => score.next_up().powi(2).next_up(),
     }
 }
 

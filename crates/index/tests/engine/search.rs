@@ -73,6 +73,12 @@ fn exact_search_equals_a_float64_scan_and_honors_the_score_threshold() {
             .unwrap()
             .collect();
         assert_eq!(limited, hits[..5]);
+        let bounded = SearchQuery {
+            score_threshold: Some(hits[4].score),
+            has_hits_elsewhere: true,
+            ..query
+        };
+        assert!(view.search(&bounded).unwrap().eq(limited));
         assert!(view.is_expensive(&query));
     }
 }

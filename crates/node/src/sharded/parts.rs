@@ -102,6 +102,7 @@ fn borrow_query<'a>(
         filter,
         is_exact: query.exact,
         score_threshold: query.score_threshold,
+        has_hits_elsewhere: query.has_hits_elsewhere,
         is_own_rows_only: part == Part::OwnRows,
         ..SearchQuery::default()
     }

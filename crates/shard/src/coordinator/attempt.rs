@@ -114,7 +114,9 @@ impl Attempt<'_> {
                 });
                 let results = try_join_all(parts).await?;
                 merged.add_shard_hits(shards.iter().copied().zip(results));
-                query.score_threshold = merged.get_kth_score().or(query.score_threshold);
+                if let Some(score) = merged.get_kth_score() {
+                    (query.score_threshold, query.has_hits_elsewhere) = (Some(score), true);
+                }
                 shards = probe.take_next_round(query.score_threshold);
             }
             Ok(())
