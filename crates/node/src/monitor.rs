@@ -15,7 +15,7 @@ const INTERVAL: Duration = Duration::from_millis(100);
 /// well below the default read timeout, so a search that follows a bulk write succeeds.
 const MAX_INDEX_DELAY: Duration = Duration::from_millis(250);
 /// A smaller backlog is no reason to hold up writers, however old it is.
-const MIN_BACKLOG_ROWS: u64 = 1000;
+pub(crate) const MIN_BACKLOG_ROWS: u64 = 1000;
 
 /// Runs until the node is dropped.
 pub(crate) async fn run(node: Weak<LogNode>) {
@@ -45,8 +45,9 @@ pub(crate) async fn run(node: Weak<LogNode>) {
         replica.log.set_local_report(NodeReport {
             watermark,
             is_ready,
-            is_index_behind: now - marker.1 > MAX_INDEX_DELAY
-                && replica.engine.get_status().backlog_rows >= MIN_BACKLOG_ROWS,
+            is_index_behind: node.sharding.is_any_shard_behind()
+                || (now - marker.1 > MAX_INDEX_DELAY
+                    && replica.engine.get_status().backlog_rows >= MIN_BACKLOG_ROWS),
             lag_ms: replica.get_lag_ms(),
             load: node.reader.get_reads_per_second(),
         });

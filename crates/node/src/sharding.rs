@@ -12,7 +12,9 @@ use tidegate_proto::{
     IndexNodeStatus, PartialQuery, PartialResult, PullChangesRequest, PullChangesResponse,
 };
 use tidegate_shard::coordinator::{Part, RouteBuilder};
-use tidegate_shard::{IndexNode, LogState, MapState, Publisher, PublisherOptions, Topology};
+use tidegate_shard::{
+    CopyState, IndexNode, LogState, MapState, Publisher, PublisherOptions, Topology,
+};
 
 use crate::LogNode;
 use crate::node::refuse_role;
@@ -77,6 +79,29 @@ impl Sharding {
         overview.state.map.nodes.iter().map(describe).collect()
     }
 
+    /// Returns whether most copies of some shard cannot keep up with the writes. Shards keep only
+    /// a short history, so searches fail once one of them lags far behind the others.
+    pub(crate) fn is_any_shard_behind(&self) -> bool {
+        if self.topology.get_map().map.active.is_none() {
+            return false;
+        }
+        let overview = self.topology.get_overview();
+        let map = &overview.state.map;
+        let Some(layout) = &map.active else {
+            return false;
+        };
+        (0..).zip(map.group_copies(layout)).any(|(shard, copies)| {
+            let reports = copies.into_iter().filter_map(|(node_index, state)| {
+                let node = overview.find_live_node(&map.nodes[node_index].id)?;
+                let mut reports = node.report.copies.iter();
+                let report =
+                    reports.find(|copy| (copy.layout, copy.shard) == (layout.id, shard))?;
+                Some((state == CopyState::Serving, report.is_behind))
+            });
+            are_most_copies_behind(&reports.collect::<Vec<_>>())
+        })
+    }
+
     pub(crate) async fn pull_changes(
         &self,
         request: PullChangesRequest,
@@ -86,6 +111,14 @@ impl Sharding {
             publisher.ok_or_else(|| Error::unavailable("the node has no layout yet"))?;
         publisher.pull_changes(request).await
     }
+}
+
+/// Takes whether each copy serves and whether it is behind. Copies that are being built count only
+/// if none serves.
+fn are_most_copies_behind(copies: &[(bool, bool)]) -> bool {
+    let has_serving = copies.iter().any(|&(is_serving, _)| is_serving);
+    let counted = copies.iter().filter(|copy| copy.0 == has_serving);
+    2 * counted.clone().filter(|copy| copy.1).count() > counted.count()
 }
 
 struct PublishedLog(ReplicatedLog);
@@ -181,5 +214,20 @@ impl PartServer for LogNode {
 
     fn get_serving_watermark(&self) -> Watermark {
         self.replica.engine.get_watermark()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_majority_of_the_copies_that_searches_use_holds_up_writers() {
+        let (current, behind, building) = ((true, false), (true, true), (false, true));
+        assert!(!are_most_copies_behind(&[]));
+        assert!(!are_most_copies_behind(&[current, behind]));
+        assert!(!are_most_copies_behind(&[current, building, building]));
+        assert!(are_most_copies_behind(&[current, behind, behind]));
+        assert!(are_most_copies_behind(&[building]));
     }
 }

@@ -29,7 +29,9 @@ pub(super) async fn send_heartbeats(node: Weak<IndexNode>) {
     let mut rate_sample = RateSample::default();
     let mut return_time = Instant::now();
     let mut warning_time = Instant::now();
+    let mut previous_commit = Timestamp::ZERO;
     while let Some(node) = node.upgrade() {
+        node.hosting.measure_lag(previous_commit);
         node.reader.measure_read_rate(&mut rate_sample, INTERVAL);
         let (cluster, now) = (&node.cluster, Instant::now());
         let is_returning = now >= return_time;
@@ -59,6 +61,7 @@ pub(super) async fn send_heartbeats(node: Weak<IndexNode>) {
                 RETRY_INTERVAL
             }
         };
+        previous_commit = cluster.get_newest_commit();
         drop(node);
         // The jitter keeps nodes that started together from polling together.
         tokio::time::sleep(delay.mul_f64(rand::random_range(0.8..1.2))).await;

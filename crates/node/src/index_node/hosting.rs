@@ -1,7 +1,7 @@
 //! Hosts the shards that the map assigns to this node, and keeps the coordinator's routes current.
 
 use std::path::PathBuf;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 use std::{fs, io};
@@ -9,7 +9,7 @@ use std::{fs, io};
 use arc_swap::ArcSwap;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tidegate_core::{Error, Result, Watermark};
+use tidegate_core::{Error, Result, Timestamp, Watermark};
 use tidegate_index::EngineOptions;
 use tidegate_proto::GetLayoutRequest;
 use tidegate_shard::{
@@ -21,6 +21,7 @@ use super::IndexNode;
 use super::cluster::ClusterView;
 use crate::NodeConfig;
 use crate::counters::Counter;
+use crate::monitor::MIN_BACKLOG_ROWS;
 use crate::sharded::create_route_builder;
 
 const LAYOUT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -30,6 +31,8 @@ pub(super) struct HostedCopy {
     pub key: ShardKey,
     pub shard: HostedShard,
     pub search_count: Counter,
+    /// Whether its indexes cannot keep up with the writes.
+    pub is_behind: AtomicBool,
 }
 
 /// A hosted copy, and what the map says about it.
@@ -91,6 +94,16 @@ impl Hosting {
         watermarks.max().unwrap_or_default()
     }
 
+    /// Marks the copies that have a large backlog and have not reached `expected`.
+    pub fn measure_lag(&self, expected: Timestamp) {
+        for Assignment { copy, .. } in self.assignments.load().iter() {
+            let is_behind = !copy.shard.get_watermark().covers(expected)
+                && (copy.shard.get_engine_status())
+                    .is_some_and(|status| status.backlog_rows >= MIN_BACKLOG_ROWS);
+            copy.is_behind.store(is_behind, Ordering::Relaxed);
+        }
+    }
+
     pub fn subscribe_watermarks(&self) -> watch::Receiver<()> {
         self.engine_options.watermark_sender.subscribe()
     }
@@ -150,6 +163,7 @@ impl Hosting {
             key,
             shard,
             search_count: Counter::default(),
+            is_behind: AtomicBool::new(false),
         })
     }
 

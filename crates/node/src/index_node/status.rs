@@ -1,5 +1,6 @@
 //! What an index node reports about itself. None of it needs a peer.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tidegate_core::limits::DEFAULT_MAX_STALENESS_MS;
@@ -49,6 +50,7 @@ impl IndexNode {
                 is_ready: status.is_ready,
                 watermark: status.watermark.to_u64(),
                 row_count: status.row_count,
+                is_behind: entry.copy.is_behind.load(Ordering::Relaxed),
                 search_count: entry.copy.search_count.get(),
             }
         });

@@ -79,9 +79,7 @@ impl LogNode {
             .admit(&demand, request.get_target(&parsed), forward);
         let (view, watermark) = match admission.await? {
             Admission::Local(view, watermark) => (view, watermark),
-            Admission::Forwarded(response) => {
-                return ResponseCharge::admit(response.encoded_len()).map(|_| response);
-            }
+            Admission::Forwarded(response) => return admit_response(response),
         };
 
         let own_rows = collect_own_rows(&demand);
@@ -96,6 +94,11 @@ impl LogNode {
             .ok_or_else(|| build_no_cluster_error(watermark))?;
         reader.attach_receipt::<R>(result, demand.token, identity, watermark)
     }
+}
+
+/// Returns a response that other nodes have produced, unless too many bytes wait to be sent.
+pub(crate) fn admit_response<Response: Message>(response: Response) -> Result<Response> {
+    ResponseCharge::admit(response.encoded_len()).map(|_| response)
 }
 
 pub(crate) fn build_no_cluster_error(watermark: Watermark) -> Error {

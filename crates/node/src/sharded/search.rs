@@ -3,10 +3,9 @@
 use tidegate_core::{ClusterIdentity, Result, Timestamp, Watermark};
 use tidegate_shard::coordinator::{SearchBatch, is_ordinary};
 
-use crate::ResponseCharge;
 use crate::gate::{Admission, Demand, GateSource};
 use crate::reader::Reader;
-use crate::reads::{SearchRead, build_no_cluster_error, collect_own_rows};
+use crate::reads::{SearchRead, admit_response, build_no_cluster_error, collect_own_rows};
 
 /// A node whose gate admits coordinated searches. Its watermark is the newest commit it knows of.
 pub(crate) trait CoordinatorSource: GateSource {
@@ -25,7 +24,7 @@ impl<S: CoordinatorSource> Reader<S> {
         let forward = |timeout| self.forwarder.forward(request.clone(), timeout);
         let admitted = match self.gate.admit(&demand, S::NO_INDEXES, forward).await? {
             Admission::Local(_, watermark) => watermark,
-            Admission::Forwarded(response) => return Ok(response),
+            Admission::Forwarded(response) => return admit_response(response),
         };
         let _permit = (self.coordinated_searches.try_acquire()).ok_or_else(|| self.shed_read())?;
 
@@ -62,9 +61,9 @@ impl<S: CoordinatorSource> Reader<S> {
             "answer at {} was requested for {minimum}",
             answer.watermark
         );
-        let result = request.build_response(answer.result).and_then(|response| {
-            ResponseCharge::admit(prost::Message::encoded_len(&response)).map(|_| response)
-        });
+        let result = request
+            .build_response(answer.result)
+            .and_then(admit_response);
         self.attach_receipt::<R>(result, demand.token, identity, answer.watermark)
     }
 }

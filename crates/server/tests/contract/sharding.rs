@@ -62,6 +62,12 @@ impl ShardedCluster {
     }
 }
 
+impl TestNode {
+    async fn set_faults(&self, faults: Value) {
+        (self.send(Method::PUT, "/v1/faults", faults).await).expect_success();
+    }
+}
+
 /// Writes seeded rows, and returns the token.
 async fn write_rows(node: &TestNode, seed: u64) -> Value {
     let mut rng = SmallRng::seed_from_u64(seed);
@@ -162,11 +168,7 @@ async fn a_lagging_or_stopped_copy_is_replaced_and_a_missing_shard_is_an_error()
     let mut cluster = ShardedCluster::start(2, 4).await;
     let get_shard = |node: &TestNode| node.server.get_node().get_status().shards[0].shard;
     cluster.index_nodes.sort_by_key(get_shard);
-    let faults = json!({"index_delay_ms": 600_000});
-    (cluster.index_nodes[3]
-        .send(Method::PUT, "/v1/faults", faults)
-        .await)
-        .expect_success();
+    (cluster.index_nodes[3].set_faults(json!({"index_delay_ms": 600_000}))).await;
     let token = write_rows(&cluster.log_node, 2).await;
     let query = add_token(json!({"vector": [1, 0], "k": 1000}), &token);
     cluster.index_nodes.remove(0).server.shutdown().await;
@@ -176,19 +178,38 @@ async fn a_lagging_or_stopped_copy_is_replaced_and_a_missing_shard_is_an_error()
     }
 
     let query = json!({"vector": [1, 0], "k": 1, "token": token, "timeout_ms": 100});
-    let faults =
-        json!({"blocked_outbound": [cluster.index_nodes[1].server.get_node().get_state().node_id]});
+    let current_copy = cluster.index_nodes[1].server.get_node().get_state().node_id;
     let node = &cluster.index_nodes[2];
-    (node
-        .send(
-            Method::PUT,
-            "/v1/faults",
-            json!({"index_delay_ms": 600_000, "blocked_outbound": faults["blocked_outbound"]}),
-        )
-        .await)
-        .expect_success();
+    node.set_faults(json!({"index_delay_ms": 600_000, "blocked_outbound": [current_copy]}))
+        .await;
     let error = (node.post(SEARCH, query).await).expect_error(503, "NOT_READY", &[]);
     assert!(error["watermark"].is_string() && error["retry_after_ms"].is_number());
+}
+
+#[tokio::test]
+async fn writers_are_held_up_while_a_shard_cannot_keep_up() {
+    let cluster = ShardedCluster::start(2, 2).await;
+    let node = &cluster.index_nodes[0];
+    node.set_faults(json!({"index_delay_ms": 600_000})).await;
+    let mut next_id = 0..;
+    let mut write = async || {
+        let ids = next_id.by_ref().take(100);
+        let upserts: Vec<_> = ids
+            .map(|id| json!({"id": id.to_string(), "vector": [1, id]}))
+            .collect();
+        (cluster
+            .log_node
+            .post(WRITE, json!({"upserts": upserts, "timeout_ms": 1000})))
+        .await
+    };
+    let wait = async {
+        while write().await.status != 429 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        node.set_faults(json!({})).await;
+        while write().await.status != 200 {}
+    };
+    (tokio::time::timeout(Duration::from_secs(120), wait).await).unwrap();
 }
 
 #[tokio::test]
