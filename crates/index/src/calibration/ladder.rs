@@ -8,11 +8,12 @@ const PROMISED_RECALL: f64 = 0.95;
 const CHECKED_QUERY_COUNT: f64 = 1_000.0;
 /// The margin, in standard errors of the difference between such a sample and ours.
 const MARGIN_STANDARD_ERRORS: f64 = 3.0;
-/// Old samples fade, so that each kind counts as at most this many queries.
+/// Old samples fade, so that each kind counts as at most this many queries, or this many rounds.
 const MAX_WEIGHT: f64 = 2_048.0;
-const CONVERGED_WEIGHT: f64 = 550.0;
+const MAX_ROUND_COUNT: f64 = 6.0;
+const CONVERGED_WEIGHT: f64 = 1_500.0;
 /// A level with a lower mean will not pass, however many samples it gets.
-const MIN_PROMISING_RECALL: f64 = 0.958;
+const MIN_PROMISING_RECALL: f64 = 0.957;
 /// Above this mean, several levels are skipped at once.
 const EASY_RECALL: f64 = 0.99;
 
@@ -27,33 +28,46 @@ pub(super) struct RecallSample {
     weight: f64,
     sum: f64,
     sum_of_squares: f64,
+    correction_sum: f64,
+    correction_sum_of_squares: f64,
 }
 
 impl RecallSample {
-    pub fn add_recall(&mut self, recall: f64) {
+    /// Adds a query's `recall` against its reference, and the estimated `correction` to subtract for
+    /// the true neighbors that the reference lacks.
+    pub fn add_recall(&mut self, recall: f64, correction: f64) {
         self.weight += 1.0;
         self.sum += recall;
         self.sum_of_squares += recall * recall;
+        self.correction_sum += correction;
+        self.correction_sum_of_squares += correction * correction;
     }
 
     fn add_sample(&mut self, other: Self, scale: f64) {
         self.weight += other.weight * scale;
         self.sum += other.sum * scale;
         self.sum_of_squares += other.sum_of_squares * scale;
+        self.correction_sum += other.correction_sum * scale;
+        self.correction_sum_of_squares += other.correction_sum_of_squares * scale;
     }
 
     fn get_mean(self) -> f64 {
         if self.weight > 0.0 {
-            self.sum / self.weight
+            (self.sum - self.correction_sum) / self.weight
         } else {
             1.0
         }
     }
 
-    /// Misses cluster in a few queries, which a small sample may lack. So the variance is computed
-    /// as if one query had missed half of its neighbors.
+    /// Returns the variance of one query's recall. Misses cluster in a few queries, which a small
+    /// sample may lack. So it is computed as if one query had missed half of its neighbors.
     fn get_variance(self) -> f64 {
-        (self.sum_of_squares + 0.25) / self.weight - self.get_mean().powi(2)
+        (self.sum_of_squares + 0.25) / self.weight - (self.sum / self.weight).powi(2)
+    }
+
+    /// Returns the variance of one query's measurement, which includes that of its correction.
+    fn get_measured_variance(self) -> f64 {
+        self.get_variance() + self.correction_sum_of_squares / self.weight
     }
 
     /// Returns the mean that a sample of [`CHECKED_QUERY_COUNT`] queries almost surely exceeds.
@@ -61,13 +75,16 @@ impl RecallSample {
         if self.weight == 0.0 {
             return 1.0;
         }
-        let variance = self.get_variance() * (1.0 / self.weight + 1.0 / CHECKED_QUERY_COUNT);
+        let variance =
+            self.get_measured_variance() / self.weight + self.get_variance() / CHECKED_QUERY_COUNT;
         self.get_mean() - MARGIN_STANDARD_ERRORS * variance.sqrt()
     }
 
     /// Returns whether the mean is lower than that of `other` by more than chance explains.
     fn is_worse_than(self, other: Self) -> bool {
-        let variance = self.get_variance().max(other.get_variance())
+        let variance = self
+            .get_measured_variance()
+            .max(other.get_measured_variance())
             * (1.0 / self.weight + 1.0 / other.weight);
         self.weight > 0.0
             && other.weight > 0.0
@@ -86,11 +103,15 @@ impl LevelSamples {
         if real.weight > 0.0 { real } else { stored }
     }
 
-    /// Beside real queries, the stored rows need no margin. They only keep the effort from falling
-    /// while the queries happen to be easy.
+    /// Returns by how much the recall exceeds the promise. Beside real queries, the stored rows need
+    /// no margin. They only keep the effort from falling while the queries happen to be easy.
+    fn get_surplus(self) -> f64 {
+        let lower_bound = self.get_deciding_sample().get_lower_bound();
+        lower_bound.min(self.0[0].get_mean()) - PROMISED_RECALL
+    }
+
     fn is_passing(self) -> bool {
-        self.get_deciding_sample().get_lower_bound() >= PROMISED_RECALL
-            && self.0[0].get_mean() >= PROMISED_RECALL
+        self.get_surplus() >= 0.0
     }
 
     fn get_lowest_mean(self) -> f64 {
@@ -129,7 +150,7 @@ impl EffortLadder {
         let mut test_level = |ladder: &mut Self, level: i32| {
             if !measured_levels.contains(&level) {
                 measured_levels.push(level);
-                ladder.add_samples(level, measure(get_effort(level)));
+                ladder.add_samples(level, measure(get_effort(level as f32)));
             }
             ladder.samples.get(&level).copied()
         };
@@ -148,8 +169,8 @@ impl EffortLadder {
         };
         // Levels that fail only for lack of samples are measured too, so that they can pass later.
         let mut mean = chosen.1.get_lowest_mean();
-        let mut has_failed = false;
-        while level > MIN_LEVEL && (!has_failed || mean > MIN_PROMISING_RECALL) {
+        let mut failed: Option<(i32, LevelSamples)> = None;
+        while level > MIN_LEVEL && (failed.is_none() || mean > MIN_PROMISING_RECALL) {
             level = (level
                 - if mean > EASY_RECALL {
                     LEVELS_PER_DOUBLING / 2
@@ -161,15 +182,24 @@ impl EffortLadder {
                 break;
             };
             mean = samples.get_lowest_mean();
-            has_failed |= !samples.is_passing();
-            if !has_failed {
-                chosen = (level, samples);
+            match failed {
+                None if samples.is_passing() => chosen = (level, samples),
+                None => failed = Some((level, samples)),
+                Some(_) => {}
             }
         }
         self.level = chosen.0;
+        // Between the lowest passing level and a failing neighbor, recall is nearly linear.
+        let failed = failed.filter(|&(level, _)| level == chosen.0 - 1);
+        let lower = failed.map_or(chosen.1, |(_, samples)| samples);
+        let fraction = failed.map_or(0.0, |_| {
+            chosen.1.get_surplus() / (chosen.1.get_surplus() - lower.get_surplus())
+        });
+        let [mean, lower_mean] =
+            [chosen.1, lower].map(|samples| samples.get_deciding_sample().get_mean());
         (
-            get_effort(self.level),
-            chosen.1.get_deciding_sample().get_mean() as f32,
+            get_effort(self.level as f32 - fraction as f32),
+            (mean + fraction * (lower_mean - mean)) as f32,
         )
     }
 
@@ -183,14 +213,15 @@ impl EffortLadder {
         }
         let samples = &mut self.samples.entry(level).or_default().0;
         for (sample, mut new) in samples.iter_mut().zip(new_samples) {
-            new.add_sample(*sample, 1.0 - new.weight / MAX_WEIGHT);
+            let max_weight = MAX_WEIGHT.max(MAX_ROUND_COUNT * new.weight);
+            new.add_sample(*sample, 1.0 - new.weight / max_weight);
             *sample = new;
         }
     }
 }
 
-fn get_effort(level: i32) -> f32 {
-    (level as f32 / LEVELS_PER_DOUBLING as f32).exp2()
+fn get_effort(level: f32) -> f32 {
+    (level / LEVELS_PER_DOUBLING as f32).exp2()
 }
 
 #[cfg(test)]
@@ -206,7 +237,10 @@ mod tests {
     fn draw_sample(rng: &mut StdRng, recall: f64, query_count: usize) -> RecallSample {
         let mut sample = RecallSample::default();
         for _ in 0..query_count {
-            sample.add_recall((0..10).filter(|_| rng.random_bool(recall)).count() as f64 / 10.0);
+            sample.add_recall(
+                (0..10).filter(|_| rng.random_bool(recall)).count() as f64 / 10.0,
+                0.0,
+            );
         }
         sample
     }
@@ -232,6 +266,28 @@ mod tests {
                 recall < 0.97,
                 "the margin at difficulty {difficulty} is too wide: {recall}"
             );
+        }
+    }
+
+    #[test]
+    fn corrections_make_up_for_neighbors_that_the_reference_lacks() {
+        let rng = &mut StdRng::seed_from_u64(1);
+        let mut ladder = EffortLadder::default();
+        for _ in 0..10 {
+            // The reference lacks 1% of the neighbors, and an audit sees one in 16 of those.
+            let corrections: Vec<f64> = (0..1_024)
+                .map(|_| 1.6 * f64::from(rng.random_bool(0.1 / 16.0)))
+                .collect();
+            let (effort, _) = ladder.choose_effort(|effort| {
+                let mut sample = RecallSample::default();
+                for &correction in &corrections {
+                    let recall = draw_sample(rng, get_recall(effort, 1.0) + 0.01, 1).get_mean();
+                    sample.add_recall(recall, correction);
+                }
+                [RecallSample::default(), sample]
+            });
+            let recall = get_recall(effort, 1.0);
+            assert!((0.953..0.975).contains(&recall), "recall is {recall}");
         }
     }
 

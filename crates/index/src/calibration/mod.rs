@@ -1,7 +1,7 @@
 //! Finds the least search effort that gives the promised recall on a collection's own data.
 //!
-//! A background thread samples queries, computes their true neighbors in one pass over the rows,
-//! and searches the index at several efforts. There are two kinds of sample, and both must pass:
+//! A background thread samples queries, finds their true neighbors, and searches the index at
+//! several efforts. There are two kinds of sample, and both must pass:
 //! stored rows, which exist before the first search, and recent real queries, which can come from
 //! another distribution.
 //!
@@ -9,6 +9,7 @@
 
 mod ground_truth;
 mod ladder;
+mod reference;
 mod round;
 
 use std::cell::Cell;
@@ -28,10 +29,10 @@ use crate::pipeline::tracked_index::BATCH_ROWS;
 
 /// The `k` of the promised recall.
 pub(crate) const PROMISED_K: usize = 10;
-/// The most real queries in one round.
+/// The most real queries in one round, and that for a large collection, whose searches cost enough
+/// for a narrower margin to pay.
 const SAMPLE_SIZE: usize = 224;
-/// The stored rows in a round with and without real queries.
-const STORED_SAMPLE_SIZES: [usize; 2] = [48, 128];
+const LARGE_SAMPLE_SIZE: usize = 1_024;
 /// Fewer new real queries than this wait for a later round.
 const MIN_QUERY_COUNT: usize = 32;
 /// Once the sample is full, one in this many queries replaces its oldest.
@@ -103,6 +104,7 @@ pub(crate) struct Calibration {
     has_real_queries: AtomicBool,
     queries: Mutex<VecDeque<Box<[f32]>>>,
     query_count: AtomicUsize,
+    is_large: AtomicBool,
     history: Mutex<History>,
 }
 
@@ -110,12 +112,12 @@ pub(crate) struct Calibration {
 #[derive(Default)]
 struct History {
     ladder: EffortLadder,
-    /// Seeds the sample of stored rows.
+    /// Seeds the samples of rows.
     round_count: u64,
     change_count: u64,
     polled_row_count: usize,
-    /// Rounds with real queries since the collection last outgrew its samples.
-    extra_round_count: u32,
+    /// Set when the collection outgrows its samples, but not by a restart.
+    remaining_extra_rounds: u32,
     /// When the last round ended, and how long it took.
     last_round: Option<(Instant, Duration)>,
 }
@@ -171,11 +173,16 @@ impl Calibration {
             static OFFER_COUNT: Cell<u32> = const { Cell::new(0) };
         }
         let offer_count = OFFER_COUNT.replace(OFFER_COUNT.get().wrapping_add(1));
+        let sample_size = if self.is_large.load(Ordering::Relaxed) {
+            LARGE_SAMPLE_SIZE
+        } else {
+            SAMPLE_SIZE
+        };
         if (offer_count.is_multiple_of(QUERY_SAMPLING_PERIOD)
-            || self.query_count.load(Ordering::Relaxed) < SAMPLE_SIZE)
+            || self.query_count.load(Ordering::Relaxed) < sample_size)
             && let Some(mut queries) = self.queries.try_lock()
         {
-            if queries.len() == SAMPLE_SIZE {
+            if queries.len() >= sample_size {
                 queries.pop_front();
             }
             queries.push_back(vector.into());
@@ -209,6 +216,8 @@ impl Calibration {
         let result = self.get_result();
         let mut history = self.history.lock();
         let query_count = self.query_count.load(Ordering::Relaxed);
+        let is_large = size == TableSize::Large;
+        self.is_large.store(is_large, Ordering::Relaxed);
         let has_queries = query_count >= MIN_QUERY_COUNT;
         // A round is soon outdated while a bulk load adds over 0.2% between two polls.
         let polled_row_count = std::mem::replace(&mut history.polled_row_count, row_count);
@@ -217,7 +226,7 @@ impl Calibration {
         let is_imprecise = is_outgrown || has_queries && !history.ladder.has_converged();
         // Until a small index has been searched often, its searches cost less than a round.
         if row_count <= round::MIN_ROW_COUNT
-            || size != TableSize::Large && !result.has_real_queries && query_count < SAMPLE_SIZE
+            || !is_large && !result.has_real_queries && query_count < SAMPLE_SIZE
         {
             return None;
         }
@@ -228,7 +237,6 @@ impl Calibration {
                     end_time + duration.max(MIN_ROUND_DURATION) * idle_ratio
                 })
         };
-        let is_large = size == TableSize::Large;
         let is_immediate = if is_loading {
             row_count >= result.row_count * GROWTH_FACTOR
                 && get_due_time(LOADING_IDLE_RATIO) <= Instant::now()
@@ -238,8 +246,8 @@ impl Calibration {
                 || has_queries && !result.has_real_queries
                 || is_large
                     && is_imprecise
-                    && query_count == SAMPLE_SIZE
-                    && history.extra_round_count < MAX_EXTRA_ROUNDS
+                    && query_count >= SAMPLE_SIZE
+                    && history.remaining_extra_rounds > 0
         };
         if is_immediate {
             return Some(Urgency::Immediate);

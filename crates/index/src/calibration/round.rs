@@ -7,10 +7,10 @@ use tidegate_core::Timestamp;
 use tidegate_kernels::ExactQuery;
 use tidegate_store::TableView;
 
-use super::ground_truth::find_true_neighbors;
-use super::ladder::{MAX_EFFORT, RecallSample};
+use super::ladder::RecallSample;
+use super::reference::Sample;
 use super::{
-    Calibration, CalibrationResult, MAX_SAMPLE_GROWTH, PROMISED_K, STORED_SAMPLE_SIZES,
+    Calibration, CalibrationResult, MAX_EXTRA_ROUNDS, MAX_SAMPLE_GROWTH, PROMISED_K,
     UNCALIBRATED_EFFORT,
 };
 use crate::engine::EngineState;
@@ -19,17 +19,14 @@ use crate::read::search::Structure;
 use crate::read::top_hits::{Criteria, TopHits};
 use crate::read::{ReadTarget, ReadView};
 use crate::slot_set::SlotSet;
-use crate::vector_index::Reranker;
 
 /// An index needs more rows than this for a meaningful sample.
 pub(super) const MIN_ROW_COUNT: usize = 256;
-
-/// A pass over more vector bytes than this takes seconds, and may read them from disk. A search with
-/// much more effort then stands in for the exact one.
-const MAX_EXACT_PASS_BYTES: usize = 1 << 30;
-const REFERENCE_EFFORT_RATIO: f32 = 12.0;
-/// The recall that such a search is assumed to have.
-const REFERENCE_RECALL: f64 = 0.996;
+/// The stored rows in a round without real queries.
+const STORED_SAMPLE_SIZE: usize = 128;
+/// With real queries, there is one stored row for this many of them, and at least the minimum.
+const QUERIES_PER_STORED_ROW: usize = 4;
+const MIN_STORED_SAMPLE_SIZE: usize = 48;
 
 /// Calibrates `partial`, or else the vector index, of the collection `name`. It does nothing and
 /// returns `None` if the index cannot serve now or holds too few of the rows.
@@ -81,58 +78,57 @@ pub(super) fn run_round(
     }
 
     // Queries of a partial index can come from anywhere, and those from outside are the hardest.
-    let queries = sample_queries(calibration, table, &visible_slots);
-    let start_search = |index: usize| {
-        let (query, excluded_slot) = &queries[index];
-        TopHits::new(Criteria {
-            table,
-            query,
-            k: PROMISED_K,
-            filter,
-            excluded_slot: *excluded_slot,
-        })
+    let rng = &mut {
+        let mut history = calibration.history.lock();
+        history.round_count += 1;
+        SmallRng::seed_from_u64(history.round_count)
     };
-    let mut exact_searches: Vec<_> = (0..queries.len()).map(start_search).collect();
+    let queries = sample_queries(calibration, table, &visible_slots, rng);
+    let queries = queries.iter().map(|(query, excluded_slot)| Criteria {
+        table,
+        query,
+        k: PROMISED_K,
+        filter,
+        excluded_slot: *excluded_slot,
+    });
     let is_stopping = || engine.context.is_stopping();
-    let previous = calibration.get_result();
-    let reference_effort = choose_reference_effort(table, row_count, previous);
-    match reference_effort {
-        Some(effort) => {
-            let searches = exact_searches.iter_mut().take_while(|_| !is_stopping());
-            searches.for_each(|hits| structure.search(indexes, &tail, effort, hits));
-        }
-        None => {
-            find_true_neighbors(table, &slots, &mut exact_searches, is_stopping).then_some(())?
-        }
-    }
-    let reference_recall = if reference_effort.is_some() {
-        REFERENCE_RECALL
-    } else {
-        1.0
+    let sample = Sample {
+        table,
+        slots: &slots,
+        queries: &queries.collect::<Vec<_>>(),
+        search: &|effort, hits| structure.search(indexes, &tail, effort, hits),
+        is_cancelled: &is_stopping,
     };
+    let previous = calibration.get_result();
+    let references = sample.find_references(previous.effort, rng)?;
 
-    let miss_weight = visible_count as f64 / (row_count * PROMISED_K) as f64;
+    let miss_weight = visible_count as f64 / row_count as f64;
     let measure = |effort| {
         let mut samples = [RecallSample::default(); 2];
-        for exact in exact_searches.iter().take_while(|_| !is_stopping()) {
-            let mut hits = TopHits::new(exact.criteria);
-            structure.search(indexes, &tail, effort, &mut hits);
+        let queries = sample.queries.iter().zip(&references);
+        for (&criteria, reference) in queries.take_while(|_| !is_stopping()) {
+            let mut hits = TopHits::new(criteria);
+            (sample.search)(effort, &mut hits);
             // A row as near as the true k-th neighbor counts, whichever of several ties it is.
             let found_count = hits
                 .into_neighbors()
-                .partition_point(|hit| hit.distance <= exact.get_distance_bound());
-            let is_real_query = exact.criteria.excluded_slot.is_none();
-            samples[usize::from(is_real_query)]
-                .add_recall(reference_recall - (PROMISED_K - found_count) as f64 * miss_weight);
+                .partition_point(|hit| hit.distance <= reference.distance_bound);
+            let is_real_query = criteria.excluded_slot.is_none();
+            samples[usize::from(is_real_query)].add_recall(
+                1.0 - miss_weight * (PROMISED_K - found_count) as f64 / PROMISED_K as f64,
+                miss_weight * reference.missed_fraction,
+            );
         }
         samples
     };
     let mut history = calibration.history.lock();
-    let has_real_queries = queries.iter().any(|(_, slot)| slot.is_none());
-    history.extra_round_count += u32::from(has_real_queries);
+    let has_real_queries = (sample.queries.iter()).any(|query| query.excluded_slot.is_none());
     if row_count as f32 > previous.row_count as f32 * MAX_SAMPLE_GROWTH {
         history.ladder.clear_samples();
-        history.extra_round_count = 0;
+        history.remaining_extra_rounds = MAX_EXTRA_ROUNDS;
+    }
+    if has_real_queries {
+        history.remaining_extra_rounds = history.remaining_extra_rounds.saturating_sub(1);
     }
     let (mut effort, recall) = history.ladder.choose_effort(measure);
     // Rows that were indexed during the round are invisible to its searches and make them look hard.
@@ -165,31 +161,20 @@ pub(super) fn run_round(
     Some(())
 }
 
-/// Returns the effort of the search that stands in for an exact one, unless an exact pass is cheap
-/// or the data is so hard that no effort is far enough above the calibrated one.
-fn choose_reference_effort(
-    table: TableView<'_>,
-    row_count: usize,
-    previous: CalibrationResult,
-) -> Option<f32> {
-    let bytes = row_count * table.get_collection().settings.dimension * size_of::<f32>();
-    let effort = REFERENCE_EFFORT_RATIO * previous.effort.max(2.0);
-    (bytes > MAX_EXACT_PASS_BYTES && effort <= 2.0 * MAX_EFFORT).then_some(effort.min(MAX_EFFORT))
-}
-
 /// Returns a uniform sample of the rows in `slots`, each with its slot, and the sampled real queries.
 fn sample_queries(
     calibration: &Calibration,
     table: TableView<'_>,
     slots: &SlotSet,
+    rng: &mut SmallRng,
 ) -> Vec<(ExactQuery, Option<u32>)> {
     let metric = table.get_collection().settings.metric;
-    let mut history = calibration.history.lock();
-    history.round_count += 1;
     let real_queries = calibration.take_queries();
-    let sample_size = STORED_SAMPLE_SIZES[usize::from(real_queries.is_empty())];
-    let mut rng = SmallRng::seed_from_u64(history.round_count);
-    let mut ranks = rand::seq::index::sample(&mut rng, slots.count_slots(), sample_size).into_vec();
+    let sample_size = match real_queries.len() {
+        0 => STORED_SAMPLE_SIZE,
+        count => (count / QUERIES_PER_STORED_ROW).max(MIN_STORED_SAMPLE_SIZE),
+    };
+    let mut ranks = rand::seq::index::sample(rng, slots.count_slots(), sample_size).into_vec();
     ranks.sort_unstable();
     let mut ranked_slots = slots.iter().enumerate();
     let stored_queries = ranks.into_iter().filter_map(|rank| {
