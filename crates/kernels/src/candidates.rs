@@ -108,6 +108,17 @@ impl Candidates {
         &mut self.items[..self.length]
     }
 
+    /// Returns the scores, to replace them, and the items. Scores that reach the limit stay.
+    #[inline]
+    pub fn get_scores_mut(&mut self) -> (&mut [f32], &[u32]) {
+        (&mut self.scores[..self.length], &self.items[..self.length])
+    }
+
+    /// Drops the candidates whose scores are NaN or not below `limit`, and makes that the limit.
+    pub fn set_limit(&mut self, limit: f32) {
+        vectorize!(InstructionSet::get_active(), keep_below(self, limit));
+    }
+
     /// Adds one candidate if `score` is below the limit.
     pub fn push(&mut self, score: f32, item: u32) {
         self.reserve(1);
@@ -334,7 +345,14 @@ fn keep_best<L: Lanes>(candidates: &mut Candidates, count: usize) {
             (count, candidates.limit.min(candidates.scores[count]));
         return;
     };
-    (candidates.length, candidates.limit) = (0, candidates.limit.min(limit));
+    keep_below::<L>(candidates, candidates.limit.min(limit));
+}
+
+#[inline(always)]
+fn keep_below<L: Lanes>(candidates: &mut Candidates, limit: f32) {
+    let length = candidates.length;
+    candidates.scores[length..][..LANE_COUNT].fill(f32::NAN);
+    (candidates.length, candidates.limit) = (0, limit);
     candidates.append(
         0,
         #[inline(always)]

@@ -6,7 +6,7 @@
 
 use std::sync::atomic::{Ordering, fence};
 
-use crate::{AtomicLine, CodeWidth, LANE_COUNT, prefetch};
+use crate::{AtomicLine, CodeFormat, LANE_COUNT, prefetch};
 
 const VACANT_NORM: u32 = 0xffff;
 
@@ -17,17 +17,11 @@ pub struct EntryLayout {
 }
 
 impl EntryLayout {
-    /// Creates the layout for rotated vectors of `dimension` values.
-    pub fn new(dimension: usize, width: CodeWidth) -> Self {
+    /// Creates the layout for the scanned part of codes in `format`.
+    pub fn new(format: CodeFormat) -> Self {
         Self {
-            block_line_count: dimension * width as usize / 32,
+            block_line_count: format.get_scanned_word_count(),
         }
-    }
-
-    /// Returns the words that [`Residual::encode`](crate::Residual::encode) appends for an entry.
-    #[inline]
-    pub fn get_word_count(self) -> usize {
-        1 + self.block_line_count
     }
 
     /// Returns the lines that hold the positions `0..length`.

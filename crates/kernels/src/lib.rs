@@ -12,10 +12,12 @@
 mod arch;
 mod candidates;
 mod centroid_table;
+mod code_format;
 mod entry_layout;
 mod float;
 mod int8;
 mod memory;
+mod refinement;
 mod residual;
 mod rotation;
 
@@ -23,6 +25,7 @@ pub use arch::lanes::LANE_COUNT;
 pub use arch::{INSTRUCTION_SET_VARIABLE, InstructionSet, run_vectorized};
 pub use candidates::Candidates;
 pub use centroid_table::{CentroidCode, CentroidScan, CentroidTable};
+pub use code_format::{CodeFormat, CodeWidth};
 pub use entry_layout::EntryLayout;
 pub use float::{ExactQuery, compute_dot, compute_dot_matrix, compute_squared_l2, normalize};
 pub use int8::{QuantizedQuery, QuantizedRows};
@@ -30,5 +33,5 @@ pub use memory::{
     AlignedBuffer, AtomicLine, CACHE_LINE_BYTES, HybridAllocator, SegmentedArray, prefetch,
     prefetch_address,
 };
-pub use residual::{Centroid, CodeWidth, Residual, ScoreFormula};
+pub use residual::{Centroid, Residual, ScoreFormula};
 pub use rotation::Rotation;

@@ -2,7 +2,7 @@
 //!
 //! An *entry* encodes the residual `r = vector - centroid` as its norm and a code for each dimension.
 //! Levels are spaced for Gaussian values of that norm, and scaled so that estimated dot products are
-//! unbiased. [`EntryLayout`] arranges entries for scanning.
+//! unbiased. [`EntryLayout`](crate::EntryLayout) arranges entries for scanning.
 //!
 //! Vectors must be rotated and padded by a [`Rotation`](crate::Rotation). Estimates can differ
 //! slightly between instruction sets.
@@ -13,21 +13,11 @@ use tidegate_core::limits::MAX_DIMENSION;
 
 use crate::arch::lanes::{CodeSums, Lanes, QueryBuffer, vectorize};
 use crate::int8::{find_max_magnitude, round_to_integer};
-use crate::{AtomicLine, Candidates, InstructionSet, LANE_COUNT};
+use crate::refinement::encode_refinement;
+use crate::{AtomicLine, Candidates, CodeFormat, CodeWidth, InstructionSet, LANE_COUNT};
 
 /// The 16-bit centroid values in one line.
 const CENTROID_VALUES_PER_LINE: usize = 2 * LANE_COUNT;
-
-/// The number of bits that encode one dimension.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum CodeWidth {
-    /// The sign only.
-    One = 1,
-    /// Four levels.
-    Two = 2,
-    /// Sixteen levels.
-    Four = 4,
-}
 
 /// Calls `vectorize!` with the bit count of `$width` as a constant.
 macro_rules! vectorize_for_width {
@@ -38,18 +28,6 @@ macro_rules! vectorize_for_width {
             CodeWidth::Four => vectorize!($set, $function::<4>($($argument),*)),
         }
     };
-}
-
-impl CodeWidth {
-    /// Returns the standard error of an estimated dot product between two unit vectors.
-    pub fn get_standard_error(self, dimension: usize) -> f32 {
-        let relative_error = match self {
-            Self::One => 0.756,
-            Self::Two => 0.367,
-            Self::Four => 0.108,
-        };
-        relative_error / (dimension as f32).sqrt()
-    }
 }
 
 /// A centroid stored as 16-bit integers times a scale.
@@ -150,13 +128,22 @@ pub struct ScoreFormula {
     pub dot_factor: f32,
 }
 
+impl ScoreFormula {
+    /// Returns the score of an entry without its dot product.
+    #[inline(always)]
+    pub(crate) fn compute_base(self, norm: f32) -> f32 {
+        self.constant + norm * (self.linear + self.quadratic * norm)
+    }
+}
+
 /// A vector minus a centroid, ready to be encoded or to scan blocks. Reuse it to avoid allocation.
 #[derive(Debug, Default)]
 pub struct Residual {
-    values: Vec<[f32; LANE_COUNT]>,
+    pub(crate) values: Vec<[f32; LANE_COUNT]>,
     squared_norm: f32,
-    /// `values / step`, rounded.
+    /// The first `quantized_dimension` of `values / step`, rounded. A scan computes them on demand.
     integers: Vec<[i8; LANE_COUNT]>,
+    quantized_dimension: usize,
     query_buffer: QueryBuffer,
     step: f32,
     sum: f32,
@@ -192,12 +179,13 @@ impl Residual {
         self.values.as_flattened()
     }
 
-    /// Appends this residual's entry to `words`: the bits of its norm, then its codes.
-    pub fn encode(&self, width: CodeWidth, words: &mut Vec<u32>) {
+    /// Appends this residual's entry to `words`: the bits of its norm, the scanned codes, then
+    /// the refinement.
+    pub fn encode(&self, format: CodeFormat, words: &mut Vec<u32>) {
         vectorize_for_width!(
             InstructionSet::get_active(),
-            width,
-            encode_entry(self, words)
+            format.width,
+            encode_entry(self, format, words)
         );
     }
 
@@ -206,7 +194,7 @@ impl Residual {
     #[inline]
     pub fn scan(
         &mut self,
-        width: CodeWidth,
+        format: CodeFormat,
         formula: ScoreFormula,
         (blocks, upcoming): (&[AtomicLine], &[AtomicLine]),
         first_item: u32,
@@ -215,8 +203,15 @@ impl Residual {
         let set = InstructionSet::get_active();
         vectorize_for_width!(
             set,
-            width,
-            scan_blocks(self, formula, (blocks, upcoming), first_item, candidates)
+            format.width,
+            scan_blocks(
+                self,
+                format,
+                formula,
+                (blocks, upcoming),
+                first_item,
+                candidates
+            )
         );
     }
 }
@@ -233,8 +228,7 @@ fn set_residual<L: Lanes>(residual: &mut Residual, vector: &[f32], centroid: Cen
         residual.values.resize(inputs.len(), [0.0; LANE_COUNT]);
         residual.integers.resize(inputs.len(), [0; LANE_COUNT]);
     }
-    let zero = L::splat(0.0);
-    let (mut squares, mut sums, mut magnitudes) = (zero, zero, zero);
+    let mut squares = L::splat(0.0);
     let pairs = inputs
         .as_chunks::<2>()
         .0
@@ -246,17 +240,30 @@ fn set_residual<L: Lanes>(residual: &mut Residual, vector: &[f32], centroid: Cen
         let high = integers[1].mul_add(L::splat(-centroid.scale), L::load(inputs[1]));
         *outputs = [low.to_array(), high.to_array()];
         squares = squares.add(low.mul_add(low, high.mul(high)));
+    }
+    residual.squared_norm = squares.reduce_sum();
+    residual.quantized_dimension = 0;
+}
+
+/// Rounds the first `dimension` values of `residual` to bytes.
+#[inline(always)]
+fn quantize_residual<L: Lanes>(residual: &mut Residual, dimension: usize) {
+    let values = &residual.values[..dimension / LANE_COUNT];
+    let zero = L::splat(0.0);
+    let (mut sums, mut magnitudes) = (zero, zero);
+    for &[low, high] in values.as_chunks().0 {
+        let (low, high) = (L::load(low), L::load(high));
         sums = sums.add(low.add(high));
         magnitudes = magnitudes.max(low.max(high).max(zero.sub(low.min(high))));
     }
     let magnitude = magnitudes.reduce(L::max).max(1e-30);
     let inverse_step = L::splat(127.0 / magnitude);
-    for (integers, &values) in residual.integers.iter_mut().zip(&residual.values) {
+    for (integers, &values) in residual.integers.iter_mut().zip(values) {
         *integers = L::load(values).mul(inverse_step).round_to_i8();
     }
     residual.step = magnitude * (1.0 / 127.0);
-    residual.squared_norm = squares.reduce_sum();
     residual.sum = sums.reduce_sum();
+    residual.quantized_dimension = dimension;
 }
 
 /// Returns the code that stands for zero. Codes are unsigned, and levels are symmetric around it.
@@ -266,7 +273,7 @@ const fn get_code_offset(bits: usize) -> f32 {
 
 /// Returns the uniform step that minimizes the squared error for a standard normal variable, and
 /// the mean product of that variable and its code minus the offset.
-const fn get_gaussian_quantizer(bits: usize) -> (f32, f32) {
+pub(crate) const fn get_gaussian_quantizer(bits: usize) -> (f32, f32) {
     match bits {
         1 => (1.0, 0.3989),
         2 => (0.9957, 0.8849),
@@ -275,19 +282,21 @@ const fn get_gaussian_quantizer(bits: usize) -> (f32, f32) {
 }
 
 #[inline(always)]
-fn encode_entry<L: Lanes, const BITS: usize>(residual: &Residual, words: &mut Vec<u32>) {
-    let relative_step = get_gaussian_quantizer(BITS).0;
+fn encode_entry<L: Lanes, const BITS: usize>(
+    residual: &Residual,
+    format: CodeFormat,
+    words: &mut Vec<u32>,
+) {
     let norm = residual.squared_norm.sqrt();
-    let dimension = (residual.values.len() * LANE_COUNT) as f32;
-    let inverse_step = L::splat(dimension.sqrt() / (relative_step * norm.max(1e-30)));
+    let step = get_gaussian_quantizer(BITS).0 * norm.max(1e-30);
+    let inverse_step = L::splat((format.dimension as f32).sqrt() / step);
     let offset = L::splat(get_code_offset(BITS));
     let start = words.len();
-    words.resize(start + 1 + residual.values.len() * BITS / 2, 0);
+    words.resize(start + format.get_word_count(), 0);
+    let (code_words, refinement) = words[start + 1..].split_at_mut(format.get_scanned_word_count());
+    encode_refinement::<L>(residual, format, refinement);
     let pairs = residual.values.as_chunks::<2>().0;
-    for (pair, code_words) in pairs
-        .iter()
-        .zip(words[start + 1..].as_chunks_mut::<BITS>().0)
-    {
+    for (pair, code_words) in pairs.iter().zip(code_words.as_chunks_mut::<BITS>().0) {
         let mut codes = [[0; LANE_COUNT]; 2];
         for (codes, &values) in codes.iter_mut().zip(pair) {
             let values = L::load(values);
@@ -317,34 +326,45 @@ fn prefetch_next<const COUNT: usize>(lines: &mut &[AtomicLine]) {
 #[inline(always)]
 fn scan_blocks<L: Lanes, const BITS: usize>(
     residual: &mut Residual,
+    format: CodeFormat,
     formula: ScoreFormula,
     lines: (&[AtomicLine], &[AtomicLine]),
     first_item: u32,
     candidates: &mut Candidates,
 ) {
+    if residual.quantized_dimension != format.scanned_dimension {
+        quantize_residual::<L>(residual, format.scanned_dimension);
+    }
     if BITS == 1 {
-        scan_with_sums::<L, L::SignSums, BITS>(residual, formula, lines, first_item, candidates);
+        scan_with_sums::<L, L::SignSums, BITS>(
+            residual, format, formula, lines, first_item, candidates,
+        );
     } else {
-        scan_with_sums::<L, L::Sums, BITS>(residual, formula, lines, first_item, candidates);
+        scan_with_sums::<L, L::Sums, BITS>(
+            residual, format, formula, lines, first_item, candidates,
+        );
     }
 }
 
 #[inline(always)]
 fn scan_with_sums<L: Lanes, S: CodeSums, const BITS: usize>(
     residual: &mut Residual,
+    format: CodeFormat,
     formula: ScoreFormula,
     (mut lines, mut upcoming): (&[AtomicLine], &[AtomicLine]),
     first_item: u32,
     candidates: &mut Candidates,
 ) {
     let query = S::prepare_query(
-        bytemuck::cast_slice(&residual.integers),
+        bytemuck::cast_slice(&residual.integers[..format.scanned_dimension / LANE_COUNT]),
         &mut residual.query_buffer,
     );
     let block_length = query.len() * BITS;
     let limit = L::splat(candidates.get_limit());
-    // A code times this and the norm estimates a value of the residual.
-    let level_scale = (((32 * query.len()) as f32).sqrt() * get_gaussian_quantizer(BITS).1).recip();
+    // A code times this and the norm estimates a value of the residual, scaled up to stand for the
+    // values that are not scanned.
+    let level_scale = (format.dimension as f32).sqrt()
+        / (format.scanned_dimension as f32 * get_gaussian_quantizer(BITS).1);
     let dot_factor = formula.dot_factor * level_scale;
     let sum_factor = L::splat(dot_factor * residual.step);
     let linear = L::splat(formula.linear - dot_factor * get_code_offset(BITS) * residual.sum);
@@ -390,7 +410,10 @@ mod tests {
     use crate::compute_squared_l2;
 
     /// Returns the errors of 31 estimated squared distances, in units of the stated standard error.
-    fn measure_errors(set: InstructionSet, width: CodeWidth, dimension: usize) -> Vec<f32> {
+    fn measure_errors(set: InstructionSet, format: CodeFormat) -> Vec<f32> {
+        let CodeFormat {
+            dimension, width, ..
+        } = format;
         let mut rng = StdRng::seed_from_u64(dimension as u64);
         let mut generate_vector = || -> Vec<f32> {
             (0..dimension)
@@ -404,7 +427,7 @@ mod tests {
         };
         let centroid_lines = create_lines(Centroid::get_line_count(dimension));
         let centroid = Centroid::write(&vec![5.0; dimension], &centroid_lines);
-        let layout = crate::EntryLayout::new(dimension, width);
+        let layout = crate::EntryLayout::new(format);
         let blocks = create_lines(layout.get_line_count(48));
         layout.clear_all(&blocks);
         let mut residual = Residual::default();
@@ -413,7 +436,7 @@ mod tests {
         for (index, row) in rows.iter().enumerate() {
             let mut words = Vec::new();
             vectorize!(set, set_residual(&mut residual, row, centroid));
-            vectorize_for_width!(set, width, encode_entry(&residual, &mut words));
+            vectorize_for_width!(set, width, encode_entry(&residual, format, &mut words));
             layout.write(&blocks, index, &words);
             norms.push(layout.get_norm(&blocks, index));
         }
@@ -434,6 +457,7 @@ mod tests {
             width,
             scan_blocks(
                 &mut residual,
+                format,
                 formula,
                 (&blocks, &blocks),
                 100,
@@ -450,7 +474,7 @@ mod tests {
         let results = candidates.get_items().iter().zip(candidates.get_scores());
         let errors = results.map(|(&item, score)| {
             let index = item as usize - 100;
-            let unit = 2.0 * constant.sqrt() * norms[index] * width.get_standard_error(dimension);
+            let unit = 2.0 * constant.sqrt() * norms[index] * format.get_scan_error();
             (score - compute_squared_l2(&query, &rows[index])) / unit
         });
         errors.collect()
@@ -460,8 +484,9 @@ mod tests {
     fn estimates_have_the_stated_error_on_every_instruction_set() {
         for width in [CodeWidth::One, CodeWidth::Two, CodeWidth::Four] {
             for dimension in [32, 64, 96, 768] {
+                let format = CodeFormat::new(dimension, width);
                 let sets = InstructionSet::list_supported();
-                let expected = measure_errors(sets[sets.len() - 1], width, dimension);
+                let expected = measure_errors(sets[sets.len() - 1], format);
                 let variance = expected.iter().map(|error| error * error).sum::<f32>() / 31.0;
                 assert!(
                     (0.3..2.0).contains(&variance),
@@ -470,7 +495,7 @@ mod tests {
                 // AVX2 rounds the query further for 1-bit codes.
                 let tolerance = if width == CodeWidth::One { 0.4 } else { 0.05 };
                 for set in sets {
-                    let errors = measure_errors(set, width, dimension);
+                    let errors = measure_errors(set, format);
                     let is_close = errors
                         .iter()
                         .zip(&expected)

@@ -3,7 +3,7 @@
 
 use tidegate_core::Metric;
 use tidegate_kernels::{
-    AtomicLine, Candidates, Centroid, CodeWidth, EntryLayout, Residual, Rotation, ScoreFormula,
+    AtomicLine, Candidates, Centroid, CodeFormat, EntryLayout, Residual, Rotation, ScoreFormula,
     compute_squared_l2, normalize,
 };
 use tidegate_store::TableView;
@@ -30,7 +30,7 @@ pub(super) struct Quantizer {
     pub layout: EntryLayout,
     metric: Metric,
     rotation: Rotation,
-    width: CodeWidth,
+    format: CodeFormat,
     centroid_lines: Vec<AtomicLine>,
     centroid_scale: f32,
 }
@@ -45,7 +45,7 @@ pub(super) struct EncodingScratch {
 /// A query that is ready to scan codes.
 pub(super) struct CodeQuery {
     metric: Metric,
-    width: CodeWidth,
+    format: CodeFormat,
     residual: Residual,
     formula: ScoreFormula,
     min_limit: f32,
@@ -57,17 +57,12 @@ impl Quantizer {
         let settings = table.get_collection().settings;
         let rotation = Rotation::new(settings.dimension);
         let dimension = rotation.get_padded_dimension();
-        // The error of an estimate falls with the dimension.
-        let width = match dimension {
-            ..64 => CodeWidth::Four,
-            64..256 => CodeWidth::Two,
-            256.. => CodeWidth::One,
-        };
+        let format = CodeFormat::for_rows(dimension);
         let mut quantizer = Self {
-            layout: EntryLayout::new(dimension, width),
+            layout: EntryLayout::new(format),
             metric: settings.metric,
             rotation,
-            width,
+            format,
             centroid_lines: bytemuck::zeroed_vec(Centroid::get_line_count(dimension)),
             centroid_scale: 0.0,
         };
@@ -123,7 +118,7 @@ impl Quantizer {
     pub fn encode(&self, vector: &[f32], scratch: &mut EncodingScratch, words: &mut Vec<u32>) {
         self.rotate(vector, &mut scratch.rotated);
         scratch.residual.set(&scratch.rotated, self.get_centroid());
-        scratch.residual.encode(self.width, words);
+        scratch.residual.encode(self.format, words);
     }
 
     pub fn prepare_query(&self, vector: &[f32]) -> CodeQuery {
@@ -139,8 +134,7 @@ impl Quantizer {
             residual.set(&rotated, self.get_centroid());
             (residual.get_squared_norm(), SQUARED_NORM_FACTOR, -2.0)
         };
-        let standard_error =
-            self.width.get_standard_error(rotated.len()) * residual.get_squared_norm().sqrt();
+        let standard_error = self.format.get_standard_error() * residual.get_squared_norm().sqrt();
         let (margin, min_limit) = if self.metric == Metric::Dot {
             (DOT_ERROR_MARGIN, f32::NEG_INFINITY)
         } else {
@@ -149,7 +143,7 @@ impl Quantizer {
         CodeQuery {
             min_limit,
             metric: self.metric,
-            width: self.width,
+            format: self.format,
             residual,
             formula: ScoreFormula {
                 // Covers the rounding of scores that are large against their differences.
@@ -173,7 +167,7 @@ impl CodeQuery {
         candidates: &mut Candidates,
     ) {
         self.residual.scan(
-            self.width,
+            self.format,
             self.formula,
             (lines, upcoming),
             first_item,

@@ -1,7 +1,7 @@
 //! The lists of one layer, as searches see them.
 //!
-//! A list is a fixed run of cache lines: its centroid, its blocks of entries, then the item of each
-//! entry. A scan reads only the centroid and the blocks in use, which are adjacent. Entries never
+//! A list is a fixed run of cache lines: its centroid, its blocks of entries, the item of each entry,
+//! then any refinements. A scan reads only the centroid and the blocks in use, which are adjacent. Entries never
 //! move within a list; a removed entry leaves a vacancy for a later one.
 
 use std::f32::consts::SQRT_2;
@@ -9,7 +9,8 @@ use std::sync::atomic::{AtomicU32, Ordering, fence};
 
 use tidegate_core::Metric;
 use tidegate_kernels::{
-    AtomicLine, Centroid, CodeWidth, EntryLayout, LANE_COUNT, SegmentedArray, compute_dot, prefetch,
+    AtomicLine, Centroid, CodeFormat, EntryLayout, LANE_COUNT, SegmentedArray, compute_dot,
+    prefetch,
 };
 
 /// The most entries that a list of any layer can hold.
@@ -81,27 +82,33 @@ pub(super) struct ListView<'a> {
 
 /// The storage of one layer. Only the writer may call the methods that modify it.
 pub(super) struct Layer {
-    pub width: CodeWidth,
+    pub format: CodeFormat,
     /// The entries that a list can hold; a multiple of the block size.
     pub capacity: usize,
-    pub layout: EntryLayout,
+    layout: EntryLayout,
     centroid_line_count: usize,
+    /// Where the items and the refinements begin among the words of a list.
+    item_offset: usize,
+    refinement_offset: usize,
     lines: SegmentedArray<AtomicLine>,
     summaries: SegmentedArray<Summary>,
 }
 
 impl Layer {
-    pub fn new(dimension: usize, width: CodeWidth, capacity: usize) -> Self {
-        let layout = EntryLayout::new(dimension, width);
+    pub fn new(dimension: usize, format: CodeFormat, capacity: usize) -> Self {
+        let layout = EntryLayout::new(format);
         let centroid_line_count = Centroid::get_line_count(dimension);
+        let item_offset = (centroid_line_count + layout.get_line_count(capacity)) * LANE_COUNT;
+        let refinement_offset = item_offset + capacity;
+        let word_count = refinement_offset + capacity * format.get_refinement_word_count();
         Self {
-            width,
+            format,
             capacity,
             layout,
             centroid_line_count,
-            lines: SegmentedArray::new(
-                centroid_line_count + layout.get_line_count(capacity) + capacity / LANE_COUNT,
-            ),
+            item_offset,
+            refinement_offset,
+            lines: SegmentedArray::new(word_count / LANE_COUNT),
             summaries: SegmentedArray::new(1),
         }
     }
@@ -128,6 +135,16 @@ impl Layer {
     #[inline]
     pub fn prefetch_summary(&self, list: u32) {
         self.summaries.prefetch_row(list as usize);
+    }
+
+    /// Prefetches the summary of `list` and one line of each page that a scan is likely to read.
+    #[inline]
+    pub fn prefetch_pages(&self, list: u32) {
+        const LINES_PER_PAGE: usize = 64;
+        self.prefetch_summary(list);
+        let lines = &self.lines.get_row(list as usize)[..self.item_offset / LANE_COUNT * 7 / 8];
+        let samples = lines.iter().step_by(LINES_PER_PAGE).chain(lines.last());
+        samples.for_each(AtomicLine::prefetch);
     }
 
     #[inline]
@@ -172,17 +189,27 @@ impl Layer {
     }
 
     #[inline]
-    fn get_item_line(&self, location: Location) -> &AtomicLine {
-        let lines = self.lines.get_row(location.get_list() as usize);
-        &lines[lines.len() - self.capacity / LANE_COUNT + location.get_position() / LANE_COUNT]
+    fn get_words(&self, list: u32) -> &[AtomicU32] {
+        AtomicLine::flatten(self.lines.get_row(list as usize))
+    }
+
+    #[inline]
+    fn get_item_word(&self, location: Location) -> &AtomicU32 {
+        &self.get_words(location.get_list())[self.item_offset + location.get_position()]
+    }
+
+    #[inline]
+    pub fn get_refinement(&self, location: Location) -> &[AtomicU32] {
+        let word_count = self.format.get_refinement_word_count();
+        let start = self.refinement_offset + location.get_position() * word_count;
+        &self.get_words(location.get_list())[start..][..word_count]
     }
 
     /// Returns the item of an entry that a scan reported, or of a later entry at that location.
     #[inline]
     pub fn get_item(&self, location: Location) -> u32 {
         fence(Ordering::Acquire);
-        self.get_item_line(location)
-            .get_word(location.get_position() % LANE_COUNT)
+        self.get_item_word(location).load(Ordering::Relaxed)
     }
 
     /// Returns the distance from an entry's vector to the centroid, or NaN for a vacancy.
@@ -196,15 +223,11 @@ impl Layer {
 
     #[inline]
     pub fn prefetch_item(&self, location: Location) {
-        self.get_item_line(location).prefetch();
+        prefetch(std::slice::from_ref(self.get_item_word(location)));
     }
 
     pub fn prefetch_items(&self, list: u32) {
-        let lines = self.lines.get_row(list as usize);
-        prefetch(
-            &lines[lines.len() - self.capacity / LANE_COUNT..]
-                [..self.get_length(list).div_ceil(LANE_COUNT)],
-        );
+        prefetch(&self.get_words(list)[self.item_offset..][..self.get_length(list)]);
     }
 
     /// Prefetches what [`Self::set_entry`] writes.
@@ -215,6 +238,7 @@ impl Layer {
         );
         self.prefetch_summary(location.get_list());
         self.prefetch_item(location);
+        prefetch(self.get_refinement(location));
     }
 
     /// Prefetches what [`Self::clear_entry`] writes.
@@ -250,8 +274,11 @@ impl Layer {
 
     /// Fills a vacant position. Searches see it once the list's length covers it.
     pub fn set_entry(&self, location: Location, item: u32, words: &[u32]) {
-        self.get_item_line(location)
-            .set_word(location.get_position() % LANE_COUNT, item);
+        self.get_item_word(location).store(item, Ordering::Relaxed);
+        let (words, refinement) = words.split_at(1 + self.format.get_scanned_word_count());
+        for (target, &word) in self.get_refinement(location).iter().zip(refinement) {
+            target.store(word, Ordering::Relaxed);
+        }
         self.layout.write(
             self.get_blocks(location.get_list()),
             location.get_position(),

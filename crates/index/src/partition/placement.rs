@@ -162,7 +162,7 @@ impl Writer<'_> {
                 if copy > 0 {
                     residual.set(vector, layer.get_list(list).centroid);
                 }
-                residual.encode(layer.width, &mut plan.words);
+                residual.encode(layer.format, &mut plan.words);
                 plan.placements.push(Placement { item, list, source });
             }
         }
@@ -287,7 +287,7 @@ impl Writer<'_> {
         let mut overflow = plan.unplaced_items.clone();
         for (index, words) in plan
             .words
-            .chunks_exact(layer.layout.get_word_count())
+            .chunks_exact(layer.format.get_word_count())
             .enumerate()
         {
             let state = &self.state.layers[level];

@@ -278,7 +278,7 @@ impl Writer<'_> {
         let mut residual = Residual::default();
         for (member, vector) in entries {
             residual.set(vector, rounded_centroid);
-            residual.encode(self.tree.layers[level].width, &mut image.words);
+            residual.encode(self.tree.layers[level].format, &mut image.words);
             image.members.push(member);
             image.squared_norms.push(residual.get_squared_norm());
         }
@@ -303,7 +303,7 @@ impl Writer<'_> {
             layer.initialize_list(list, &image.centroid, image.band);
             for (index, words) in image
                 .words
-                .chunks_exact(layer.layout.get_word_count())
+                .chunks_exact(layer.format.get_word_count())
                 .enumerate()
             {
                 if let Some(&(item, _)) = image.members.get(index + 2 * PREFETCH_DISTANCE) {

@@ -6,12 +6,22 @@
 
 use tidegate_kernels::{Candidates, Centroid, Residual, ScoreFormula, prefetch};
 
-use super::layer::{ListView, Location};
+use super::layer::{Layer, ListView, Location};
 use super::tree::Tree;
 use crate::slot_set::SlotSet;
 
 /// The lists whose memory is requested ahead of the one being scanned.
 const PREFETCH_DISTANCE: usize = 2;
+
+/// The pages of this many lists are touched together. A prefetch that misses the TLB blocks the
+/// instructions behind it, so only adjacent ones overlap their page walks.
+const PAGE_BATCH_LENGTH: usize = 12;
+
+/// The candidates whose refinements are requested ahead of those being scored.
+const REFINEMENT_PREFETCH_DISTANCE: usize = 48;
+
+/// The margin of a scan that reads only a part of each code, in its own standard errors.
+const SPLIT_SCAN_MARGIN: f32 = 0.5;
 
 /// A scan covers its typical number of lists at this yield, and proportionally more above it.
 const TYPICAL_YIELD: f32 = 0.1;
@@ -44,7 +54,7 @@ pub(super) struct Scan<'a> {
     pub lists: &'a [u32],
     /// How many of them to scan at the typical yield; infinity scans all.
     pub typical_list_count: f32,
-    /// How many entries to keep.
+    /// How many entries to keep. With split codes, more are scanned for and fewer are kept.
     pub candidate_count: usize,
     /// Entries must score below this.
     pub limit: f32,
@@ -98,24 +108,20 @@ impl Scanner {
     /// Sets `candidates` to the best entries, in any order, and returns the last measured yield.
     pub fn run(&mut self, tree: &Tree, scan: &Scan, candidates: &mut Candidates) -> f32 {
         let layer = &tree.layers[scan.level];
-        let (quadratic, dot_factor) = match self.scoring {
-            Scoring::SquaredDistance => (1.0, -2.0),
-            Scoring::NegatedDot => (0.0, -1.0),
-            Scoring::DistanceChange => (0.0, -2.0),
+        let is_split = layer.format.get_refinement_word_count() > 0;
+        let (kept_count, margin) = if is_split {
+            (scan.candidate_count * 3 / 2, SPLIT_SCAN_MARGIN)
+        } else {
+            (scan.candidate_count, scan.margin)
         };
-        let relative_margin =
-            scan.margin * dot_factor * layer.width.get_standard_error(self.query.len());
-        let band_weight = match scan.level {
-            0 => 0.0,
-            1 => LIST_BAND_WEIGHT,
-            _ => GROUP_BAND_WEIGHT,
-        };
+        let scan_margin = margin * layer.format.get_scan_error();
         candidates.reset(scan.limit);
         let mut lists = scan.lists;
-        lists
-            .iter()
-            .take(4 * PREFETCH_DISTANCE)
-            .for_each(|&list| layer.prefetch_summary(list));
+        let prefetch_pages = |lists: &[u32]| {
+            let lists = lists.iter().take(PAGE_BATCH_LENGTH);
+            lists.for_each(|&list| layer.prefetch_pages(list));
+        };
+        prefetch_pages(lists);
         let mut views: [Option<ListView>; 8] = [None; 8];
         for (view, &list) in views.iter_mut().zip(lists).take(PREFETCH_DISTANCE) {
             prefetch(view.insert(layer.get_list(list)).lines);
@@ -124,30 +130,21 @@ impl Scanner {
             ((scan.typical_list_count / 4.0).max(4.0) as usize, 0.0);
         let mut rank = 0;
         while let Some(&list) = lists.get(rank) {
-            lists
-                .get(rank + 4 * PREFETCH_DISTANCE)
-                .inspect(|&&list| layer.prefetch_summary(list));
+            let batch_start = rank + PREFETCH_DISTANCE + 1;
+            if batch_start.is_multiple_of(PAGE_BATCH_LENGTH) {
+                prefetch_pages(lists.get(batch_start..).unwrap_or_default());
+            }
             let view = views[rank % 8].expect("each list was prefetched");
             let upcoming = lists
                 .get(rank + PREFETCH_DISTANCE)
                 .map(|&list| layer.get_list(list));
             views[(rank + PREFETCH_DISTANCE) % 8] = upcoming;
 
-            let mut constant = self.score_centroid(view.centroid);
-            let residual_norm = self.residual.get_squared_norm().sqrt();
-            if self.scoring == Scoring::NegatedDot {
-                constant -= band_weight * residual_norm * layer.get_band(list).get_norm();
-            }
-            let formula = ScoreFormula {
-                constant,
-                linear: relative_margin * residual_norm,
-                quadratic,
-                dot_factor,
-            };
+            let formula = self.prepare_list(layer, scan.level, list, view.centroid)(scan_margin);
             let lines = (view.blocks, upcoming.map_or(&[][..], |view| view.lines));
             let start = candidates.get_items().len();
             self.residual.scan(
-                layer.width,
+                layer.format,
                 formula,
                 lines,
                 Location::new(rank as u32, 0).0,
@@ -164,8 +161,8 @@ impl Scanner {
             rank += 1;
 
             if rank >= next_check {
-                candidates.keep_best(scan.candidate_count);
-                last_yield = measure_yield(candidates, rank, scan.candidate_count);
+                candidates.keep_best(kept_count);
+                last_yield = measure_yield(candidates, rank, kept_count);
                 let target = scan.typical_list_count * (last_yield + YIELD_OFFSET)
                     / (TYPICAL_YIELD + YIELD_OFFSET);
                 next_check =
@@ -175,12 +172,95 @@ impl Scanner {
                     lists = &lists[..lists.len().min(rank + PREFETCH_DISTANCE)];
                     next_check = usize::MAX;
                 }
-            } else if candidates.get_items().len() > 3 * scan.candidate_count + 128 {
-                candidates.keep_best(scan.candidate_count);
+            } else if candidates.get_items().len() > 3 * kept_count + 128 {
+                candidates.keep_best(kept_count);
             }
         }
-        candidates.keep_best(scan.candidate_count);
+        candidates.keep_best(kept_count);
+        if is_split {
+            self.refine_scores(layer, scan, scan_margin, candidates);
+            candidates.set_limit(scan.limit);
+            // The scan's limit cannot be compared with refined scores. This one stands for it.
+            candidates.keep_best(scan.candidate_count * 2 / 3 + 1);
+        }
         last_yield
+    }
+
+    /// Prepares to score the entries of `list`, and returns a function from a margin to the formula.
+    #[inline(always)]
+    fn prepare_list(
+        &mut self,
+        layer: &Layer,
+        level: usize,
+        list: u32,
+        centroid: Centroid,
+    ) -> impl Fn(f32) -> ScoreFormula + use<> {
+        let (quadratic, dot_factor) = match self.scoring {
+            Scoring::SquaredDistance => (1.0, -2.0),
+            Scoring::NegatedDot => (0.0, -1.0),
+            Scoring::DistanceChange => (0.0, -2.0),
+        };
+        let mut constant = self.score_centroid(centroid);
+        let residual_norm = self.residual.get_squared_norm().sqrt();
+        if self.scoring == Scoring::NegatedDot {
+            let band_weight = match level {
+                0 => 0.0,
+                1 => LIST_BAND_WEIGHT,
+                _ => GROUP_BAND_WEIGHT,
+            };
+            constant -= band_weight * residual_norm * layer.get_band(list).get_norm();
+        }
+        move |margin| ScoreFormula {
+            constant,
+            linear: margin * dot_factor * residual_norm,
+            quadratic,
+            dot_factor,
+        }
+    }
+
+    /// Replaces the scores that a scan with `scan_margin` gave by those of the whole codes.
+    fn refine_scores(
+        &mut self,
+        layer: &Layer,
+        scan: &Scan,
+        scan_margin: f32,
+        candidates: &mut Candidates,
+    ) {
+        let (mut scores, items) = candidates.get_scores_mut();
+        let margins = [scan_margin, scan.margin * layer.format.get_standard_error()];
+        let (mut prefetched_count, mut end) = (0, 0);
+        for run in
+            items.chunk_by(|&left, &right| Location(left).get_list() == Location(right).get_list())
+        {
+            end += run.len();
+            let prefetch_end = items.len().min(end + REFINEMENT_PREFETCH_DISTANCE);
+            for &item in &items[prefetched_count..prefetch_end] {
+                prefetch(layer.get_refinement(scan.locate(item)));
+            }
+            prefetched_count = prefetch_end;
+            let list = scan.locate(run[0]).get_list();
+            let formulas = margins.map(self.prepare_list(
+                layer,
+                scan.level,
+                list,
+                layer.get_list(list).centroid,
+            ));
+            self.residual.refine(
+                layer.format,
+                formulas,
+                scores
+                    .split_off_mut(..run.len())
+                    .expect("each item has a score"),
+                #[inline(always)]
+                |index| {
+                    let location = Location::new(list, Location(run[index]).get_position());
+                    (
+                        layer.get_residual_norm(location),
+                        layer.get_refinement(location),
+                    )
+                },
+            );
+        }
     }
 }
 

@@ -188,8 +188,7 @@ impl Search<'_> {
         let score = scanner.score_centroid(layer.get_list(location.get_list()).centroid);
         let norm_product =
             scanner.residual.get_squared_norm().sqrt() * layer.get_residual_norm(location).max(0.0);
-        let standard_error =
-            2.0 * norm_product * layer.width.get_standard_error(self.tree.get_dimension());
+        let standard_error = 2.0 * norm_product * layer.format.get_standard_error();
         let rounding_error = 1e-3 * score.abs()
             + if self.tree.metric == Metric::Cosine {
                 1e-5

@@ -147,16 +147,36 @@ fn removing_most_rows_merges_their_lists() {
 
 #[test]
 fn recall_holds_for_queries_whose_1000_nearest_rows_were_removed() {
-    let (rows, queries) = generate_data(64, 30_000, |_, _| {});
-    let mut fixture = Fixture::<PartitionIndex>::build(Metric::Cosine, rows);
-    let mut recall_sum = 0.0;
-    for query in &queries[..20] {
-        let slots = fixture.sort_slots_by_distance(query);
-        fixture.remove(&slots[..1000]);
-        recall_sum += fixture.measure_recall(std::slice::from_ref(query));
-        fixture.insert(&slots[..1000]);
+    // The longer vectors have split codes.
+    for (dimension, row_count) in [(64, 30_000), (768, 10_000)] {
+        let (rows, queries) = generate_data(dimension, row_count, |_, _| {});
+        let mut fixture = Fixture::<PartitionIndex>::build(Metric::Cosine, rows);
+        let mut recall_sum = 0.0;
+        for query in &queries[..20] {
+            let slots = fixture.sort_slots_by_distance(query);
+            fixture.remove(&slots[..1000]);
+            recall_sum += fixture.measure_recall(std::slice::from_ref(query));
+            fixture.insert(&slots[..1000]);
+        }
+        let recall = recall_sum / 20.0;
+        assert!(
+            recall >= 0.95,
+            "recall at dimension {dimension} is {recall}"
+        );
     }
-    assert!(recall_sum / 20.0 >= 0.95, "recall is {}", recall_sum / 20.0);
+}
+
+#[test]
+fn recall_holds_with_split_codes_under_every_metric() {
+    for metric in [Metric::Cosine, Metric::Dot, Metric::L2] {
+        let (rows, queries) = generate_data(600, 5_000, |index, vector| {
+            let scale = 1.0 + (index % 7) as f32 / 20.0;
+            vector.iter_mut().for_each(|value| *value *= scale);
+        });
+        let fixture = Fixture::<PartitionIndex>::build(metric, rows);
+        fixture.assert_structure();
+        fixture.assert_recall(&queries);
+    }
 }
 
 #[test]

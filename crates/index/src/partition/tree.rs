@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use arc_swap::ArcSwap;
 use tidegate_core::Metric;
-use tidegate_kernels::{Candidates, CodeWidth, Rotation};
+use tidegate_kernels::{Candidates, CodeFormat, CodeWidth, Rotation};
 
 use super::exact_matches::MatchTable;
 use super::layer::{Band, Layer};
@@ -18,6 +18,11 @@ pub(super) const LEVEL_COUNT: usize = 4;
 /// Shorter lists need fewer entries for a search, but more centroids for a search and an insert.
 const ROW_LIST_CAPACITY: usize = 192;
 const CENTROID_LIST_CAPACITY: usize = 128;
+
+/// From this dimension, a scan reads a third of each row's signs, and at least the minimum. Shorter
+/// codes save fewer lines than refining the candidates costs.
+const MIN_SPLIT_DIMENSION: usize = 512;
+const MIN_SCANNED_DIMENSION: usize = 256;
 
 /// How far beyond the typical number of lists a hard query can go.
 const ENTRIES_PER_TYPICAL_LIST: f32 = 3.0;
@@ -66,16 +71,21 @@ impl Tree {
     pub fn new(dimension: usize, metric: Metric) -> Self {
         let rotation = Rotation::new(dimension);
         let dimension = rotation.get_padded_dimension();
-        // The error of an estimate falls with the dimension, so long vectors need fewer bits each.
-        let (row_width, centroid_width) = match dimension {
-            ..64 => (CodeWidth::Four, CodeWidth::Four),
-            64..256 => (CodeWidth::Two, CodeWidth::Four),
-            256..384 => (CodeWidth::One, CodeWidth::Two),
-            384.. => (CodeWidth::One, CodeWidth::One),
+        let row_format = if dimension < MIN_SPLIT_DIMENSION {
+            CodeFormat::for_rows(dimension)
+        } else {
+            let scanned_dimension = (dimension / 3).next_multiple_of(32);
+            CodeFormat::split(dimension, scanned_dimension.max(MIN_SCANNED_DIMENSION))
         };
+        let centroid_width = match dimension {
+            ..256 => CodeWidth::Four,
+            256..384 => CodeWidth::Two,
+            384.. => CodeWidth::One,
+        };
+        let centroid_format = CodeFormat::new(dimension, centroid_width);
         let create_layer = |level| match level {
-            0 => Layer::new(dimension, row_width, ROW_LIST_CAPACITY),
-            _ => Layer::new(dimension, centroid_width, CENTROID_LIST_CAPACITY),
+            0 => Layer::new(dimension, row_format, ROW_LIST_CAPACITY),
+            _ => Layer::new(dimension, centroid_format, CENTROID_LIST_CAPACITY),
         };
         Self {
             metric,

@@ -120,6 +120,13 @@ impl Lanes for Vector {
         fn mul_add(self, factor: Self, addend: Self) -> Self {
             Self(map_halves!(|half| _mm256_fmadd_ps(self.0[half], factor.0[half], addend.0[half])))
         }
+        fn apply_signs(self, signs: u16) -> Self {
+            let shifts: [__m256i; 2] = cast(std::array::from_fn::<_, LANE_COUNT, _>(|lane| 31 - lane as u32));
+            Self(map_halves!(|half| {
+                let bits = _mm256_sllv_epi32(_mm256_set1_epi32(signs.into()), shifts[half]);
+                _mm256_xor_ps(self.0[half], _mm256_andnot_ps(cast(bits), _mm256_set1_ps(-0.0)))
+            }))
+        }
         fn swap_lanes<const DISTANCE: usize>(self) -> Self {
             Self(map_halves!(|half| match DISTANCE {
                 1 => _mm256_permute_ps::<0b10_11_00_01>(self.0[half]),

@@ -83,6 +83,9 @@ impl Lanes for Vector {
         fn mul_add(self, factor: Self, addend: Self) -> Self {
             Self(_mm512_fmadd_ps(self.0, factor.0, addend.0))
         }
+        fn apply_signs(self, signs: u16) -> Self {
+            Self(_mm512_mask_xor_ps(self.0, !signs, self.0, _mm512_set1_ps(-0.0)))
+        }
         fn swap_lanes<const DISTANCE: usize>(self) -> Self {
             Self(match DISTANCE {
                 1 => _mm512_permute_ps::<0b10_11_00_01>(self.0),

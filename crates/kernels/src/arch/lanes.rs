@@ -30,6 +30,8 @@ pub(crate) trait Lanes: Copy {
     fn max(self, other: Self) -> Self;
     /// Returns `self * factor + addend`.
     fn mul_add(self, factor: Self, addend: Self) -> Self;
+    /// Negates each lane whose bit in `signs` is clear.
+    fn apply_signs(self, signs: u16) -> Self;
     /// Exchanges lane `i` with lane `i ^ DISTANCE`, for a `DISTANCE` of 1, 2, 4 or 8.
     fn swap_lanes<const DISTANCE: usize>(self) -> Self;
 

@@ -103,6 +103,12 @@ impl<S: CodeSums> Lanes for Vector<S> {
         self.mul(factor).add(addend)
     }
     #[inline]
+    fn apply_signs(self, signs: u16) -> Self {
+        self.mul(Self::load(std::array::from_fn(|lane| {
+            f32::from(signs >> lane & 1) * 2.0 - 1.0
+        })))
+    }
+    #[inline]
     fn swap_lanes<const DISTANCE: usize>(self) -> Self {
         Self::from_fn(|lane| self.0[lane ^ DISTANCE])
     }

@@ -12,6 +12,13 @@ use crate::LANE_COUNT;
 pub struct AtomicLine([AtomicU32; LANE_COUNT]);
 
 impl AtomicLine {
+    /// Returns the words of `lines`, one line after another.
+    #[inline]
+    pub fn flatten(lines: &[Self]) -> &[AtomicU32] {
+        // SAFETY: a line is an array of words without padding.
+        unsafe { std::slice::from_raw_parts(lines.as_ptr().cast(), lines.len() * LANE_COUNT) }
+    }
+
     /// Returns word `lane`.
     #[inline]
     pub fn get_word(&self, lane: usize) -> u32 {
