@@ -108,14 +108,15 @@ impl Candidates {
         &mut self.items[..self.length]
     }
 
-    /// Returns the scores, to replace them, and the items. Scores that reach the limit stay.
+    /// Returns the scores, to replace them, and the items.
     #[inline]
     pub fn get_scores_mut(&mut self) -> (&mut [f32], &[u32]) {
         (&mut self.scores[..self.length], &self.items[..self.length])
     }
 
-    /// Drops the candidates whose scores are NaN or not below `limit`, and makes that the limit.
-    pub fn set_limit(&mut self, limit: f32) {
+    /// Drops the candidates whose replaced scores are NaN or not below the limit.
+    pub fn drop_above_limit(&mut self) {
+        let limit = self.limit;
         vectorize!(InstructionSet::get_active(), keep_below(self, limit));
     }
 

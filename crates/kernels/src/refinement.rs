@@ -111,7 +111,9 @@ mod tests {
         };
         let mut scan = |format: CodeFormat, linear: f32| {
             let layout = EntryLayout::new(format);
-            let blocks: Vec<AtomicLine> = bytemuck::zeroed_vec(layout.get_line_count(rows.len()));
+            let blocks: Vec<AtomicLine> = (0..layout.get_line_count(rows.len()))
+                .map(|_| AtomicLine::default())
+                .collect();
             let mut entries: Vec<(f32, Vec<AtomicU32>)> = Vec::new();
             for (position, row) in rows.iter().enumerate() {
                 let mut words = Vec::new();

@@ -97,16 +97,36 @@ fn rotate_in_place<L: Lanes>(factors: &[f32], values: &mut [f32]) {
             *vector = combine_lanes::<L, 8>(combine_lanes::<L, 4>(combine_lanes::<L, 2>(lanes)))
                 .to_array();
         }
-        for stage in 0..window_length.ilog2() {
-            let distance = 1 << stage;
-            for pair in 0..window_length / 2 {
-                let index = pair + (pair & !(distance - 1));
-                let (a, b) = (L::load(window[index]), L::load(window[index + distance]));
-                (window[index], window[index + distance]) =
-                    (a.add(b).to_array(), a.sub(b).to_array());
+        // Each pass does two stages where it can, which halves the loads and stores.
+        let mut distance = 1;
+        while 4 * distance <= window_length {
+            for group in window.chunks_exact_mut(4 * distance) {
+                let (low, high) = group.split_at_mut(2 * distance);
+                let ((a, b), (c, d)) = (low.split_at_mut(distance), high.split_at_mut(distance));
+                for ((a, b), (c, d)) in a.iter_mut().zip(b).zip(c.iter_mut().zip(d)) {
+                    let low = combine_vectors(L::load(*a), L::load(*b));
+                    let high = combine_vectors(L::load(*c), L::load(*d));
+                    let (sums, differences) = (
+                        combine_vectors(low.0, high.0),
+                        combine_vectors(low.1, high.1),
+                    );
+                    (*a, *c) = (sums.0.to_array(), sums.1.to_array());
+                    (*b, *d) = (differences.0.to_array(), differences.1.to_array());
+                }
             }
+            distance *= 4;
+        }
+        let (low, high) = window.split_at_mut(distance);
+        for (a, b) in low.iter_mut().zip(high) {
+            let (sum, difference) = combine_vectors(L::load(*a), L::load(*b));
+            (*a, *b) = (sum.to_array(), difference.to_array());
         }
     }
+}
+
+#[inline(always)]
+fn combine_vectors<L: Lanes>(a: L, b: L) -> (L, L) {
+    (a.add(b), a.sub(b))
 }
 
 #[cfg(test)]

@@ -54,7 +54,7 @@ pub(super) struct Scan<'a> {
     pub lists: &'a [u32],
     /// How many of them to scan at the typical yield; infinity scans all.
     pub typical_list_count: f32,
-    /// How many entries to keep. With split codes, more are scanned for and fewer are kept.
+    /// How many entries to keep. With split codes, half as many more are refined.
     pub candidate_count: usize,
     /// Entries must score below this.
     pub limit: f32,
@@ -179,9 +179,8 @@ impl Scanner {
         candidates.keep_best(kept_count);
         if is_split {
             self.refine_scores(layer, scan, scan_margin, candidates);
-            candidates.set_limit(scan.limit);
-            // The scan's limit cannot be compared with refined scores. This one stands for it.
-            candidates.keep_best(scan.candidate_count * 2 / 3 + 1);
+            candidates.drop_above_limit();
+            candidates.keep_best(scan.candidate_count);
         }
         last_yield
     }
