@@ -244,6 +244,7 @@ impl Writer<'_> {
                 candidate_count: layer.capacity / 2,
                 limit: 0.0,
                 margin: 0.0,
+                split_margin: 1.0,
                 allowed_items: None,
             };
             descent.scanner.run(self.tree, &scan, &mut candidates);

@@ -20,9 +20,6 @@ const PAGE_BATCH_LENGTH: usize = 12;
 /// The candidates whose refinements are requested ahead of those being scored.
 const REFINEMENT_PREFETCH_DISTANCE: usize = 48;
 
-/// The margin of a scan that reads only a part of each code, in its own standard errors.
-const SPLIT_SCAN_MARGIN: f32 = 0.5;
-
 /// A scan covers its typical number of lists at this yield, and proportionally more above it.
 const TYPICAL_YIELD: f32 = 0.1;
 
@@ -60,6 +57,8 @@ pub(super) struct Scan<'a> {
     pub limit: f32,
     /// Each score is lowered by this many standard errors.
     pub margin: f32,
+    /// The margin for the scanned part of split codes, in its own standard errors.
+    pub split_margin: f32,
     /// When present, other items are dropped.
     pub allowed_items: Option<&'a SlotSet>,
 }
@@ -109,12 +108,12 @@ impl Scanner {
     pub fn run(&mut self, tree: &Tree, scan: &Scan, candidates: &mut Candidates) -> f32 {
         let layer = &tree.layers[scan.level];
         let is_split = layer.format.get_refinement_word_count() > 0;
-        let (kept_count, margin) = if is_split {
-            (scan.candidate_count * 3 / 2, SPLIT_SCAN_MARGIN)
+        let (kept_count, scan_margin) = if is_split {
+            (scan.candidate_count * 3 / 2, scan.split_margin)
         } else {
             (scan.candidate_count, scan.margin)
         };
-        let scan_margin = margin * layer.format.get_scan_error();
+        let scan_margin = scan_margin * layer.format.get_scan_error();
         candidates.reset(scan.limit);
         let mut lists = scan.lists;
         let prefetch_pages = |lists: &[u32]| {

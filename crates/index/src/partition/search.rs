@@ -31,6 +31,9 @@ const COSINE_ROUTING_SCALE: f32 = 1.4;
 /// A row is scored exactly if its estimate is within this many standard errors of the result.
 const ERROR_MARGIN: f32 = 1.6;
 
+/// With the full margin, the large errors of split codes would make one query in seven retry.
+const COARSE_MARGIN_REDUCTION: f32 = 0.6;
+
 /// The candidates kept for exact scoring, besides those for each hit.
 const BASE_CANDIDATE_COUNT: f32 = 60.0;
 const CANDIDATES_PER_HIT: f32 = 8.0;
@@ -51,6 +54,9 @@ const RETRY_EXPONENT: f32 = 0.3;
 
 /// The factor by which a retry raises the expected rank of the last hit.
 const RETRY_GROWTH: f32 = 16.0;
+
+/// The same for an unfiltered search that has only run out of lists, as it may at a low effort.
+const SHORT_RETRY_GROWTH: f32 = 4.0;
 
 #[derive(Default)]
 struct Scratch {
@@ -77,8 +83,8 @@ pub(super) fn search_tree(tree: &Tree, query: &IndexQuery<'_>, reranker: &mut dy
             scratch,
         };
         let mut hit_count = query.k as f32;
-        while !search.run_pass(hit_count) {
-            hit_count *= RETRY_GROWTH;
+        while let Some(growth) = search.run_pass(hit_count) {
+            hit_count *= growth;
         }
         for slot in exact_matches.find_slots(hash) {
             if query.allowed_slots.is_none_or(|slots| slots.contains(slot)) {
@@ -96,8 +102,9 @@ struct Search<'a> {
 }
 
 impl Search<'_> {
-    /// Searches as if for `hit_count` hits, and returns whether the result can be trusted.
-    fn run_pass(&mut self, hit_count: f32) -> bool {
+    /// Searches as if for `hit_count` hits. Unless the result can be trusted, it returns the factor by
+    /// which to raise that.
+    fn run_pass(&mut self, hit_count: f32) -> Option<f32> {
         let (query, layer) = (self.query, &self.tree.layers[0]);
         let total_list_count = layer.get_list_count() as f32;
         let entry_count = total_list_count * layer.capacity as f32;
@@ -140,14 +147,23 @@ impl Search<'_> {
         };
         let candidate_count = (BASE_CANDIDATE_COUNT + CANDIDATES_PER_HIT * submitted_count)
             * query.effort.max(1.0).sqrt();
+        // More effort trusts the estimates less, so that recall tends to 1.
+        let margin = ERROR_MARGIN + 0.4 * query.effort.log2().max(0.0);
+        // The first pass over split codes only ranks them, so its narrower margin meets no limit.
+        let is_coarse = layer.format.get_refinement_word_count() > 0 && hit_count == query.k as f32;
         let scan = Scan {
             level: 0,
             lists: descent.lists.get_items(),
             typical_list_count: list_count,
             candidate_count: candidate_count.min(entry_count + 1.0) as usize,
-            limit: bound,
-            // More effort trusts the estimates less, so that recall tends to 1.
-            margin: ERROR_MARGIN + 0.4 * query.effort.log2().max(0.0),
+            limit: if is_coarse { f32::INFINITY } else { bound },
+            margin,
+            split_margin: margin
+                - if is_coarse {
+                    COARSE_MARGIN_REDUCTION
+                } else {
+                    0.0
+                },
             allowed_items: query.allowed_slots,
         };
         descent.scanner.set_query(vector, 1.0, scoring);
@@ -164,7 +180,13 @@ impl Search<'_> {
             && self.scratch.rows.get_limit() + self.compute_retry_margin() < bound;
         let lie_elsewhere =
             has_unchosen_lists && (bound == f32::INFINITY || last_yield >= RETRY_YIELD);
-        !(are_too_few || lie_elsewhere) || hit_count >= entry_count
+        let is_nearly_done = !are_too_few && bound.is_finite() && query.match_fraction == 1.0;
+        let growth = if is_nearly_done {
+            SHORT_RETRY_GROWTH
+        } else {
+            RETRY_GROWTH
+        };
+        ((are_too_few || lie_elsewhere) && hit_count < entry_count).then_some(growth)
     }
 
     /// Returns the score that a row must beat to enter the result.

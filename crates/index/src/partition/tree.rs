@@ -161,6 +161,7 @@ impl Tree {
                 candidate_count: beams[parent_level - 1 - level].entry_count,
                 limit: f32::INFINITY,
                 margin: 0.0,
+                split_margin: 0.0,
                 allowed_items: None,
             };
             scanner.run(self, &scan, children);
