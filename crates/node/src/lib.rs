@@ -32,5 +32,6 @@ pub use counters::NodeMetrics;
 pub use dump::Dump;
 pub use index_node::IndexNode;
 pub use log_node::LogNode;
-pub use node::{Node, NodeFaults};
+pub use node::{Node, NodeFaults, wrap_result};
 pub use response_memory::ResponseCharge;
+pub use writes::PreparedWrite;

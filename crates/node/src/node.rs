@@ -122,7 +122,8 @@ pub(crate) fn refuse_role(node_id: &str, expected_role: &str) -> Error {
     Error::unavailable(format!("node {node_id} is not {expected_role}"))
 }
 
-pub(crate) fn wrap_result<O: Operation>(result: Result<O::Response>) -> response::Body {
+/// Returns the response that carries `result` of the operation `O`.
+pub fn wrap_result<O: Operation>(result: Result<O::Response>) -> response::Body {
     result.map_or_else(
         |error| response::Body::Error(error.into()),
         O::wrap_response,

@@ -6,10 +6,11 @@ use std::time::Instant;
 use axum::http::HeaderMap;
 use axum::http::header::AUTHORIZATION;
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use prost::Message;
 use tidegate_core::{Error, Result};
-use tidegate_node::Node;
-use tidegate_proto::{request, response};
+use tidegate_node::{Node, PreparedWrite, wrap_result};
+use tidegate_proto::{WriteRequest, request, response};
 use tokio_util::sync::CancellationToken;
 
 use crate::endpoint::{Endpoint, OperationKind};
@@ -55,6 +56,34 @@ impl Service {
         };
         self.metrics.record(kind, &response, started_at.elapsed());
         response
+    }
+
+    /// Does the same as [`Self::execute`] in an owned future. That of a write is a tenth of the size
+    /// of the general one, which would leave the cache while the write waits for its commit.
+    pub(crate) fn start(
+        self: Arc<Self>,
+        role: Role,
+        body: Option<request::Body>,
+    ) -> BoxFuture<'static, response::Body> {
+        let kind = OperationKind::Write;
+        match body {
+            Some(request::Body::Write(request))
+                if matches!(self.node, Node::Log(_)) && role.authorize(kind.get_role()).is_ok() =>
+            {
+                let started_at = Instant::now();
+                let mut write = PreparedWrite::new(request);
+                Box::pin(async move {
+                    let commit = async {
+                        let write = write.as_mut().map_err(|error| error.clone())?;
+                        self.node.get_log_node()?.commit_prepared(write).await
+                    };
+                    let response = wrap_result::<WriteRequest>(commit.await);
+                    self.metrics.record(kind, &response, started_at.elapsed());
+                    response
+                })
+            }
+            body => Box::pin(async move { self.execute(role, body).await }),
+        }
     }
 
     /// Decodes `payload`, runs the request and encodes its response. Large requests and responses

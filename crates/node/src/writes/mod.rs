@@ -30,40 +30,56 @@ pub trait LogWrite: WriteOperation {
     }
 }
 
-impl LogNode {
-    /// Commits a write. It returns after a quorum has flushed it to disk.
-    pub(crate) async fn commit<W: LogWrite>(&self, mut request: W) -> Result<WriteResponse> {
+/// A validated and encoded write. It is much smaller than the future of a whole request, which
+/// matters because thousands of writes wait for their commits at once.
+pub struct PreparedWrite {
+    command: Bytes,
+    sent_token: Option<SessionToken>,
+    own_rows: SmallVec<[RowKey; 2]>,
+    deadline: Instant,
+}
+
+impl PreparedWrite {
+    /// Checks everything about `request` that does not depend on stored state.
+    pub fn new(mut request: impl LogWrite) -> Result<Self> {
         let options = request.get_options_mut();
         let sent_token = parse_token(&options.token)?;
         let request_id = (!options.request_id.is_empty())
             .then(|| parse_request_id(&options.request_id))
             .transpose()?;
-        let deadline =
-            Instant::now() + parse_timeout(options.timeout_ms.unwrap_or(DEFAULT_WRITE_TIMEOUT_MS))?;
-        let command = Bytes::from(request.encode_command(request_id.map(|id| id.into_bytes()))?);
-        let own_rows = request.get_own_rows();
-        drop(request);
+        let timeout = parse_timeout(options.timeout_ms.unwrap_or(DEFAULT_WRITE_TIMEOUT_MS))?;
+        Ok(Self {
+            deadline: Instant::now() + timeout,
+            command: (request.encode_command(request_id.map(|id| id.into_bytes()))?).into(),
+            sent_token,
+            own_rows: request.get_own_rows(),
+        })
+    }
+}
 
-        let commit_timestamp = self
-            .propose_with_backpressure(command, sent_token.as_ref(), deadline)
-            .await?;
+impl LogNode {
+    pub(crate) async fn commit<W: LogWrite>(&self, request: W) -> Result<WriteResponse> {
+        self.commit_prepared(&mut PreparedWrite::new(request)?)
+            .await
+    }
+
+    /// Commits a write, and takes its token. It returns after a quorum has flushed it to disk.
+    pub async fn commit_prepared(&self, write: &mut PreparedWrite) -> Result<WriteResponse> {
+        let commit_timestamp = self.propose_with_backpressure(write).await?;
         let identity = self.replica.log.get_cluster_identity().ok_or_else(|| {
             Error::outcome_unknown("this node left the cluster while the write was in progress")
         })?;
-        let mut token = SessionToken::extend(sent_token, identity, commit_timestamp);
-        token.record_write(commit_timestamp, own_rows);
+        let mut token = SessionToken::extend(write.sent_token.take(), identity, commit_timestamp);
+        token.record_write(commit_timestamp, write.own_rows.iter().copied());
         Ok(WriteResponse {
             commit_timestamp: commit_timestamp.0,
             token: token.encode(),
         })
     }
 
-    async fn propose_with_backpressure(
-        &self,
-        command: Bytes,
-        token: Option<&SessionToken>,
-        deadline: Instant,
-    ) -> Result<Timestamp> {
+    async fn propose_with_backpressure(&self, write: &PreparedWrite) -> Result<Timestamp> {
+        let (command, token, deadline) =
+            (&write.command, write.sent_token.as_ref(), write.deadline);
         let mut permit = None;
         loop {
             let refusal = match token.map_or(Ok(()), |token| self.replica.check_token(token)) {
@@ -81,7 +97,7 @@ impl LogNode {
             if permit.is_none() || Instant::now() + 5 * RETRY_INTERVAL > deadline {
                 return Err(refusal);
             }
-            tokio::time::sleep(RETRY_INTERVAL).await;
+            Box::pin(tokio::time::sleep(RETRY_INTERVAL)).await;
         }
     }
 }

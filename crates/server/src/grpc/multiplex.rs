@@ -276,8 +276,7 @@ fn start_request(service: &Arc<Service>, role: Role, queued: QueuedRequest) -> S
         let error = create_size_error(request_size, MAX_REQUEST_BYTES);
         return Started::Complete(complete(response::Body::Error(error.into())));
     }
-    let service = service.clone();
-    let mut future = async move { service.execute(role, body).await }.boxed();
+    let mut future = service.clone().start(role, body);
     match (&mut future).now_or_never() {
         Some(result) => Started::Complete(complete(result)),
         None => Started::Pending(future.map(complete).boxed()),
