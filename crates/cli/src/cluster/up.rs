@@ -17,6 +17,8 @@ use crate::process::{StopSignals, lock_directory};
 use crate::serve::{SECRETS_HELP, Settings, SharedSettings};
 use crate::shards::set_shard_count;
 
+/// The least default of `--threads` for a replica, so that it can use cores that others leave idle.
+const MIN_THREAD_COUNT: usize = 4;
 const CLUSTER_FILE_NAME: &str = "cluster.json";
 const LAYOUT_FILE_NAME: &str = "layout.json";
 
@@ -100,9 +102,13 @@ pub async fn run(args: UpArgs) -> anyhow::Result<()> {
         scheme: &layout.scheme,
         log_ports,
     };
-    let log_nodes = planner.plan_log_nodes(&shared.to_arguments()?)?;
-    // Together, the index nodes of a replica get as many threads as an unsharded replica.
+    // The replicas share the cores. Pools of all cores each slow one another's parallel indexing.
     let core_count = std::thread::available_parallelism()?.get();
+    let replica_share = core_count.div_ceil(args.replicas.into());
+    let thread_count = replica_share.max(MIN_THREAD_COUNT).min(core_count);
+    shared.threads = settings.shared.threads.or(NonZeroUsize::new(thread_count));
+    let log_nodes = planner.plan_log_nodes(&shared.to_arguments()?)?;
+    // Together, the index nodes of a replica get a thread for each core.
     let thread_count = NonZeroUsize::new(core_count.div_ceil(index_nodes_per_replica.max(1)));
     shared.threads = settings.shared.threads.or(thread_count);
     let index_nodes = planner.plan_index_nodes(index_ports, &shared.to_arguments()?)?;
