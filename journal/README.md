@@ -11,6 +11,8 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 ## Log
 
 - [The replicated log](log.md)
+- [Write latency and throughput](write-latency.md)
+- [What the log assumes of openraft and the file system](log-audit.md)
 - [Commit timestamps and freshness](timestamps.md)
 - [The rejoin rule](rejoin.md)
 - [Checking the rejoin rule](rejoin-model.md)

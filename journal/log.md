@@ -31,10 +31,13 @@ CPU of one write and `fdatasync`, 200 each, from a Python loop whose own sleep c
 
 The guess that `O_DIRECT` would win was wrong. Reusing segment files saves a quarter to a third. The
 `raft-log` crate only appends, and we also needed recovery that cuts the log at damage and reconnects it
-to the row checkpoint, so the log has its own files. The two were not timed side by side. Each flush is
+to the row checkpoint, so the log has its own files. [log-audit.md](log-audit.md) compares the two. Each flush is
 one frame, "the log up to this id, then these entries", which covers truncation and purging too.
 
 ## Batching
+
+The interval has since been cut to 4 ms, and small entries are applied on the log's thread; see
+[write-latency.md](write-latency.md), which also supersedes the throughput section below.
 
 The interval between entries is proportional to the cluster's write rate: none below 2,000 a second, and
 10 ms from 20,000. A token bucket was rejected on paper, because one client writing in a loop would
@@ -125,4 +128,15 @@ fsync to make elections time out forever and planned a backoff; with that delay 
   but its heartbeats prevented an election. It now hands over after about 2 s of that. openraft's own
   remedy goes silent at the first lapse, which would turn every 400 ms stall into an election.
 
-Still open: a leader whose heartbeats are prompt but whose applying is slow keeps leading.
+Found later, by reading:
+
+- **A leader whose applying is slow kept leading.** It now resigns when, for about 1.5 s, it has not
+  applied what a follower reported 250 ms earlier. A limit on the apply time alone was rejected,
+  because a delete by filter is slow on every replica.
+- **A removed replica listed itself as a voter,** because the leader stops sending to it before its
+  log has the final membership. A node without a leader now asks its peers for their membership.
+  A message from the leader would miss a replica that is cut off during its removal.
+
+One idle non-member once used 19% of a core. That was not reproduced: a node waiting to be added,
+one with dead seeds, an unfounded one, a duplicate of a member, and a removed one before and after a
+restart each used 0.3% to 1.0%, without TLS.
