@@ -1,0 +1,17 @@
+#!/bin/bash
+# Runs three replicas at one share each, and prints the load generator's report as JSON.
+# Usage: replica_share.sh TIDEGATE_BINARY [BENCH_FLAGS...]
+set -euo pipefail
+
+binary=$1
+shift
+directory=$(mktemp -d)
+"$binary" cluster up --replicas 3 --base-port "${BASE_PORT:-7420}" --data-dir "$directory" \
+    -- --threads 4 >&2 &
+cluster_pid=$!
+trap 'kill $cluster_pid; wait $cluster_pid; rm -rf "$directory"' EXIT
+
+url=http://127.0.0.1:${BASE_PORT:-7420}
+curl --silent --fail --retry 30 --retry-delay 1 --retry-all-errors --output /dev/null "$url/readyz"
+"$binary" bench --url "$url" --cluster-file "$directory/cluster.json" \
+    --search-rate 37500 --write-rate 30000 --json "$@"
