@@ -20,7 +20,8 @@ cost on a machine whose cores other programs saturate: the workers starve first,
 1. **Spilling by share of time.** Reads left the I/O thread when they took over 75% of it. With cheap
    searches, decoding and writes take more than the other 25%, so the thread saturated first and the
    queue grew in HTTP/2 buffers. At 40,000 searches/s on 1,000 rows, 192 a second were answered while
-   the pool idled. Reads now spill when the thread's runtime has not parked for 3 ms.
+   the pool idled. Reads now spill when the thread's runtime has not parked for 10 ms
+   (3 ms at first; see [search-in-process.md](search-in-process.md)).
 2. **Tokio's cooperative budget.** A stream collected at most 128 finished requests in a poll, but
    started as many as fitted in a millisecond. Once behind, it stayed at its limit of 4,096 in flight,
    and even writes waited for seconds. This was bistable: a steady 40,000 searches/s ran well, and a

@@ -19,8 +19,9 @@ use self::pool::Pool;
 pub(crate) use self::pool::Shed;
 pub(crate) use self::throttle::Throttle;
 
-/// An I/O thread that has not run out of work for this long has a backlog.
-const MAX_BUSY_PERIOD: Duration = Duration::from_millis(3);
+/// An I/O thread that has not run out of work for this long has a backlog. A thread that is 70%
+/// busy often works for a few milliseconds without falling behind.
+const MAX_BUSY_PERIOD: Duration = Duration::from_millis(10);
 const CHEAP_QUEUE_CAPACITY: usize = 8192;
 const EXPENSIVE_QUEUE_CAPACITY: usize = 1024;
 /// A read may queue for this long even if it has used up its timeout in the gate.
