@@ -159,6 +159,9 @@ impl FaultInjector {
                     }
                 }
             }
+            // A later copy could hold every acknowledged write, and rolling back would lose none.
+            Fault::SaveDisk
+                if self.can_lose_all_disks && get_saved_directory(&directory).exists() => {}
             Fault::SaveDisk => {
                 replace_directory(&get_saved_directory(&directory), Some(&directory))?
             }
