@@ -30,6 +30,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [The graph index](graph.md)
 - [The partitioned index](partitioned-index.md)
 - [Searching the partitioned index](partitioned-search.md)
+- [The cost of a search in the serving process](search-in-process.md)
 - [Choosing the default index, and comparing it with other libraries](index-comparison.md)
 - [Recall calibration](recall-calibration.md)
 - [Filters](filters.md)

@@ -112,7 +112,8 @@ A search at 768 reads about 13,000 lines, of which 60% are row entries and 16% f
 floor is about 45 µs. The second entry of each row, which halves the work on MiniLM, gains nothing on
 the synthetic data there, and makes each insert dearer. Besides the attempts above we tried lists of
 160 instead of 256 entries (6% fewer lines), a lower margin (12% fewer float32 reads, no fewer lines)
-and a lower minimum of lists (nothing). The next step would be to scan only part of the dimensions first.
+and a lower minimum of lists (nothing). [search-in-process.md](search-in-process.md) continues
+with scanning a part of the dimensions first.
 
 ## Instruction sets
 

@@ -80,8 +80,28 @@ the run. The schedule was wrong twice before that:
   right after a load of 1M rows took 270 to 790 µs, and under 170 µs once the next round had ended.
 - **A cluster run showed 0.11 to 0.28 core,** and a load of 2M × 768 rows spent 35% of its CPU here, reading
   vectors from disk. Rounds are now spaced by their own wall time: 5% during a load, 2% or 1% otherwise.
-  Above 1 GiB of vectors, a search at 12 or more times the effort replaces the pass. Its recall is assumed
-  to be 0.996, which we have not measured.
+  Above 1 GiB of vectors, a search at 12 or more times the effort replaced the pass, with an assumed recall
+  of 0.996. The next section removes that assumption.
+
+## More samples, against audited searches
+
+On 3M × 64 rows, three loads of the same data ended at efforts of 1.09, 1.19 and 1.41, where 1.06 gives a
+recall of 0.96. Nodes at a recall of 0.965 to 0.970 saturated under a load that they carried at 0.958. The
+cause was the sample: three rounds had 672 queries, because an exact answer costs about 5 ms.
+
+We had rejected a high-effort search as the truth, since correcting its bias seemed to need many exact
+answers. But the correction needs only a count of missed rows. All queries against a random sixteenth of
+the rows give that without bias, and read a sixteenth of the vectors. Each query's recall is lowered by 16
+times what the audit found for it, and the variance of that term widens the margin. If the reference misses
+over 1.2%, it is repeated with four times the effort, and at last replaced by the exact pass.
+
+A round now takes 1,024 real queries and 256 stored rows in 1.3 to 2.2 s, about what 272 took. The first
+load ended at an effort of 1.23 after two rounds, with an estimated recall of 0.961 and a measured one of
+0.965. So the gain is in removing the worst cases, not in the typical one. Two smaller changes: the effort is
+interpolated between levels, which saves half a level, or 4%, by arithmetic; and a restart no longer runs three
+rounds back to back, which had taken 0.25 core from nodes that were catching up.
+
+The margin itself stays at three standard errors. With unlimited samples it would still be 0.0085.
 
 ## Before the first round
 
