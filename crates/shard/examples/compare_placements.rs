@@ -27,7 +27,7 @@ struct Args {
     data_directory: PathBuf,
     #[arg(long, value_delimiter = ',', default_value = "4,16,80")]
     shards: Vec<u32>,
-    #[arg(long, default_value_t = 5000)]
+    #[arg(long, default_value_t = 10_000)]
     queries: usize,
     /// Also measure k = 100 and filters
     #[arg(long)]

@@ -32,7 +32,7 @@ const MAX_ERROR_GROWTH: f32 = 1.15;
 pub enum Placement {
     /// By hash of the id. A row never moves, and a search asks every shard.
     Hash,
-    /// By the nearest cell. A search asks the shards near the query.
+    /// By the cells near the vector. A search asks the shards near the query.
     Neighborhood(Box<Neighborhoods>),
 }
 
@@ -82,7 +82,9 @@ impl Placement {
     ) -> u32 {
         match self {
             Self::Hash => hash_id(id, shard_count),
-            Self::Neighborhood(neighborhoods) => neighborhoods.assign_row(id, read_vector()),
+            Self::Neighborhood(neighborhoods) => {
+                neighborhoods.assign_row(id, read_vector(), shard_count)
+            }
         }
     }
 

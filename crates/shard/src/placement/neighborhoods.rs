@@ -1,11 +1,15 @@
-//! Placement by the nearest cell, and the ranking of shards for a query.
+//! Weighs shards by their cells near a vector. A row goes to the heaviest shard, and a query asks
+//! the heavy ones (journal/shard-placement.md).
+//!
+//! Every floating-point operation here has a fixed order, so each CPU assigns a row alike.
 
+use std::array::from_fn;
 use std::cell::RefCell;
 use std::fmt;
 use std::sync::OnceLock;
 
 use serde::{Deserialize, Serialize};
-use smallvec::{SmallVec, smallvec};
+use smallvec::SmallVec;
 use tidegate_core::Metric;
 use tidegate_kernels::{
     CentroidCode, CentroidScan, CentroidTable, LANE_COUNT, compute_dot, normalize, run_vectorized,
@@ -56,6 +60,8 @@ struct StoredCentroid {
 pub(super) struct Cell {
     #[serde(with = "StoredCentroid")]
     pub centroid: CentroidCode,
+    /// The sampled rows that it gives to each of its shards.
+    pub row_count: f32,
     /// A cell with too many rows for one shard, such as duplicates, is divided by hash of the id.
     pub shards: SmallVec<[u16; 4]>,
 }
@@ -66,7 +72,8 @@ pub(super) struct CellSearch {
     pub scan: CentroidScan,
     pub cells: Vec<u32>,
     projected: Vec<f32>,
-    weights: Vec<f32>,
+    cell_weights: Vec<f32>,
+    shard_weights: Vec<f32>,
 }
 
 impl CellSearch {
@@ -81,6 +88,8 @@ impl CellSearch {
 /// What is derived from the cells on first use.
 pub(super) struct Tables {
     centroids: CentroidTable,
+    row_counts: Vec<f32>,
+    has_divided_cells: bool,
     /// Runs of cells with the same shards: the first cell and the one after the last.
     runs: Vec<(usize, usize)>,
 }
@@ -101,8 +110,10 @@ pub struct Neighborhoods {
     pub(super) cells: Vec<Cell>,
     /// The mean squared distance to their cells of rows that were not trained on.
     pub(super) mean_error: f32,
-    /// A cell's weight halves with each such fraction of the reference distance.
-    pub(super) bandwidth: f32,
+    /// For a row, a cell's weight halves with each such fraction of the reference distance.
+    pub(super) row_bandwidth: f32,
+    /// The same for a query.
+    pub(super) query_bandwidth: f32,
     /// The remoteness of the shards that held the neighbors of such rows.
     pub(crate) prior: Histogram,
     /// A search whose hits are farther than this, in squared distance, is unlike those of the prior.
@@ -112,52 +123,92 @@ pub struct Neighborhoods {
 }
 
 impl Neighborhoods {
-    pub(super) fn assign_row(&self, id: &str, vector: &[f32]) -> u32 {
-        let shard = match &self.cells[self.find_cell(vector).0].shards[..] {
-            [shard] => *shard,
-            shards => shards[hash_id(id, shards.len() as u32) as usize],
-        };
-        shard.into()
+    pub(super) fn assign_row(&self, id: &str, vector: &[f32], shard_count: u32) -> u32 {
+        self.scan_cells(vector, |search| self.choose_shard(search, id, shard_count))
     }
 
-    /// Returns the nearest cell and its squared distance.
-    pub(super) fn find_cell(&self, vector: &[f32]) -> (usize, f32) {
-        self.scan_cells(vector, |search| {
-            (search.find_nearest_cell(), search.scan.get_min_distance())
+    /// Does the same as [`Self::assign_row`] for a vector that is already projected.
+    pub(super) fn assign_projected_row(&self, id: &str, vector: &[f32], shard_count: u32) -> u32 {
+        SEARCH.with_borrow_mut(|search| {
+            self.get_tables().centroids.scan(vector, &mut search.scan);
+            self.choose_shard(search, id, shard_count)
         })
     }
 
-    /// Weighs each shard by all its cells near `vector`, which predicts the neighbors better than
-    /// its nearest cell does (journal/shard-placement.md).
+    /// Returns the mean squared distance of the contiguous `vectors` to their nearest cells.
+    pub(super) fn measure_error(&self, vectors: &[f32]) -> f32 {
+        let vectors = vectors.chunks_exact(self.projection.center.len());
+        let count = vectors.len().max(1) as f32;
+        let measure_distance =
+            |vector| self.scan_cells(vector, |search| search.scan.get_min_distance());
+        vectors
+            .map(|vector| measure_distance(vector).max(0.0))
+            .sum::<f32>()
+            / count
+    }
+
     pub(crate) fn rank_shards(&self, vector: &[f32], shard_count: u32) -> ShardRanking {
-        self.scan_cells(vector, |CellSearch { scan, weights, .. }| {
-            let min_distance = scan.get_min_distance();
-            let reference_distance = (0.5 * (min_distance + self.mean_error)).max(1e-6);
-            let decay = (self.bandwidth * reference_distance).recip();
-            let mut shard_weights: SmallVec<[f32; 128]> = smallvec![0.0; shard_count as usize];
-            weights.resize(scan.get_distances().len(), 0.0);
-            run_vectorized(
-                #[inline(always)]
-                || {
-                    for (weight, distance) in weights.iter_mut().zip(scan.get_distances()) {
-                        *weight = estimate_exp2((min_distance - distance) * decay);
-                    }
-                    for &(start, end) in &self.get_tables().runs {
-                        let weight = sum_values(&weights[start..end]);
-                        for &shard in &self.cells[start].shards {
-                            shard_weights[usize::from(shard)] += weight;
-                        }
-                    }
-                },
-            );
-            let inverse_total = shard_weights.iter().sum::<f32>().recip();
+        self.scan_cells(vector, |search| {
+            let reference_distance = self.weigh_shards(search, self.query_bandwidth, shard_count);
+            let inverse_total = search.shard_weights.iter().sum::<f32>().recip();
             ShardRanking {
-                remoteness: (shard_weights.iter())
+                remoteness: (search.shard_weights.iter())
                     .map(|weight| Remoteness::from_share(weight * inverse_total))
                     .collect(),
                 reference_distance,
             }
         })
+    }
+
+    fn choose_shard(&self, search: &mut CellSearch, id: &str, shard_count: u32) -> u32 {
+        if self.get_tables().has_divided_cells
+            && let shards @ [_, _, ..] = &self.cells[search.find_nearest_cell()].shards[..]
+        {
+            return shards[hash_id(id, shards.len() as u32) as usize].into();
+        }
+        self.weigh_shards(search, self.row_bandwidth, shard_count);
+        let shards = search.shard_weights.iter().zip(0..);
+        shards
+            .fold(
+                (&0.0, 0),
+                |best, next| if next.0 > best.0 { next } else { best },
+            )
+            .1
+    }
+
+    /// Sets the shard weights of `search` from its scan, and returns the reference distance.
+    fn weigh_shards(&self, search: &mut CellSearch, bandwidth: f32, shard_count: u32) -> f32 {
+        let CellSearch {
+            scan,
+            cell_weights,
+            shard_weights,
+            ..
+        } = search;
+        let Tables {
+            row_counts, runs, ..
+        } = self.get_tables();
+        let min_distance = scan.get_min_distance();
+        let reference_distance = (0.5 * (min_distance + self.mean_error)).max(1e-6);
+        let decay = (bandwidth * reference_distance).recip();
+        cell_weights.resize(row_counts.len(), 0.0);
+        shard_weights.clear();
+        shard_weights.resize(shard_count as usize, 0.0);
+        run_vectorized(
+            #[inline(always)]
+            || {
+                let cells = scan.get_distances().iter().zip(row_counts);
+                for (weight, (distance, row_count)) in cell_weights.iter_mut().zip(cells) {
+                    *weight = row_count * estimate_exp2((min_distance - distance) * decay);
+                }
+                for &(start, end) in runs {
+                    let weight = sum_values(&cell_weights[start..end]);
+                    for &shard in &self.cells[start].shards {
+                        shard_weights[usize::from(shard)] += weight;
+                    }
+                }
+            },
+        );
+        reference_distance
     }
 
     /// Returns the squared distance, in the space of the cells, of a hit with `score`.
@@ -180,6 +231,8 @@ impl Neighborhoods {
             let centroids = self.cells.iter().map(|cell| &cell.centroid);
             Tables {
                 centroids: CentroidTable::new(self.projection.center.len(), centroids),
+                row_counts: self.cells.iter().map(|cell| cell.row_count).collect(),
+                has_divided_cells: self.cells.iter().any(|cell| cell.shards.len() > 1),
                 runs: runs.collect(),
             }
         })
@@ -199,9 +252,10 @@ impl fmt::Debug for Neighborhoods {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             formatter,
-            "Neighborhoods({} cells, bandwidth {})",
+            "Neighborhoods({} cells, bandwidths {} and {})",
             self.cells.len(),
-            self.bandwidth
+            self.row_bandwidth,
+            self.query_bandwidth
         )
     }
 }
@@ -222,8 +276,14 @@ fn estimate_exp2(exponent: f32) -> f32 {
 #[inline(always)]
 fn sum_values(values: &[f32]) -> f32 {
     let (chunks, remainder) = values.as_chunks::<LANE_COUNT>();
-    let lanes = chunks.iter().fold([0.0; LANE_COUNT], |lanes, chunk| {
-        std::array::from_fn(|lane| lanes[lane] + chunk[lane])
-    });
-    lanes.iter().sum::<f32>() + remainder.iter().sum::<f32>()
+    let mut lanes = [0.0; LANE_COUNT];
+    lanes[..remainder.len()].copy_from_slice(remainder);
+    for chunk in chunks {
+        lanes = from_fn(|lane| lanes[lane] + chunk[lane]);
+    }
+    // The barrier stops LLVM from narrowing the loop's vectors to suit the reduction.
+    let lanes = std::hint::black_box(lanes);
+    let quarters: [f32; 4] =
+        from_fn(|lane| (lanes[lane] + lanes[lane + 8]) + (lanes[lane + 4] + lanes[lane + 12]));
+    (quarters[0] + quarters[2]) + (quarters[1] + quarters[3])
 }

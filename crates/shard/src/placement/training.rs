@@ -15,14 +15,14 @@ use super::packing::{Item, pack_items};
 use crate::probing::Histogram;
 
 /// More cells route better, and cost time for every write and search.
-const CELLS_PER_SHARD: usize = 128;
+const CELLS_PER_SHARD: usize = 256;
 const CELL_COUNT_RANGE: (usize, usize) = (1024, 4096);
 /// Keeps the centroids of long vectors within a second-level cache.
 const MAX_CENTROID_VALUES: usize = 2 << 20;
 const MIN_CELLS_PER_SHARD: usize = 8;
-const SAMPLE_ROWS_PER_CELL: usize = 128;
+const SAMPLE_ROWS_PER_CELL: usize = 256;
 const MIN_ROWS_PER_CELL: usize = 16;
-const ITERATION_COUNT: usize = 12;
+const ITERATION_COUNT: usize = 24;
 /// A row links its cell to this many of the next nearest ones.
 const LINKS_PER_ROW: usize = 16;
 /// A cell with more than this share of a shard's rows is divided by hash.
@@ -30,8 +30,14 @@ const MAX_CELL_SHARE: f32 = 0.25;
 /// Rows that are kept out of the training, and serve as queries.
 const MAX_QUERY_COUNT: usize = 3000;
 /// A search's first round finds a larger radius than all shards together.
-const PRIOR_RADIUS_MARGIN: f32 = 1.05;
-const BANDWIDTHS: [f32; 9] = [0.01, 0.017, 0.028, 0.045, 0.07, 0.12, 0.2, 0.4, 1.0];
+const PRIOR_RADIUS_MARGIN: f32 = 1.1;
+const QUERY_BANDWIDTHS: [f32; 6] = [0.03, 0.045, 0.07, 0.12, 0.25, 0.6];
+/// A wider one keeps neighbors together better, but can favor some shards. With the last, a row
+/// goes to the shard of its nearest cell, for which the packing is even.
+const ROW_BANDWIDTHS: [f32; 4] = [0.045, 0.025, 0.01, 1e-5];
+/// The largest shard may have this multiple of the mean rows.
+const MAX_SHARD_RATIO: f32 = 1.15;
+const BALANCE_ROWS_PER_SHARD: usize = 3000;
 
 /// Returns the most rows that training reads.
 pub(crate) fn count_sample_rows(shard_count: u32) -> usize {
@@ -59,8 +65,9 @@ pub(super) fn train_neighborhoods(
         dimension,
         values: sample.split_off(sample.len() - query_count * dimension),
     };
-    // These are about as near as the ten nearest of all rows, or farther, which is safe.
-    let neighbor_count = (10 * (sample.len() / dimension) as u64).div_ceil(row_count);
+    // Their mean rank among all rows is that of the ten nearest, or higher, which is safe.
+    let sampled_share = (sample.len() / dimension) as f32 / row_count as f32;
+    let neighbor_count = (11.0 * sampled_share - 1.0).round().max(1.0);
     let mut truth = GroundTruth::new(settings.metric, &queries, neighbor_count as usize);
     truth.add_rows(0, &sample);
 
@@ -74,22 +81,20 @@ pub(super) fn train_neighborhoods(
     let row_cells = assign_cells(&table, rows);
     let items = measure_affinities(&table, centroids.len(), rows, &row_cells);
     let cell_shards = pack_cells(&items, shard_count as usize);
-    let list_neighbor_shards = |query| {
-        let neighbors = truth.get_neighbors(query).iter();
-        neighbors
-            .map(|neighbor| cell_shards[row_cells[neighbor.row as usize]][0])
-            .collect()
-    };
-    let neighbor_shards: Vec<Vec<u16>> = (0..query_count).map(list_neighbor_shards).collect();
-    let mut cells: Vec<_> = (centroids.into_iter().zip(cell_shards))
-        .map(|(centroid, shards)| Cell { centroid, shards })
+    let mut cells: Vec<_> = (centroids.into_iter().zip(cell_shards).zip(items))
+        .map(|((centroid, shards), item)| Cell {
+            centroid,
+            row_count: item.row_count.max(1.0) / shards.len() as f32,
+            shards,
+        })
         .collect();
     cells.sort_by(|a, b| a.shards.cmp(&b.shards));
     let mut neighborhoods = Neighborhoods {
         projection,
         cells,
         mean_error: 0.0,
-        bandwidth: 0.0,
+        row_bandwidth: 0.0,
+        query_bandwidth: 0.0,
         prior: Histogram::default(),
         max_prior_radius: 0.0,
         tables: OnceLock::new(),
@@ -106,37 +111,61 @@ pub(super) fn train_neighborhoods(
     radii.sort_unstable_by(f32::total_cmp);
     neighborhoods.max_prior_radius = PRIOR_RADIUS_MARGIN * radii[radii.len() * 99 / 100];
     neighborhoods.mean_error = neighborhoods.measure_error(&queries.values);
+    neighborhoods.choose_row_bandwidth(rows, shard_count);
+    let list_neighbor_shards = |query| {
+        let neighbors = truth.get_neighbors(query).iter();
+        let shards = neighbors.map(|neighbor| {
+            neighborhoods.assign_sampled_row(rows, neighbor.row as usize, shard_count)
+        });
+        shards.collect()
+    };
+    let neighbor_shards: Vec<Vec<usize>> = (0..query_count)
+        .into_par_iter()
+        .map(list_neighbor_shards)
+        .collect();
     let probe_count = neighborhoods.calibrate(&queries, &neighbor_shards, shard_count);
     (neighborhoods, probe_count)
 }
 
 impl Neighborhoods {
-    /// Returns the mean squared distance of the contiguous `vectors` to their cells.
-    pub(super) fn measure_error(&self, vectors: &[f32]) -> f32 {
-        let vectors = vectors.chunks_exact(self.projection.center.len());
-        let count = vectors.len().max(1) as f32;
-        vectors
-            .map(|vector| self.find_cell(vector).1.max(0.0))
-            .sum::<f32>()
-            / count
+    fn assign_sampled_row(&self, rows: Vectors<'_>, row: usize, shard_count: u32) -> usize {
+        self.assign_projected_row(&row.to_string(), rows.get_vector(row), shard_count) as usize
     }
 
-    /// Sets the bandwidth and the prior with which `queries` ask the fewest shards, and returns
+    /// Sets the widest bandwidth that leaves the shards even.
+    fn choose_row_bandwidth(&mut self, rows: Vectors<'_>, shard_count: u32) {
+        let row_count =
+            (rows.values.len() / rows.dimension).min(BALANCE_ROWS_PER_SHARD * shard_count as usize);
+        let max_size = MAX_SHARD_RATIO * row_count as f32 / shard_count as f32;
+        for bandwidth in ROW_BANDWIDTHS {
+            self.row_bandwidth = bandwidth;
+            let shards: Vec<_> = ((0..row_count).into_par_iter())
+                .map(|row| self.assign_sampled_row(rows, row, shard_count))
+                .collect();
+            let mut sizes = vec![0.0; shard_count as usize];
+            shards.into_iter().for_each(|shard| sizes[shard] += 1.0);
+            if sizes.into_iter().all(|size| size <= max_size) {
+                return;
+            }
+        }
+    }
+
+    /// Sets the query bandwidth and the prior with which `queries` ask the fewest shards, and returns
     /// their mean number.
     fn calibrate(
         &mut self,
         queries: &Matrix,
-        neighbor_shards: &[Vec<u16>],
+        neighbor_shards: &[Vec<usize>],
         shard_count: u32,
     ) -> f32 {
-        let trials = BANDWIDTHS.map(|bandwidth| {
-            self.bandwidth = bandwidth;
+        let trials = QUERY_BANDWIDTHS.map(|bandwidth| {
+            self.query_bandwidth = bandwidth;
             let rankings: Vec<_> = (queries.values.par_chunks_exact(queries.dimension))
                 .map(|query| self.rank_shards(query, shard_count).remoteness)
                 .collect();
             let mut prior = Histogram::default();
             for (ranking, shards) in rankings.iter().zip(neighbor_shards) {
-                prior.add_search(shards.iter().map(|&shard| ranking[usize::from(shard)]));
+                prior.add_search(shards.iter().map(|&shard| ranking[shard]));
             }
             let limit = prior.find_limit();
             let probe_counts = (rankings.iter()).map(|ranking| {
@@ -150,7 +179,7 @@ impl Neighborhoods {
         });
         let best = trials.into_iter().min_by_key(|trial| trial.0);
         let probe_count;
-        (probe_count, self.bandwidth, self.prior) = best.expect("there are bandwidths");
+        (probe_count, self.query_bandwidth, self.prior) = best.expect("there are bandwidths");
         probe_count as f32 / neighbor_shards.len() as f32
     }
 }
@@ -208,7 +237,8 @@ fn find_centroids(rows: Vectors<'_>, shard_count: usize) -> Vec<CentroidCode> {
     let mut centroids = compute_centroids(take_rows(initial_count).divide(size_limit));
     for iteration in 1..=ITERATION_COUNT {
         // Early iterations move the centroids far, which fewer rows show as well.
-        let rows = take_rows(initial_count.max(row_count * iteration / ITERATION_COUNT));
+        let rows =
+            take_rows(initial_count.max(row_count * iteration.pow(2) / ITERATION_COUNT.pow(2)));
         let table = CentroidTable::new(rows.dimension, centroids.iter());
         let mut clusters = vec![Vec::new(); centroids.len()];
         for (row, cell) in assign_cells(&table, rows).into_iter().enumerate() {
