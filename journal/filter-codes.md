@@ -37,6 +37,23 @@ does not depend on correlation: it was 0.983 or more in every cell.
 Codes cost 18 bytes for each value, so only attributes that searches filter on get them. Compaction copies
 them instead of encoding again, because a row is merged about eight times and its vector can be on disk.
 
+On a quiet machine, in three alternating runs, the cost over that of an unfiltered search changed as follows. This
+includes the later steps of this entry.
+
+| Filter | Before | After |
+|---|---|---|
+| 0.1% | 2.6–3.8 | 0.5–0.6 |
+| 1% | 24–29 | 1.2–1.3 |
+| 3% | 15–19 | 1.9–2.4 |
+| 10% | 7.1–9.1 | 6.3–7.0 |
+| 10%, query outside | 82–92 | 5.4–6.8 |
+| 30%, query outside | 20–25 | 8.8–11.8 |
+| One of 100 teams | 15–24 | 1.0–1.5 |
+| One team and 3% of the time | 33–43 | 3.7–4.2 |
+
+At 10% those runs took 2 to 2.9 ns a row instead of 1.2. Two other benchmarks shared the memory then, which may explain
+it. At 500,000 × 768, one run gave at most 2.2 times up to 3%, and 3.8 to 4.4 at 10%.
+
 ## A bug: tight clusters
 
 The margin assumes independent errors. Rows whose distances from each other are tiny against their distance

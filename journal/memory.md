@@ -34,6 +34,14 @@ variants ran at the same time, once.
 | 10 to 512 KiB (chosen) | 454 |
 | All above 10 KiB | 510 |
 
+With 3M rows on 4 cores, the node then took 560 bytes a row after 150 s (one run, which included other changes). The change
+alone, in three alternating runs with 1M rows, 6,000 searches/s and 30,000 writes/s:
+
+| | Bytes a row | Cores | Rows loaded a second |
+|---|---|---|---|
+| mimalloc alone | 745 to 807 | 1.53 to 1.58 | 121,000 to 135,000 |
+| With the system allocator | 606 to 612 | 1.55 to 1.56 | 118,000 to 137,000 |
+
 An earlier attempt, `MIMALLOC_ALLOW_THP=0`, saved 29 bytes a row and seemed to cost a quarter more CPU
 ([row-store.md](row-store.md)). mimalloc's source shows a likely reason: that option turns huge pages off for the whole
 process, the vectors included. Its 4 MiB pages can also be compiled out, but only with a C flag, which

@@ -87,10 +87,23 @@ stalled later writes for 56 to 260 ms at 3M rows on 4 cores, and for 776 ms at 3
 Lag does not matter, though. The index's runs, its whole backlog and the rows of the current batch
 together cover every live row, and the store tests each candidate itself. So a replica with an index and
 one without delete the same rows. A signature of each row's values inside the store was the alternative;
-it would have cost memory and a parse on every write, and not served ranges. The figures are in
-docs/benchmarks.md.
+it would have cost memory and a parse on every write, and not served ranges.
+
+| Rows deleted, of 3M on 8 cores | Scan, ms | Index, ms |
+|---|---|---|
+| 75, by equality | 40 to 43 | 0.14 to 0.25 |
+| 3,000, by range | 107 to 118 | 0.95 to 2.2 |
+| 30,000, by equality | 28 to 33 | 7.7 to 14 |
+
+These are three alternating runs on a quiet machine.
 
 ## Counting rows
 
 A count without a filter scanned all timestamps, 3 ms for 1M rows through HTTP. A table now remembers its
 row count after each of the last 16 batches, and the request takes 0.16 ms (one run each, on different days).
+
+## A failed prefetch
+
+A profile of exact searches showed the distance kernel waiting for memory, so we prefetched 32 rows ahead
+(commit 1e1f33e). In three alternating runs on 4 cores, a scan of 3M rows then took 37 to 42 ms instead of 34. The
+hardware already follows a sequential scan, at 25 GB/s here, and the prefetch was removed.

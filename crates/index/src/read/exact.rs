@@ -6,7 +6,7 @@ use rayon::prelude::*;
 use tidegate_filter::Filter;
 use tidegate_store::TableView;
 
-use super::top_hits::{PREFETCH_DISTANCE, TopHits};
+use super::top_hits::TopHits;
 use crate::vector_index::Reranker;
 
 /// The vector bytes that one task scans, about half a millisecond of work.
@@ -44,12 +44,7 @@ impl ScanInput<'_> {
 pub(crate) fn scan_exactly(input: ScanInput<'_>, hits: &mut TopHits<'_>) {
     let criteria = hits.criteria;
     let scan_range = |range: Range<usize>, hits: &mut TopHits<'_>| match input {
-        ScanInput::AllSlots => range.for_each(|slot| {
-            criteria
-                .table
-                .prefetch_vector((slot + PREFETCH_DISTANCE) as u32);
-            hits.submit(slot as u32);
-        }),
+        ScanInput::AllSlots => range.for_each(|slot| hits.submit(slot as u32)),
         ScanInput::Slots(slots) => hits.rerank(&slots[range]),
     };
     let length = input.get_length(criteria.table);
