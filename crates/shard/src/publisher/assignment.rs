@@ -5,9 +5,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU16, Ordering};
 
 use parking_lot::Mutex;
+use rayon::ThreadPool;
+use rayon::prelude::*;
 use tidegate_core::CollectionId;
 use tidegate_kernels::{SegmentedArray, prefetch};
-use tidegate_store::{Row, TableView};
+use tidegate_store::{ChangeBatch, Row, Snapshot, TableView};
 
 use crate::{Layout, MAX_SHARD_COUNT};
 
@@ -15,6 +17,11 @@ const _: () = assert!(MAX_SHARD_COUNT < u16::MAX as u32);
 
 /// The entries of this many slots are contiguous, which makes a scan of them cheap.
 pub(super) const SLOTS_PER_BLOCK: u32 = 128;
+
+/// Assigning by neighborhood takes about a millisecond for this many vector components. Less work
+/// is not worth waking other threads.
+const MIN_PARALLEL_COMPONENTS: usize = 32_768;
+const ROWS_PER_TASK: usize = 32;
 
 /// The assignments of all collections under one layout.
 pub(super) struct LayoutAssignment {
@@ -45,6 +52,47 @@ impl LayoutAssignment {
         assignment.clone()
     }
 
+    /// Replaces the entries of the slots that `batches` filled. If assigning their rows is much
+    /// work, `thread_pool` does it; otherwise it is left to the first use.
+    pub fn prepare_batches(
+        &self,
+        batches: &[(&ChangeBatch, Snapshot)],
+        thread_pool: Option<&ThreadPool>,
+    ) {
+        let (mut tasks, mut component_count) = (Vec::new(), 0);
+        for (batch, snapshot) in batches {
+            for changes in &batch.tables {
+                let table = snapshot
+                    .get_table(changes.collection)
+                    .expect("a changed table exists");
+                let assignment = self.get_table(table);
+                assignment.clear_slots(&changes.inserted);
+                if self
+                    .layout
+                    .get_placement(changes.collection)
+                    .depends_on_vector()
+                {
+                    component_count +=
+                        changes.inserted.len() * table.get_collection().settings.dimension;
+                    tasks.push((table, assignment, &changes.inserted));
+                }
+            }
+        }
+        let Some(thread_pool) = thread_pool.filter(|_| component_count >= MIN_PARALLEL_COMPONENTS)
+        else {
+            return;
+        };
+        thread_pool.install(|| {
+            tasks.par_iter().for_each(|(table, assignment, slots)| {
+                slots.par_chunks(ROWS_PER_TASK).for_each(|slots| {
+                    for (slot, row) in assignment.read_rows(*table, slots.iter().copied()) {
+                        assignment.assign_row(slot, &row);
+                    }
+                });
+            });
+        });
+    }
+
     pub fn remove_table(&self, collection: CollectionId) {
         self.tables.lock().remove(&collection);
     }
@@ -68,9 +116,10 @@ impl TableAssignment {
         &self.shards.get_row((slot / SLOTS_PER_BLOCK) as usize)[(slot % SLOTS_PER_BLOCK) as usize]
     }
 
+    /// Returns the shard of `row`, which is in `slot`.
     #[inline]
-    pub fn find_shard(&self, slot: u32) -> Option<u32> {
-        load_shard(self.get_entry(slot))
+    pub fn get_shard(&self, slot: u32, row: &Row<'_>) -> u32 {
+        load_shard(self.get_entry(slot)).unwrap_or_else(|| self.assign_row(slot, row))
     }
 
     /// Returns each slot of the block `index` with its shard.
@@ -108,9 +157,10 @@ impl TableAssignment {
         }))
     }
 
-    #[inline]
-    pub fn clear_slot(&self, slot: u32) {
-        self.get_entry(slot).store(0, Ordering::Relaxed);
+    pub fn clear_slots(&self, slots: &[u32]) {
+        for &slot in slots {
+            self.get_entry(slot).store(0, Ordering::Relaxed);
+        }
     }
 
     #[inline]

@@ -56,8 +56,8 @@ impl Encoder {
         self.is_incomplete = true;
     }
 
-    /// Adds `batch`, at whose timestamp `snapshot` retains every unreleased version. Returns `None`
-    /// if the subscription has ended.
+    /// Adds `batch`, at whose timestamp `snapshot` retains every unreleased version. Its tables must
+    /// have been prepared in the assignment. Returns `None` if the subscription has ended.
     pub fn add_batch(
         &mut self,
         batch: &ChangeBatch,
@@ -70,7 +70,12 @@ impl Encoder {
                 CatalogChange::Dropped(changes) => {
                     if let Some(changes) = changes {
                         let last_timestamp = Timestamp(event.timestamp.0 - 1);
-                        self.add_rows(changes, &subscription.pin_retained_at(last_timestamp)?);
+                        let snapshot = subscription.pin_retained_at(last_timestamp)?;
+                        let table = snapshot.get_table(changes.collection)?;
+                        self.assignment
+                            .get_table(table)
+                            .clear_slots(&changes.inserted);
+                        self.add_rows(changes, &snapshot);
                     }
                     self.assignment.remove_table(event.collection.id);
                     Effect::Drop
@@ -113,8 +118,7 @@ impl Encoder {
                 && let Some((timestamp, slot, row)) =
                     expired_rows.next_if(|&(timestamp, ..)| timestamp <= last_timestamp)
             {
-                let shard = assignment.find_shard(slot);
-                let shard = shard.unwrap_or_else(|| assignment.assign_row(slot, &row));
+                let shard = assignment.get_shard(slot, &row);
                 let effect = Effect::Delete(row.id);
                 encoder.append(
                     shard,
@@ -126,22 +130,17 @@ impl Encoder {
                 );
             }
         };
-        let mut assigned_count = 0;
         for (slot, row) in table.read_rows_with_vectors(changes.inserted.iter().copied()) {
             add_deletes(self, row.commit_timestamp);
             if self.is_incomplete {
                 break;
             }
             self.append(
-                assignment.assign_row(slot, &row),
+                assignment.get_shard(slot, &row),
                 &describe_upsert(collection, &row),
             );
-            assigned_count += 1;
         }
         add_deletes(self, Timestamp::MAX);
-        for &slot in &changes.inserted[assigned_count..] {
-            assignment.clear_slot(slot);
-        }
     }
 
     #[inline]

@@ -22,6 +22,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use parking_lot::RwLock;
+use rayon::ThreadPoolBuilder;
 use tidegate_core::{ClusterIdentity, Error, ErrorCode, Result, Timestamp};
 use tidegate_proto::{PullChangesRequest, PullChangesResponse};
 use tidegate_store::{Snapshot, Store};
@@ -61,8 +62,8 @@ pub struct PublisherOptions {
     pub response_bytes: usize,
     /// The memory of all snapshots that are being sent. One snapshot is always admitted.
     pub snapshot_bytes: usize,
-    /// The threads that read snapshots at a time.
-    pub snapshot_thread_count: usize,
+    /// The threads that assign new rows to shards, and those that read snapshots at a time.
+    pub thread_count: usize,
 }
 
 impl Default for PublisherOptions {
@@ -71,7 +72,7 @@ impl Default for PublisherOptions {
             ring_bytes: 256 << 20,
             response_bytes: 1 << 20,
             snapshot_bytes: 512 << 20,
-            snapshot_thread_count: std::thread::available_parallelism()
+            thread_count: std::thread::available_parallelism()
                 .map_or(1, |count| count.get().div_ceil(2)),
         }
     }
@@ -109,12 +110,19 @@ impl Publisher {
     ///
     /// # Errors
     ///
-    /// Fails if the thread cannot be started.
+    /// Fails if a thread cannot be started.
     pub fn start(
         store: Arc<Store>,
         log: Arc<dyn LogState>,
         options: PublisherOptions,
     ) -> io::Result<Self> {
+        let builder = ThreadPoolBuilder::new()
+            .num_threads(options.thread_count)
+            .thread_name(|index| format!("publisher-{index}"));
+        let thread_pool = (options.thread_count > 1)
+            .then(|| builder.build())
+            .transpose()
+            .map_err(io::Error::other)?;
         let (message_sender, receiver) = mpsc::channel();
         let (subscription, snapshot) = worker::subscribe(&store, &message_sender);
         let shared = Arc::new(Shared {
@@ -128,7 +136,7 @@ impl Publisher {
             message_sender,
             pull_count: AtomicU32::new(0),
         });
-        let worker = Worker::new(Arc::clone(&shared), store, subscription);
+        let worker = Worker::new(Arc::clone(&shared), store, subscription, thread_pool);
         std::thread::Builder::new()
             .name("publisher".into())
             .spawn(move || worker.run(&receiver))?;

@@ -39,7 +39,7 @@ impl Snapshots {
             transfers: Mutex::default(),
             memory: Arc::new(Semaphore::new(memory_permit_count)),
             memory_permit_count,
-            threads: Arc::new(Semaphore::new(options.snapshot_thread_count)),
+            threads: Arc::new(Semaphore::new(options.thread_count)),
             page_bytes: options.response_bytes,
         }
     }

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
+use rayon::ThreadPool;
 use tidegate_store::{ChangeBatch, ChangeListener, Snapshot, Store, Subscription};
 
 use super::assignment::LayoutAssignment;
@@ -22,6 +23,10 @@ const MIN_PAUSE: Duration = Duration::from_micros(500);
 /// The store retains the rows of queued batches. Beyond this many, they are skipped and the copies
 /// take snapshots.
 const MAX_QUEUED_ROWS: usize = 2_000_000;
+/// A backlog is published in groups of about this many rows, so that watermarks keep moving.
+const MAX_GROUP_ROWS: usize = 16_384;
+/// A segment ends at this multiple of the response size.
+const RESPONSES_PER_SEGMENT: usize = 4;
 const SNAPSHOT_EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) enum Message {
@@ -30,6 +35,15 @@ pub(super) enum Message {
     Reset,
     Layouts(Vec<Arc<Layout>>),
     Stop,
+}
+
+impl Message {
+    fn get_batch(&self) -> Option<&ChangeBatch> {
+        match self {
+            Self::Batch(batch) => Some(batch),
+            _ => None,
+        }
+    }
 }
 
 struct Listener(mpsc::Sender<Message>);
@@ -54,18 +68,23 @@ pub(super) struct Worker {
     store: Arc<Store>,
     subscription: Subscription,
     encoders: BTreeMap<LayoutId, Encoder>,
-    /// The end of the encoded batches, if they are not published.
-    unpublished: Option<Snapshot>,
+    /// Assigns rows to shards, unless one thread is all that may.
+    thread_pool: Option<ThreadPool>,
 }
 
 impl Worker {
-    pub fn new(shared: Arc<Shared>, store: Arc<Store>, subscription: Subscription) -> Self {
+    pub fn new(
+        shared: Arc<Shared>,
+        store: Arc<Store>,
+        subscription: Subscription,
+        thread_pool: Option<ThreadPool>,
+    ) -> Self {
         Self {
             shared,
             store,
             subscription,
             encoders: BTreeMap::new(),
-            unpublished: None,
+            thread_pool,
         }
     }
 
@@ -81,15 +100,22 @@ impl Worker {
                 .chain(receiver.try_iter())
                 .collect();
             let is_overloaded = messages.iter().map(count_rows).sum::<usize>() > MAX_QUEUED_ROWS;
-            for message in messages {
-                match message {
-                    Message::Batch(batch) => self.encode_batch(&batch, is_overloaded),
+            let mut row_count = 0;
+            let is_same_group = |first: &Message, second: &Message| {
+                row_count += count_rows(first);
+                let is_same = matches!((first, second), (Message::Batch(_), Message::Batch(_)))
+                    && row_count < MAX_GROUP_ROWS;
+                row_count *= usize::from(is_same);
+                is_same
+            };
+            for group in messages.chunk_by(is_same_group) {
+                match &group[0] {
+                    Message::Batch(_) => _ = self.publish_batches(group, is_overloaded),
                     Message::Reset => self.resubscribe(),
-                    Message::Layouts(layouts) => self.set_layouts(layouts),
+                    Message::Layouts(layouts) => self.set_layouts(layouts.clone()),
                     Message::Stop => return,
                 }
             }
-            self.publish();
             if start_time >= expiry_time {
                 self.shared.snapshots.remove_idle_readers();
                 expiry_time = start_time + SNAPSHOT_EXPIRY_INTERVAL;
@@ -101,40 +127,37 @@ impl Worker {
         }
     }
 
-    /// Does nothing if the subscription has ended, in which case a reset follows.
-    fn encode_batch(&mut self, batch: &ChangeBatch, is_overloaded: bool) {
-        self.unpublished = self
-            .subscription
-            .pin_retained_at(batch.timestamp)
-            .filter(|snapshot| {
-                self.encoders.values_mut().all(|encoder| {
-                    if is_overloaded {
-                        encoder.abandon_segment();
-                    }
-                    encoder
-                        .add_batch(batch, snapshot, &self.subscription)
-                        .is_some()
-                })
-            });
-        let segment_bytes = self.shared.options.response_bytes * 4;
-        if self
-            .encoders
-            .values()
-            .any(|encoder| encoder.get_size_bytes() >= segment_bytes)
-        {
-            self.publish();
+    /// Returns `None` if the subscription has ended, in which case a reset follows.
+    fn publish_batches(&mut self, messages: &[Message], is_overloaded: bool) -> Option<()> {
+        let pin_batch = |batch: &ChangeBatch| self.subscription.pin_retained_at(batch.timestamp);
+        let batches = messages.iter().filter_map(Message::get_batch);
+        let batches: Vec<_> = batches
+            .map(|batch| Some((batch, pin_batch(batch)?)))
+            .collect::<Option<_>>()?;
+        let thread_pool = self.thread_pool.as_ref().filter(|_| !is_overloaded);
+        for encoder in self.encoders.values() {
+            encoder.assignment.prepare_batches(&batches, thread_pool);
         }
+        let segment_bytes = RESPONSES_PER_SEGMENT * self.shared.options.response_bytes;
+        let mut batches = batches.into_iter().peekable();
+        while let Some((batch, snapshot)) = batches.next() {
+            let mut is_segment_due = batches.peek().is_none();
+            for encoder in self.encoders.values_mut() {
+                if is_overloaded {
+                    encoder.abandon_segment();
+                }
+                encoder.add_batch(batch, &snapshot, &self.subscription)?;
+                is_segment_due |= encoder.get_size_bytes() >= segment_bytes;
+            }
+            if is_segment_due {
+                self.publish_segments(self.subscription.pin(batch.timestamp)?);
+            }
+        }
+        Some(())
     }
 
-    fn publish(&mut self) {
-        let timestamp = self
-            .unpublished
-            .take()
-            .map(|snapshot| snapshot.get_timestamp());
-        let Some(snapshot) = timestamp.and_then(|timestamp| self.subscription.pin(timestamp))
-        else {
-            return;
-        };
+    /// `snapshot` is at the end of the encoded batches.
+    fn publish_segments(&mut self, snapshot: Snapshot) {
         let timestamp = snapshot.get_timestamp();
         let encoders = self.encoders.values_mut();
         let segments: Vec<_> = encoders
@@ -161,7 +184,6 @@ impl Worker {
     fn resubscribe(&mut self) {
         let snapshot;
         (self.subscription, snapshot) = subscribe(&self.store, &self.shared.message_sender);
-        self.unpublished = None;
         let encoders = std::mem::take(&mut self.encoders).into_values();
         let layouts = encoders
             .map(|encoder| Arc::clone(&encoder.assignment.layout))
@@ -173,7 +195,6 @@ impl Worker {
 
     /// Keeps `encoders` and the published streams at the same keys.
     fn set_layouts(&mut self, layouts: Vec<Arc<Layout>>) {
-        self.publish();
         let mut published = self.shared.published.write();
         let timestamp = published.snapshot.get_timestamp();
         let is_listed = |id: &LayoutId| layouts.iter().any(|layout| layout.get_id() == *id);
@@ -198,10 +219,10 @@ impl Worker {
 }
 
 fn count_rows(message: &Message) -> usize {
-    let Message::Batch(batch) = message else {
-        return 0;
-    };
-    let tables = batch.tables.iter();
+    let tables = message
+        .get_batch()
+        .into_iter()
+        .flat_map(|batch| &batch.tables);
     tables
         .map(|changes| changes.inserted.len() + changes.expired.len())
         .sum()

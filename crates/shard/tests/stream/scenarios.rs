@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering;
 
 use tidegate_core::{ClusterIdentity, Timestamp};
 use tidegate_index::{ReadTarget, ViewRefusal};
-use tidegate_shard::{Layout, PublisherOptions, ShardKey};
+use tidegate_shard::{Layout, PlacementPolicy, PublisherOptions, ShardKey};
 
 use crate::cluster::{Cluster, History, wait_until};
 use crate::commands::*;
@@ -247,4 +247,30 @@ async fn a_copy_is_discarded_exactly_if_its_timestamps_left_the_history() {
         );
         new.remove_copies().await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rows_that_are_assigned_in_parallel_reach_their_shards() {
+    let options = PublisherOptions {
+        thread_count: 2,
+        ..PublisherOptions::default()
+    };
+    let mut cluster = Cluster::new(1, options, History::default());
+    cluster.commit(encode_creation(DIMENSION));
+    let timestamp = cluster.commit(encode_upserts(0..500, DIMENSION, 0));
+    let (layout, _) = Layout::train(
+        &cluster.pin_reference(timestamp),
+        3,
+        PlacementPolicy::Neighborhood,
+    );
+    let keys = cluster.add_layout(layout);
+    keys.iter().for_each(|&key| cluster.start_copy(key));
+    cluster.check_all_copies(NOTES).await;
+    *cluster.network.traffic.lock() = Default::default();
+    for team in 1..5 {
+        cluster.commit(encode_upserts(0..5_000, DIMENSION, team));
+        cluster.check_all_copies(NOTES).await;
+    }
+    assert_eq!(cluster.network.traffic.lock().snapshot_count, 0);
+    cluster.remove_copies().await;
 }
