@@ -57,6 +57,8 @@ pub struct CentroidScan {
     query_buffer: QueryBuffer,
     distances: Vec<[f32; LANE_COUNT]>,
     min_distance: f32,
+    selection: Vec<u32>,
+    selected_count: usize,
 }
 
 impl CentroidScan {
@@ -70,10 +72,17 @@ impl CentroidScan {
         self.min_distance
     }
 
-    /// Appends the centroids at or below `limit` to `indexes`, in ascending order.
-    pub fn select_centroids(&self, limit: f32, indexes: &mut Vec<u32>) {
-        let set = InstructionSet::get_active();
-        vectorize!(set, select_below(&self.distances, limit.next_up(), indexes));
+    /// Selects the centroids whose distances are at or below `limit`.
+    pub fn select_centroids(&mut self, limit: f32) {
+        vectorize!(
+            InstructionSet::get_active(),
+            select_below(self, limit.next_up())
+        );
+    }
+
+    /// Returns the selected centroids, in ascending order.
+    pub fn get_selection(&self) -> &[u32] {
+        &self.selection[..self.selected_count]
     }
 }
 
@@ -162,16 +171,22 @@ fn scan_table<L: Lanes>(table: &CentroidTable, vector: &[f32], scan: &mut Centro
 }
 
 #[inline(always)]
-fn select_below<L: Lanes>(distances: &[[f32; LANE_COUNT]], limit: f32, indexes: &mut Vec<u32>) {
-    for (block, &values) in distances.iter().enumerate() {
+fn select_below<L: Lanes>(scan: &mut CentroidScan, limit: f32) {
+    scan.selection.resize(scan.distances.len() * LANE_COUNT, 0);
+    let mut items: [u32; LANE_COUNT] = from_fn(|lane| lane as u32);
+    let mut count = 0;
+    for &values in &scan.distances {
         let mask = L::load(values).compare_below(L::splat(limit));
-        if mask != 0 {
-            let mut selected = [0; LANE_COUNT];
-            let items = from_fn(|lane| (block * LANE_COUNT + lane) as u32);
-            L::compress(items, mask, &mut selected);
-            indexes.extend_from_slice(&selected[..mask.count_ones() as usize]);
-        }
+        let output = scan.selection[count..].first_chunk_mut();
+        L::compress(
+            items,
+            mask,
+            output.expect("each block adds at most its lanes"),
+        );
+        count += mask.count_ones() as usize;
+        items = items.map(|item| item + LANE_COUNT as u32);
     }
+    scan.selected_count = count;
 }
 
 #[cfg(test)]
@@ -196,8 +211,8 @@ mod tests {
                 let exact = compute_squared_l2(query, &code.decode(dimension));
                 prop_assert!((distance - exact).abs() <= 0.15 * dimension as f32);
             }
-            let mut nearest = Vec::new();
-            expected.select_centroids(expected.get_min_distance(), &mut nearest);
+            expected.select_centroids(expected.get_min_distance());
+            let nearest = expected.get_selection();
             prop_assert_eq!(expected.get_distances()[nearest[0] as usize], expected.min_distance);
             for set in InstructionSet::list_supported() {
                 let mut scan = CentroidScan::default();

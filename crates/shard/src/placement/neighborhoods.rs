@@ -20,6 +20,8 @@ use crate::probing::{Histogram, Remoteness};
 
 /// Keeps every distance finite.
 const MAX_PROJECTED_MAGNITUDE: f32 = 1e6;
+/// A cell whose weight has halved more often is left out for a row.
+const MAX_ROW_HALVINGS: f32 = 7.0;
 
 thread_local! {
     static SEARCH: RefCell<CellSearch> = RefCell::default();
@@ -66,11 +68,19 @@ pub(super) struct Cell {
     pub shards: SmallVec<[u16; 4]>,
 }
 
+impl Cell {
+    #[inline(always)]
+    fn add_weight(&self, weight: f32, shard_weights: &mut [f32]) {
+        for &shard in &self.shards {
+            shard_weights[usize::from(shard)] += weight;
+        }
+    }
+}
+
 /// The buffers of a search for cells.
 #[derive(Default)]
 pub(super) struct CellSearch {
     pub scan: CentroidScan,
-    pub cells: Vec<u32>,
     projected: Vec<f32>,
     cell_weights: Vec<f32>,
     shard_weights: Vec<f32>,
@@ -79,9 +89,8 @@ pub(super) struct CellSearch {
 impl CellSearch {
     /// Returns the cell nearest to the scanned vector. Of equally near cells the first wins.
     pub(super) fn find_nearest_cell(&mut self) -> usize {
-        self.cells.clear();
-        (self.scan).select_centroids(self.scan.get_min_distance(), &mut self.cells);
-        self.cells[0] as usize
+        self.scan.select_centroids(self.scan.get_min_distance());
+        self.scan.get_selection()[0] as usize
     }
 }
 
@@ -89,7 +98,6 @@ impl CellSearch {
 pub(super) struct Tables {
     centroids: CentroidTable,
     row_counts: Vec<f32>,
-    has_divided_cells: bool,
     /// Runs of cells with the same shards: the first cell and the one after the last.
     runs: Vec<(usize, usize)>,
 }
@@ -147,12 +155,40 @@ impl Neighborhoods {
             / count
     }
 
+    /// Weighs every cell, because the limit of a search lies far out in the tail.
     pub(crate) fn rank_shards(&self, vector: &[f32], shard_count: u32) -> ShardRanking {
+        let Tables {
+            row_counts, runs, ..
+        } = self.get_tables();
         self.scan_cells(vector, |search| {
-            let reference_distance = self.weigh_shards(search, self.query_bandwidth, shard_count);
-            let inverse_total = search.shard_weights.iter().sum::<f32>().recip();
+            let CellSearch {
+                scan,
+                cell_weights,
+                shard_weights,
+                ..
+            } = search;
+            let min_distance = scan.get_min_distance();
+            let reference_distance = self.compute_reference_distance(min_distance);
+            let decay = (self.query_bandwidth * reference_distance).recip();
+            cell_weights.resize(row_counts.len(), 0.0);
+            shard_weights.clear();
+            shard_weights.resize(shard_count as usize, 0.0);
+            run_vectorized(
+                #[inline(always)]
+                || {
+                    let cells = scan.get_distances().iter().zip(row_counts);
+                    for (weight, (distance, row_count)) in cell_weights.iter_mut().zip(cells) {
+                        *weight = row_count * estimate_exp2((min_distance - distance) * decay);
+                    }
+                    for &(start, end) in runs {
+                        let weight = sum_values(&cell_weights[start..end]);
+                        self.cells[start].add_weight(weight, shard_weights);
+                    }
+                },
+            );
+            let inverse_total = shard_weights.iter().sum::<f32>().recip();
             ShardRanking {
-                remoteness: (search.shard_weights.iter())
+                remoteness: (shard_weights.iter())
                     .map(|weight| Remoteness::from_share(weight * inverse_total))
                     .collect(),
                 reference_distance,
@@ -160,14 +196,31 @@ impl Neighborhoods {
         })
     }
 
+    /// Weighs only the cells that can decide which shard is the heaviest.
     fn choose_shard(&self, search: &mut CellSearch, id: &str, shard_count: u32) -> u32 {
-        if self.get_tables().has_divided_cells
-            && let shards @ [_, _, ..] = &self.cells[search.find_nearest_cell()].shards[..]
-        {
-            return shards[hash_id(id, shards.len() as u32) as usize].into();
+        let CellSearch {
+            scan,
+            shard_weights,
+            ..
+        } = search;
+        let min_distance = scan.get_min_distance();
+        let halving_distance = self.row_bandwidth * self.compute_reference_distance(min_distance);
+        let decay = halving_distance.recip();
+        scan.select_centroids(min_distance + MAX_ROW_HALVINGS * halving_distance);
+        shard_weights.clear();
+        shard_weights.resize(shard_count as usize, 0.0);
+        for &index in scan.get_selection() {
+            let (cell, distance) = (
+                &self.cells[index as usize],
+                scan.get_distances()[index as usize],
+            );
+            if distance == min_distance && cell.shards.len() > 1 {
+                return cell.shards[hash_id(id, cell.shards.len() as u32) as usize].into();
+            }
+            let weight = cell.row_count * estimate_exp2((min_distance - distance) * decay);
+            cell.add_weight(weight, shard_weights);
         }
-        self.weigh_shards(search, self.row_bandwidth, shard_count);
-        let shards = search.shard_weights.iter().zip(0..);
+        let shards = shard_weights.iter().zip(0..);
         shards
             .fold(
                 (&0.0, 0),
@@ -176,39 +229,8 @@ impl Neighborhoods {
             .1
     }
 
-    /// Sets the shard weights of `search` from its scan, and returns the reference distance.
-    fn weigh_shards(&self, search: &mut CellSearch, bandwidth: f32, shard_count: u32) -> f32 {
-        let CellSearch {
-            scan,
-            cell_weights,
-            shard_weights,
-            ..
-        } = search;
-        let Tables {
-            row_counts, runs, ..
-        } = self.get_tables();
-        let min_distance = scan.get_min_distance();
-        let reference_distance = (0.5 * (min_distance + self.mean_error)).max(1e-6);
-        let decay = (bandwidth * reference_distance).recip();
-        cell_weights.resize(row_counts.len(), 0.0);
-        shard_weights.clear();
-        shard_weights.resize(shard_count as usize, 0.0);
-        run_vectorized(
-            #[inline(always)]
-            || {
-                let cells = scan.get_distances().iter().zip(row_counts);
-                for (weight, (distance, row_count)) in cell_weights.iter_mut().zip(cells) {
-                    *weight = row_count * estimate_exp2((min_distance - distance) * decay);
-                }
-                for &(start, end) in runs {
-                    let weight = sum_values(&cell_weights[start..end]);
-                    for &shard in &self.cells[start].shards {
-                        shard_weights[usize::from(shard)] += weight;
-                    }
-                }
-            },
-        );
-        reference_distance
+    fn compute_reference_distance(&self, min_distance: f32) -> f32 {
+        (0.5 * (min_distance + self.mean_error)).max(1e-6)
     }
 
     /// Returns the squared distance, in the space of the cells, of a hit with `score`.
@@ -232,7 +254,6 @@ impl Neighborhoods {
             Tables {
                 centroids: CentroidTable::new(self.projection.center.len(), centroids),
                 row_counts: self.cells.iter().map(|cell| cell.row_count).collect(),
-                has_divided_cells: self.cells.iter().any(|cell| cell.shards.len() > 1),
                 runs: runs.collect(),
             }
         })

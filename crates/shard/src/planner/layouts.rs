@@ -15,8 +15,9 @@ const RESIZE_DELAY: Duration = Duration::from_secs(10);
 const RESIZE_RATIO: f64 = 1.5;
 /// A collection is trained again when it has grown by this factor, until its sample is full.
 const GROWTH_RATIO: u64 = 4;
-/// Training waits until the row count has grown by less than about 5% for this long, so that a bulk
-/// load is indexed twice and not once for each quadrupling.
+const GROWTH_REASON: &str = "a collection has grown";
+/// Training on less than a full sample waits until the row count has grown by less than about 5%
+/// for this long, so that a bulk load does not cause a layout at each quadrupling.
 const GROWTH_PAUSE: Duration = Duration::from_secs(3);
 const MAX_TRAINING_DELAY: Duration = Duration::from_secs(120);
 /// The largest shard may have this multiple of the mean rows.
@@ -202,15 +203,23 @@ impl Round<'_> {
         let lifetime = self.timers.measure(Condition::Active(active.id));
         let min_row_count = count_min_training_rows(active.placement, active.shard_count)?;
         let collections = &self.observation.collections;
-        let has_grown = collections.iter().any(|collection| {
+        let full_sample_count = count_sample_rows(active.shard_count) as u64;
+        let grown_collections = collections.iter().filter(|collection| {
             match active.trained_collections.get(&collection.id) {
                 None => collection.row_count >= min_row_count,
                 Some(trained) => {
-                    trained.row_count < count_sample_rows(active.shard_count) as u64
+                    trained.row_count < full_sample_count
                         && collection.row_count >= GROWTH_RATIO * trained.row_count
                 }
             }
         });
+        let grown_count = grown_collections
+            .map(|collection| collection.row_count)
+            .max();
+        // Further rows would not improve the training, and would only be indexed twice.
+        if grown_count >= Some(full_sample_count) {
+            return Some((GROWTH_REASON, true));
+        }
         let row_count: u64 = collections
             .iter()
             .map(|collection| collection.row_count)
@@ -221,8 +230,8 @@ impl Round<'_> {
         let is_imbalanced = active.has_neighborhoods()
             && largest_count >= MIN_IMBALANCED_ROWS
             && largest_count as f64 > MAX_IMBALANCE * mean_count;
-        let (reason, min_lifetime) = if has_grown {
-            ("a collection has grown", Duration::ZERO)
+        let (reason, min_lifetime) = if grown_count.is_some() {
+            (GROWTH_REASON, Duration::ZERO)
         } else if is_imbalanced {
             ("the shards are uneven", MIN_LAYOUT_LIFETIME)
         } else if collections.iter().any(|collection| collection.has_drifted) {
