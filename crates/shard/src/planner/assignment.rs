@@ -91,7 +91,10 @@ impl Round<'_> {
         for replica in replicas {
             let awaited_counts = count_copies(&self.map.nodes, &replica.awaited_nodes, layout);
             let is_frozen = is_superseded || replica.is_changing;
-            let may_balance = is_active && !is_frozen && replica.awaited_nodes.is_empty();
+            let may_balance = is_active
+                && !is_frozen
+                && replica.awaited_nodes.is_empty()
+                && self.load.is_informed();
             let is_relief_due = may_balance
                 && self.create_pool(layout, replica).is_stable()
                 && self

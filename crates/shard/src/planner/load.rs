@@ -16,6 +16,8 @@ const MAX_WINDOW: Duration = Duration::from_secs(60);
 pub(super) struct LoadMeter {
     layout: LayoutId,
     shares: Option<Vec<f64>>,
+    /// Whether the layout's copies cannot reflect a load that this leader has yet to measure.
+    is_informed: bool,
     window_start: Duration,
     updated_at: Duration,
     search_counts: Vec<f64>,
@@ -23,11 +25,15 @@ pub(super) struct LoadMeter {
 
 impl LoadMeter {
     pub(super) fn update(&mut self, map: &ShardMap, observation: &Observation, now: Duration) {
-        let Some(active) = &map.active else { return };
+        let Some(active) = &map.active else {
+            self.is_informed = true;
+            return;
+        };
         if self.layout != active.id {
             *self = Self {
                 layout: active.id,
                 shares: None,
+                is_informed: self.is_informed || self.layout != 0,
                 window_start: now,
                 updated_at: now,
                 search_counts: vec![0.0; active.shard_count as usize],
@@ -40,6 +46,7 @@ impl LoadMeter {
         }
         let total: f64 = self.search_counts.iter().sum();
         let window = now - self.window_start;
+        self.is_informed |= window >= MIN_WINDOW && total == 0.0;
         if window >= MIN_WINDOW && total >= MIN_SEARCHES_PER_SHARD * f64::from(active.shard_count) {
             self.shares = Some(
                 self.search_counts
@@ -50,8 +57,14 @@ impl LoadMeter {
         } else if window < MAX_WINDOW {
             return;
         }
+        self.is_informed = true;
         self.search_counts.fill(0.0);
         self.window_start = now;
+    }
+
+    /// Returns false while a new leader would undo its predecessor's balancing.
+    pub(super) fn is_informed(&self) -> bool {
+        self.is_informed
     }
 
     /// Returns shares that sum to 1. They are equal until they have been measured.

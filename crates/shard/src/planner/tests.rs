@@ -389,6 +389,7 @@ fn hot_shards_get_copies_from_spare_or_cold_nodes_and_keep_them_while_idle() {
         cluster.run_for(120);
         assert_eq!(cluster.count_copies(0), expected);
         let map_count = cluster.map_count;
+        cluster.change_leader();
         cluster.run_for(60);
         cluster.search_rates.clear();
         cluster.run_for(300);
@@ -399,6 +400,23 @@ fn hot_shards_get_copies_from_spare_or_cold_nodes_and_keep_them_while_idle() {
         let even_count = copy_count.map_or(node_count / 4, |count| count as usize);
         assert_eq!(cluster.count_copies(0), [even_count; 4]);
     }
+}
+
+#[test]
+fn uneven_searches_level_out_in_a_large_replica() {
+    let mut cluster = Cluster::start(84, 28, None);
+    let rates = Vec::from_iter((1..=28).map(|rank| 30_000.0 / (rank as f32).sqrt()));
+    cluster.search_rates = rates.clone();
+    cluster.run_for(30);
+    let copy_rates =
+        (rates.iter().zip(cluster.count_copies(0))).map(|(rate, count)| rate / count as f32);
+    let peak_ratio = copy_rates.fold(0.0, f32::max) * 84.0 / rates.iter().sum::<f32>();
+    assert!(peak_ratio < 1.25, "{peak_ratio}");
+    assert!(
+        cluster.built_copy_count < 252 * 3 / 2,
+        "{}",
+        cluster.built_copy_count
+    );
 }
 
 #[test]
