@@ -23,7 +23,7 @@ use tidegate_index::vector_index::{UpdateContext, VectorIndex};
 use tidegate_kernels::InstructionSet;
 
 use crate::rows::Rows;
-use crate::searches::{SearchReport, measure_searches};
+use crate::searches::{SearchReport, measure_searches, time_alternately};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -183,16 +183,18 @@ fn main() -> std::io::Result<()> {
     }
     if arguments.compare_fresh {
         let fresh_index = build_index(&arguments, &rows);
+        let fresh = measure_searches(&arguments, &*fresh_index, &rows, None);
+        let churned = measure_searches(&arguments, &*index, &rows, None);
+        let same_effort = measure_searches(&arguments, &*index, &rows, Some(fresh.effort));
         for _ in 0..arguments.repeats {
-            let fresh = measure_searches(&arguments, &*fresh_index, &rows, None);
-            let churned = measure_searches(&arguments, &*index, &rows, None);
-            let same_effort = measure_searches(&arguments, &*index, &rows, Some(fresh.effort));
+            let indexes = [(&*fresh_index, fresh.effort), (&*index, churned.effort)];
+            let [fresh_us, churned_us] = time_alternately(&arguments, indexes, &rows);
             println!(
                 "Fresh: {:.1} µs, {:.1} bytes a row, recall {:.4}. Churned: {:.1} µs, {:.1} bytes a row, recall {:.4} at the fresh effort.",
-                fresh.search_us,
+                fresh_us,
                 get_bytes_per_row(&*fresh_index, &rows),
                 fresh.recall,
-                churned.search_us,
+                churned_us,
                 get_bytes_per_row(&*index, &rows),
                 same_effort.recall
             );

@@ -57,6 +57,55 @@ impl Reranker for NearestRows<'_> {
     }
 }
 
+fn search_index(
+    arguments: &Arguments,
+    index: &dyn VectorIndex,
+    rows: &Rows,
+    vector: &[f32],
+    effort: f32,
+) -> Vec<Neighbor> {
+    let query = &ExactQuery::new(arguments.metric, vector);
+    let mut nearest = NearestRows {
+        rows,
+        query,
+        neighbors: Vec::with_capacity(K),
+    };
+    let index_query = IndexQuery {
+        vector: query.get_vector(),
+        k: K,
+        effort,
+        allowed_slots: None,
+        match_fraction: 1.0,
+    };
+    index.search(&index_query, &mut nearest);
+    nearest.neighbors
+}
+
+/// Returns the microseconds of a search in each index at its effort. The indexes alternate every few
+/// milliseconds, so that other load on the machine slows both alike.
+pub fn time_alternately(
+    arguments: &Arguments,
+    indexes: [(&dyn VectorIndex, f32); 2],
+    rows: &Rows,
+) -> [f64; 2] {
+    const SLICE_LENGTH: usize = 250;
+    let queries = rows.create_queries(arguments.queries);
+    let slices: Vec<_> = (queries.values.chunks(SLICE_LENGTH * queries.dimension)).collect();
+    let mut microseconds = [0.0; 2];
+    for step in 0..slices.len() {
+        for (side, (index, effort)) in indexes.into_iter().enumerate() {
+            // Each takes another slice, or the second would find its rows in the cache.
+            let slice = slices[(step + side * slices.len() / 2) % slices.len()];
+            let start_time = ThreadTime::now();
+            for vector in slice.chunks_exact(queries.dimension) {
+                std::hint::black_box(search_index(arguments, index, rows, vector, effort));
+            }
+            microseconds[side] += start_time.elapsed().as_secs_f64() * 1e6;
+        }
+    }
+    microseconds.map(|total| total / queries.get_row_count() as f64)
+}
+
 /// Measures searches at `effort`, or else at the least effort that reaches the requested recall.
 pub fn measure_searches(
     arguments: &Arguments,
@@ -70,26 +119,11 @@ pub fn measure_searches(
     let measure = |effort: f32| {
         let start_time = ThreadTime::now();
         let recalls = (0..queries.get_row_count()).map(|query_index| {
-            let query = &ExactQuery::new(arguments.metric, queries.get_row(query_index));
-            let mut nearest = NearestRows {
-                rows,
-                query,
-                neighbors: Vec::with_capacity(K),
-            };
-            let vector = query.get_vector();
-            index.search(
-                &IndexQuery {
-                    vector,
-                    k: K,
-                    effort,
-                    allowed_slots: None,
-                    match_fraction: 1.0,
-                },
-                &mut nearest,
-            );
+            let neighbors =
+                search_index(arguments, index, rows, queries.get_row(query_index), effort);
             compute_recall(
                 truth.get_neighbors(query_index),
-                nearest.neighbors.iter().map(|neighbor| neighbor.distance),
+                neighbors.iter().map(|neighbor| neighbor.distance),
             )
         });
         let query_count = queries.get_row_count() as f64;
