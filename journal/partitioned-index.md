@@ -86,6 +86,10 @@ We merge at a third, and a split leaves at least 38% on each side. We had expect
 the cost; compacting them gained nothing measurable, so it was dropped. The 3M-row run now ends at 94
 bytes a row.
 
+Its search cost could not be compared with a fresh build's at first: consecutive measurements gave ratios from 1.03
+to 1.26 at 3M rows, and from 0.83 to 1.52 at 600,000. Alternating the two indexes every 250 searches gave 0.95 to 0.97
+at 500,000 rows. That has not been repeated at 3M.
+
 ## Two entries for each row
 
 A search misses a row's list when the row's residual points towards the query. A second entry in a
