@@ -1,7 +1,7 @@
 //! What operators see and change.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tidegate_core::validation::quote;
 use tidegate_core::{Error, ErrorCode, Result};
@@ -13,6 +13,8 @@ use crate::{
     LayoutSummary, MAX_COPY_COUNT, MAX_SHARD_COUNT, NodeObservation, ShardMap, ShardSettings,
     ShardUsage,
 };
+
+const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// The map with the reports that belong to it.
 pub struct Overview {
@@ -108,6 +110,12 @@ impl Topology {
             match self.shared.commit_map(&state, &map).await {
                 Err(error) if error.code == ErrorCode::FailedPrecondition => {
                     self.shared.wait_for_version(state.version + 1).await;
+                }
+                // The precondition keeps a copy that commits late from undoing a later change.
+                Err(error)
+                    if error.code.is_retryable() && Instant::now() + RETRY_DELAY < deadline =>
+                {
+                    tokio::time::sleep(RETRY_DELAY).await;
                 }
                 result => return result,
             }
