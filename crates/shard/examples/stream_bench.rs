@@ -168,12 +168,12 @@ fn encode(operation: Operation<'_>) -> Vec<u8> {
     .encode()
 }
 
-/// Returns the CPU seconds of the running threads, by name. Those from `first_copy_thread` on
-/// belong to the copy.
-fn read_thread_seconds(first_copy_thread: u32) -> BTreeMap<String, f64> {
+/// Returns the CPU seconds of the running threads, by name. Those that started after
+/// `log_node_threads` belong to the copy.
+fn read_thread_seconds(log_node_threads: &[u32]) -> BTreeMap<String, f64> {
     let mut seconds = BTreeMap::new();
     for (id, name, nanoseconds) in list_threads() {
-        let is_copy = id >= first_copy_thread && name != "pulls";
+        let is_copy = !log_node_threads.contains(&id) && name != "pulls";
         let owner = if is_copy { "copy" } else { "log node" };
         *seconds.entry(format!("{owner}: {name}")).or_default() += nanoseconds / 1e9;
     }
@@ -248,9 +248,9 @@ fn main() -> anyhow::Result<()> {
     source.publisher.set_layouts(vec![Arc::clone(&layout)]);
     std::thread::sleep(Duration::from_secs(2));
 
-    let first_copy_thread = list_threads().map(|(id, ..)| id + 1).max().unwrap_or(0);
+    let log_node_threads = Vec::from_iter(list_threads().map(|(id, ..)| id));
     let measure_phase = |name: &str, run_phase: &mut dyn FnMut()| {
-        let (start_time, start_seconds) = (Instant::now(), read_thread_seconds(first_copy_thread));
+        let (start_time, start_seconds) = (Instant::now(), read_thread_seconds(&log_node_threads));
         run_phase();
         let duration = start_time.elapsed().as_secs_f64();
         println!(
@@ -260,7 +260,7 @@ fn main() -> anyhow::Result<()> {
             source.completed_snapshot_count.swap(0, Ordering::Relaxed),
             source.publisher.get_memory_bytes() / 1_000_000,
         );
-        for (thread, seconds) in read_thread_seconds(first_copy_thread) {
+        for (thread, seconds) in read_thread_seconds(&log_node_threads) {
             let core_count = (seconds - start_seconds.get(&thread).unwrap_or(&0.0)) / duration;
             if core_count >= 0.00005 {
                 println!("  {thread:28} {core_count:.4} cores");
