@@ -39,6 +39,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 ## Serving
 
 - [The gate](gate.md)
+- [The change stream from log nodes to index nodes](change-stream.md)
 - [Searching several shards at one watermark](shard-search.md)
 - [Lagging replicas: waiting, rerouting, or both](lag-handling.md)
 - [Overload: keeping the queue where it can be seen](overload.md)

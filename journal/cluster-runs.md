@@ -37,9 +37,9 @@ A replica returns to a leader that has kept the whole backlog, while the others 
 The first version indexed rows that later entries superseded, so its work grew with the backlog.
 Pausing the indexer looked like a safe fix and passed its test. On the cluster it cut replay to about
 the rate of new writes: with nothing else to do, the indexer ran reclamation rounds back to back, and
-each made a pass over a 3M-row backlog under the lock that apply needs. While paused, a round now
-waits for 500,000 expired rows. The whole 20M backlog has not been rerun since, and no test would
-catch that slowdown.
+each made a pass over a 3M-row backlog under the lock that apply needs. In the last row, a round
+waited for 500,000 expired rows while paused. An [incremental discard](change-stream.md#discarding-from-a-long-backlog)
+has since replaced that.
 
 ## A mistake in the method
 
