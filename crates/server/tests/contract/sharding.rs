@@ -187,6 +187,28 @@ async fn a_lagging_or_stopped_copy_is_replaced_and_a_missing_shard_is_an_error()
 }
 
 #[tokio::test]
+async fn a_session_finds_its_own_write_under_placement_by_neighborhood() {
+    let cluster = ShardedCluster::start(3, 3).await;
+    write_rows(&cluster.log_node, 4).await;
+    let settings = json!({"placement": "neighborhood"});
+    (cluster.log_node.send(Method::PUT, SHARDS, settings).await).expect_success();
+    cluster.wait_until_settled().await;
+    for (step, node) in (0..60).zip(cluster.index_nodes.iter().cycle()) {
+        let vector = [(step as f32).cos(), (step as f32).sin()];
+        let write = json!({"upserts": [{"id": "own", "vector": vector}]});
+        let written = cluster.log_node.post(WRITE, write).await.expect_success();
+        let query = add_token(json!({"vector": vector, "k": 3}), &written["token"]);
+        let response = node.post(SEARCH, query).await.expect_success();
+        let hits = response["hits"].as_array().unwrap().iter();
+        let own_hits: Vec<_> = hits.filter(|hit| hit["id"] == "own").collect();
+        assert_eq!(own_hits.len(), 1, "{response}");
+        assert_eq!(own_hits[0]["commit_timestamp"], written["commit_timestamp"]);
+    }
+    let metrics = cluster.index_nodes[0].server.get_node().get_metrics();
+    assert!(metrics.coordinator.row_requests > 1);
+}
+
+#[tokio::test]
 async fn writers_are_held_up_while_a_shard_cannot_keep_up() {
     let cluster = ShardedCluster::start(2, 2).await;
     let node = &cluster.index_nodes[0];
@@ -219,10 +241,23 @@ async fn searches_are_snapshots_while_rows_and_the_layout_change() {
     let change_layout = async {
         // An index node passes the request on.
         let node = &cluster.index_nodes[1];
-        (node.send(Method::PUT, SHARDS, json!({"shards": 3})).await).expect_success();
+        (node
+            .send(
+                Method::PUT,
+                SHARDS,
+                json!({"shards": 3, "placement": "neighborhood"}),
+            )
+            .await)
+            .expect_success();
         cluster.wait_until_settled().await;
         let shards = node.get(SHARDS).await.expect_success();
         assert_eq!(shards["active"]["shard_count"], 3);
+        assert_eq!(
+            shards["active"]["neighborhood_collections"],
+            json!(["notes"])
+        );
+        // Now most rows move to another shard with each write.
+        tokio::time::sleep(Duration::from_millis(500)).await;
     };
     let write = async {
         for seed in 1.. {

@@ -3,7 +3,7 @@
 mod neighborhoods;
 mod packing;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 mod training;
 
 use serde::{Deserialize, Serialize};

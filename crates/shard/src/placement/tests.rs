@@ -17,7 +17,7 @@ const SHARD_COUNT: u32 = 8;
 const K: usize = 10;
 
 /// Returns a store in which row `i` has the id `i`, and the collection's id.
-fn load_rows(metric: Metric, rows: &Matrix) -> (Snapshot, CollectionId) {
+pub(crate) fn load_rows(metric: Metric, rows: &Matrix) -> (Snapshot, CollectionId) {
     let ids = Vec::from_iter((0..rows.get_row_count()).map(|row| row.to_string()));
     let upserts =
         (ids.iter().enumerate()).map(|(row, id)| Upsert::new(id, rows.get_row(row), "{}"));

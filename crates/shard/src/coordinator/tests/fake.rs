@@ -7,8 +7,9 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tidegate_core::{
-    ClusterIdentity, CollectionId, Error, ErrorCode, Result, RowKey, Timestamp, Watermark,
+    ClusterIdentity, CollectionId, Error, ErrorCode, Metric, Result, RowKey, Timestamp, Watermark,
 };
+use tidegate_dataset::Matrix;
 use tidegate_index::SearchQuery;
 use tidegate_proto::{Hit, LogNode, PartialQuery, PartialResult};
 use tokio::time::{Instant, sleep};
@@ -16,11 +17,14 @@ use tokio::time::{Instant, sleep};
 use crate::coordinator::{
     Answer, Coordinator, Link, Location, Part, RouteBuilder, Search, SearchBatch,
 };
-use crate::{CopyState, IndexNode, Layout, LayoutSummary, ShardCopy, ShardKey, ShardMap};
+use crate::placement::tests::load_rows;
+use crate::{
+    CopyState, IndexNode, Layout, LayoutSummary, PlacementPolicy, ShardCopy, ShardKey, ShardMap,
+};
 
 /// The watermark of a healthy node.
 pub const NEWEST_MS: u64 = 100_000;
-pub const COLLECTION: CollectionId = CollectionId(Timestamp(1));
+const ROW_COUNT: usize = 200;
 const HISTORY_MS: u64 = 2000;
 const REPLICA_COUNT: u32 = 3;
 const ROUND_TRIP: Duration = Duration::from_millis(1);
@@ -79,6 +83,8 @@ struct State {
     versions: Vec<(String, f32, Timestamp)>,
     /// Rows that the approximate index does not find.
     hidden_ids: HashSet<String>,
+    /// Positions that decide the shard of a row instead of its own.
+    placed_positions: HashMap<String, f32>,
     layout: Arc<Layout>,
     nodes: HashMap<String, NodeState>,
 }
@@ -128,7 +134,7 @@ impl State {
         }
         let is_candidate = |id: &str, position: f32, score: f32| {
             let is_own = query.own_rows.contains(&RowKey::from_id(id).0);
-            let vector = [position];
+            let vector = [*self.placed_positions.get(id).unwrap_or(&position)];
             let is_in_part = match part {
                 Part::OwnRows => is_own,
                 Part::Shard(key) => {
@@ -230,16 +236,29 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn start_hashed(shard_count: u32) -> Self {
-        Self::start(Layout::new(1, shard_count))
+        Self::start(Layout::new(1, shard_count), CollectionId(Timestamp(1)))
+    }
+
+    pub fn start_by_neighborhood(shard_count: u32) -> Self {
+        let rows = Matrix {
+            dimension: 1,
+            values: (0..ROW_COUNT).map(|index| index as f32).collect(),
+        };
+        let (snapshot, collection) = load_rows(Metric::L2, &rows);
+        let (layout, trained) =
+            Layout::train(&snapshot, shard_count, PlacementPolicy::Neighborhood);
+        assert!(trained[&collection].is_neighborhood);
+        Self::start(layout, collection)
     }
 
     /// The rows `row-0` to `row-199` are at the positions that they name.
-    pub fn start(layout: Layout) -> Self {
+    fn start(layout: Layout, collection: CollectionId) -> Self {
         let create_row = |index| (format!("row-{index}"), index as f32, Timestamp(2));
         let state = Arc::new(Mutex::new(State {
-            collection: COLLECTION,
-            versions: (0..200).map(create_row).collect(),
+            collection,
+            versions: (0..ROW_COUNT).map(create_row).collect(),
             hidden_ids: HashSet::new(),
+            placed_positions: HashMap::new(),
             layout: Arc::new(Layout::new(0, 1)),
             nodes: HashMap::new(),
         }));
@@ -291,8 +310,20 @@ impl Cluster {
         self.state.lock().get_node(node_id).call_count
     }
 
+    pub fn find_shard(&self, position: f32) -> u32 {
+        let (state, vector) = (self.state.lock(), [position]);
+        state.layout.assign_row(state.collection, "", || &vector)
+    }
+
     pub fn upsert_row(&self, id: &str, position: f32, timestamp: Timestamp) {
         (self.state.lock().versions).push((id.to_owned(), position, timestamp));
+    }
+
+    pub fn misplace_row(&self, id: &str, position: f32) {
+        self.state
+            .lock()
+            .placed_positions
+            .insert(id.to_owned(), position);
     }
 
     pub fn hide_row(&self, id: &str) {
@@ -300,7 +331,7 @@ impl Cluster {
     }
 
     pub fn replace_collection(&self) {
-        self.state.lock().collection = CollectionId(COLLECTION.0.next());
+        self.state.lock().collection.0.0 += 1;
     }
 
     pub fn search_exactly(&self, request: &Request, watermark: Timestamp) -> Vec<Hit> {

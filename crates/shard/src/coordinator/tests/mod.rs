@@ -252,6 +252,53 @@ async fn an_own_row_that_the_index_misses_is_returned_once() {
     assert_eq!(cluster.coordinator.get_metrics().row_requests, 1);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_row_that_moves_between_shards_is_returned_once_at_any_watermark() {
+    let cluster = Cluster::start_by_neighborhood(4);
+    assert_ne!(cluster.find_shard(0.0), cluster.find_shard(199.5));
+    cluster.upsert_row("row-0", 199.5, at_ms(NEWEST_MS - 100));
+    // The shard that loses the row has seen the overwrite, and the one that gains it has not.
+    let new_shard = cluster.find_shard(199.5);
+    cluster.set_shard_behavior(new_shard, Behavior::At(at_ms(NEWEST_MS - 200)));
+    let mut request = Request {
+        k: 1000,
+        ..Request::default()
+    };
+    assert_eq!(
+        list_ids(&search_and_check(&cluster, &request).await)[0],
+        "row-0"
+    );
+
+    cluster.set_shard_behavior(new_shard, Behavior::Healthy);
+    request.minimum = at_ms(NEWEST_MS - 100);
+    assert_eq!(
+        list_ids(&search_and_check(&cluster, &request).await)[199],
+        "row-0"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_own_row_in_a_shard_that_is_not_asked_comes_from_a_log_node() {
+    let cluster = Cluster::start_by_neighborhood(4);
+    // The fake keeps this row in a distant shard, as if it lay just beyond a probed neighborhood.
+    cluster.upsert_row("own", 0.25, Timestamp(3));
+    cluster.misplace_row("own", 199.0);
+    let distant_copy = format!("replica0-shard{}", cluster.find_shard(199.0));
+    let request = Request {
+        k: 2,
+        own_rows: vec![RowKey::from_id("own")],
+        ..Request::default()
+    };
+    for _ in 0..200 {
+        assert_eq!(
+            list_ids(&search_and_check(&cluster, &request).await),
+            ["row-0", "own"]
+        );
+    }
+    // Calibration sends a few searches to every shard.
+    assert!(cluster.count_calls(&distant_copy) < 150);
+}
+
 #[test]
 fn each_coordinator_prefers_its_own_copy_and_all_copies_get_equal_shares() {
     let layout = Arc::new(crate::Layout::new(1, 4));
