@@ -24,8 +24,8 @@ const FORWARD_CREDIT: u32 = 256;
 /// Time constant of the smoothed read rate.
 const RATE_SMOOTHING: Duration = Duration::from_millis(500);
 /// The ordinary searches that a node has in flight to shards, for each of its threads. At the
-/// rate that a saturated core answers, they take about 25 ms.
-const THROTTLE_PERMITS_PER_THREAD: usize = 64;
+/// rate that a saturated core answers, they take about 35 ms.
+const THROTTLE_PERMITS_PER_THREAD: usize = 96;
 /// All searches that a node coordinates at once, queued and waiting ones included.
 const COORDINATED_SEARCHES_PER_THREAD: usize = 1024;
 

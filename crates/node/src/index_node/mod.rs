@@ -80,14 +80,15 @@ impl IndexNode {
         (url, &self.config.forwarding)
     }
 
+    /// Every request of either role allocates this future, so its large parts are boxed.
     pub(crate) async fn execute(&self, request: request::Body) -> response::Body {
         use request::Body;
         match request {
             Body::Search(request) => {
-                wrap_result::<SearchRequest>(self.reader.coordinate(request).await)
+                wrap_result::<SearchRequest>(Box::pin(self.reader.coordinate(request)).await)
             }
             Body::BatchSearch(request) if !request.searches.is_empty() => {
-                wrap_result::<BatchSearchRequest>(self.reader.coordinate(request).await)
+                wrap_result::<BatchSearchRequest>(Box::pin(self.reader.coordinate(request)).await)
             }
             Body::ShardSearch(request) => {
                 let part = Part::Shard(ShardKey {
@@ -98,7 +99,6 @@ impl IndexNode {
                 wrap_result::<ShardSearchRequest>(result.await)
             }
             Body::Status(_) => response::Body::Status(self.get_status()),
-            // Boxed, so that the future of a search stays small.
             request => Box::pin(self.pass_request(request)).await,
         }
     }

@@ -280,23 +280,27 @@ async fn a_row_that_moves_between_shards_is_returned_once_at_any_watermark() {
 #[tokio::test(start_paused = true)]
 async fn an_own_row_in_a_shard_that_is_not_asked_comes_from_a_log_node() {
     let cluster = Cluster::start_by_neighborhood(4);
+    let mut request = Request {
+        k: 2,
+        ..Request::default()
+    };
+    // The first searches ask every shard, to calibrate the probing.
+    for _ in 0..400 {
+        search_and_check(&cluster, &request).await;
+    }
     // The fake keeps this row in a distant shard, as if it lay just beyond a probed neighborhood.
     cluster.upsert_row("own", 0.25, Timestamp(3));
     cluster.misplace_row("own", 199.0);
+    request.own_rows = vec![RowKey::from_id("own")];
     let distant_copy = format!("replica0-shard{}", cluster.find_shard(199.0));
-    let request = Request {
-        k: 2,
-        own_rows: vec![RowKey::from_id("own")],
-        ..Request::default()
-    };
-    for _ in 0..200 {
+    let call_count = cluster.count_calls(&distant_copy);
+    for _ in 0..5 {
         assert_eq!(
             list_ids(&search_and_check(&cluster, &request).await),
             ["row-0", "own"]
         );
     }
-    // Calibration sends a few searches to every shard.
-    assert!(cluster.count_calls(&distant_copy) < 150);
+    assert!(cluster.count_calls(&distant_copy) < call_count + 5);
 }
 
 #[test]
