@@ -61,13 +61,14 @@ def measure_rates(arguments: argparse.Namespace, machines: list[Machine], own: M
             report = merge_records(arguments, load_machines, name)
             start_time += arguments.warmup
             report["use"] = collect_use(machines, start_time, start_time + arguments.duration)
+            report["shards"] = fetch_active_layout(arguments, machines)
             write_atomically(arguments.reports / f"{name}.json", report)
             print(format_report(name, report), flush=True)
             is_overloaded = report["on_time_searches_per_second"] < 0.8 * search_rate
 
 
 def fetch_when_present(machine: Machine, name: str) -> bytes:
-    return wait_until(lambda: machine.fetch_file(name), 180)
+    return wait_until(lambda: machine.fetch_file(name), 300)
 
 
 def merge_records(arguments: argparse.Namespace, load_machines: list[Machine], name: str) -> Json:
@@ -83,6 +84,13 @@ def merge_records(arguments: argparse.Namespace, load_machines: list[Machine], n
     for window in report["windows"]:
         del window["served_by"]
     return report
+
+
+def fetch_active_layout(arguments: argparse.Namespace, machines: list[Machine]) -> Json:
+    url = select_role(machines, "log")[-1].get_url()
+    command = [arguments.binary, "shards", "status", "--json", f"--url={url}"]
+    status = json.loads(subprocess.run(command, check=False, stdout=subprocess.PIPE).stdout or "{}")
+    return {"activity": status.get("activity"), **(status.get("active") or {})}
 
 
 def collect_use(machines: list[Machine], start: float, end: float) -> dict[str, list[Json]]:
@@ -115,6 +123,12 @@ def format_report(name: str, report: Json) -> str:
         "  search p99: " + " ".join(f"{row['search_p99_ms']:.0f}" for row in report["series"]),
         *report["violation_examples"][:3],
     ]
+    layout = report["shards"]
+    copy_counts = [shard["serving_copies"] for shard in layout.get("shards", [])]
+    lines.append(
+        f"  copies={copy_counts} neighborhood={layout.get('neighborhood_collections')} "
+        f"activity={layout['activity']}"
+    )
     for role, results in report["use"].items():
         figures = []
         for key, highest in results[0].items() if results else []:

@@ -32,7 +32,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--seed", type=int, default=4242)
     add("--keep-data", action="store_true", help="start: restart from the existing data")
     add("--nice", type=int, default=15, help="start: nice value of the server's scheduling group")
-    add("--settings", default="", help="found: flags of `tidegate shards set`")
+    add("--settings", default="", help="found, measure: flags of `tidegate shards set`")
     add("--name", default="run", help="measure: prefix of the reports; must not repeat")
     add("--search-rates", type=int, nargs="+", default=[], help="measure: searches/s, ascending")
     add("--write-rate", type=int, help="measure: writes/s; a fifth of the searches if omitted")
@@ -99,9 +99,14 @@ def found_cluster(arguments: argparse.Namespace, machines: list[Machine]) -> Non
     log_machines = select_role(machines, "log")
     command = [arguments.binary, "cluster", "init", f"--url={join_urls(log_machines)}"]
     subprocess.run(command, check=True)
-    if arguments.settings:
-        command = [arguments.binary, "shards", "set", f"--url={log_machines[0].get_url()}"]
-        subprocess.run([*command, *arguments.settings.split()], check=True)
+
+
+def change_settings(arguments: argparse.Namespace, machines: list[Machine]) -> None:
+    url = select_role(machines, "log")[0].get_url()
+    command = [arguments.binary, "shards", "set", f"--url={url}", *arguments.settings.split()]
+    started_at = time.monotonic()
+    subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+    print(f"{arguments.settings}: {time.monotonic() - started_at:.0f} s", flush=True)
 
 
 def inject_faults(arguments: argparse.Namespace, machines: list[Machine], own: Machine) -> None:
@@ -134,11 +139,14 @@ def main() -> None:
     elif arguments.step == "fail":
         inject_faults(arguments, machines, own)
     elif own.role == "load" and arguments.step == "measure":
+        if arguments.settings and own.rank == 0:
+            change_settings(arguments, machines)
         measure_rates(arguments, machines, own)
     elif own.role == "load" and own.rank == 0:
         found_cluster(arguments, machines)
-        if arguments.rows:
-            subprocess.run([*create_bench_command(arguments, machines), "--load-only"], check=True)
+        if arguments.settings:
+            change_settings(arguments, machines)
+        subprocess.run([*create_bench_command(arguments, machines), "--load-only"], check=True)
 
 
 if __name__ == "__main__":
