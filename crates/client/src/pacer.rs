@@ -8,6 +8,10 @@
 use std::time::{Duration, Instant};
 
 const WINDOW: Duration = Duration::from_millis(50);
+/// A window lasts until it has this many requests, within [`MAX_WINDOW`]. With fewer, the random
+/// variation of open-loop arrivals would often look like a falling rate.
+const MIN_WINDOW_REQUEST_COUNT: usize = 128;
+const MAX_WINDOW: Duration = Duration::from_millis(500);
 const SUSPENSION: Duration = Duration::from_secs(2);
 /// Lingering needs this many requests per linger interval.
 const MIN_REQUESTS_PER_INTERVAL: f64 = 1.5;
@@ -43,7 +47,8 @@ impl Pacer {
     pub fn record_frame(&mut self, request_count: usize, now: Instant) -> Option<Instant> {
         self.window_request_count += request_count;
         let elapsed = now - self.window_start;
-        if elapsed >= WINDOW {
+        let is_full = elapsed >= WINDOW && self.window_request_count >= MIN_WINDOW_REQUEST_COUNT;
+        if is_full || elapsed >= MAX_WINDOW {
             let rate = self.window_request_count as f64 / elapsed.as_secs_f64();
             self.mode = self.select_mode(rate, now);
             self.window_start = now;
@@ -56,7 +61,8 @@ impl Pacer {
     }
 
     fn select_mode(&self, rate: f64, now: Instant) -> Mode {
-        let is_busy = rate * self.linger.as_secs_f64() >= MIN_REQUESTS_PER_INTERVAL;
+        let load = rate * self.linger.as_secs_f64() / MIN_REQUESTS_PER_INTERVAL;
+        let is_busy = load >= 1.0;
         match self.mode {
             Mode::Immediate { until } if is_busy && now >= until => Mode::Trial {
                 immediate_rate: rate,
@@ -67,7 +73,8 @@ impl Pacer {
                     until: now + SUSPENSION,
                 }
             }
-            Mode::Trial { .. } | Mode::Lingering if is_busy => Mode::Lingering,
+            // A rate near the threshold would otherwise start one trial after another.
+            Mode::Trial { .. } | Mode::Lingering if load >= 0.5 => Mode::Lingering,
             Mode::Trial { .. } | Mode::Lingering => Mode::Immediate { until: now },
         }
     }
@@ -103,6 +110,19 @@ mod tests {
             elapsed.as_micros() as usize / 100
         });
         assert!(request_count > 9 * frame_count, "{frame_count} frames");
+    }
+
+    #[test]
+    fn poisson_arrivals_near_the_threshold_keep_lingering() {
+        use rand::{Rng, SeedableRng};
+        let mut rng = rand::rngs::SmallRng::seed_from_u64(1);
+        let mut now = Instant::now();
+        let mut pacer = Pacer::new(4 * LINGER, now);
+        let lingering = (0..50_000).filter(|_| {
+            now += (2 * LINGER).mul_f64(-rng.random::<f64>().ln());
+            pacer.record_frame(1, now).is_some()
+        });
+        assert!(lingering.count() > 48_000);
     }
 
     #[test]

@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 
 use tidegate_proto::{IndexNodeStatus, MemberStatus};
 
-/// Leaves a client several nodes in each zone, and in the others after one has failed.
-const MIN_SUBSET_SIZE: usize = 12;
+/// Leaves a client three nodes in each zone. More would spread its requests over emptier frames.
+const MIN_SUBSET_SIZE: usize = 9;
 
 /// The position of a client among clients that send equal load.
 ///
@@ -122,7 +122,7 @@ mod tests {
             let subset = RingArc::Random(fraction).select_nodes(nodes.clone());
             assert!(subset.iter().all(|node| node.is_ready));
             for zone in ["0", "1", "2"] {
-                assert_eq!(subset.iter().filter(|node| node.zone == zone).count(), 4);
+                assert_eq!(subset.iter().filter(|node| node.zone == zone).count(), 3);
             }
         }
         assert!(RingArc::Random(0.5).select_nodes(Vec::new()).is_empty());

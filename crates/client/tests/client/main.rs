@@ -243,7 +243,7 @@ async fn only_searches_go_to_a_subset_of_the_index_nodes() {
         counts[3..].iter().filter(|&&count| count > 0).count()
     };
     for _ in 0..100_000 {
-        if count_used_index_nodes() < 12 {
+        if count_used_index_nodes() < 9 {
             search_for_node_id(&client, &Route::Any).await;
         }
     }
@@ -255,7 +255,7 @@ async fn only_searches_go_to_a_subset_of_the_index_nodes() {
         .write(create_write(LONG_TIMEOUT_MS), &Route::Any)
         .await
         .unwrap();
-    assert_eq!(count_used_index_nodes(), 12);
+    assert_eq!(count_used_index_nodes(), 9);
     assert_eq!(
         cluster.count_received()[..3],
         [before[0] + 1, before[1], before[2]]
