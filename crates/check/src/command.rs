@@ -57,6 +57,8 @@ struct FaultsArgs {
     #[arg(long)]
     default_log_retention: bool,
     #[command(flatten)]
+    credentials: Credentials,
+    #[command(flatten)]
     workload: WorkloadOptions,
     /// Further arguments of `cluster up`
     #[arg(last = true)]
@@ -144,6 +146,7 @@ async fn run_local_faults(mut args: FaultsArgs) -> Result<Outcome> {
         cluster = cluster.with_small_log();
     }
     cluster.arguments.extend(args.cluster_arguments);
+    cluster.credentials = args.credentials;
     let minimum_duration = Duration::from_secs(args.duration);
     let schedule = Schedule {
         faults: args.faults,

@@ -19,7 +19,7 @@ pub use node::{Node, NodeDescription};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use crate::transport::Endpoint;
+use crate::transport::{Credentials, Endpoint};
 use crate::wait::wait_until;
 
 /// Ports are taken from below the ephemeral range, so no outgoing connection takes a stopped node's.
@@ -28,7 +28,7 @@ const PORT_RANGE: Range<u16> = 20_000..32_000;
 const PORTS_PER_BLOCK: u16 = 100;
 
 /// How to start a [`LocalCluster`].
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct ClusterOptions {
     /// The `tidegate` binary.
     pub binary: PathBuf,
@@ -40,6 +40,8 @@ pub struct ClusterOptions {
     pub arguments: Vec<String>,
     /// Environment variables of every node.
     pub environment: Vec<(String, PathBuf)>,
+    /// What clients need if `arguments` turn on TLS or API keys.
+    pub credentials: Credentials,
 }
 
 impl ClusterOptions {
@@ -52,6 +54,7 @@ impl ClusterOptions {
             sharding: None,
             arguments,
             environment: Vec::new(),
+            credentials: Credentials::default(),
         }
     }
 
@@ -162,6 +165,7 @@ impl LocalCluster {
                 description,
                 directory,
                 options.environment.clone(),
+                options.credentials.clone(),
             )?);
         }
         cluster.wait_until_healthy().await?;

@@ -70,6 +70,7 @@ pub struct Node {
     injected_faults: Map<String, Value>,
     log_path: PathBuf,
     environment: Vec<(String, PathBuf)>,
+    credentials: Credentials,
 }
 
 impl Node {
@@ -77,15 +78,17 @@ impl Node {
         description: NodeDescription,
         directory: &Path,
         environment: Vec<(String, PathBuf)>,
+        credentials: Credentials,
     ) -> Result<Self> {
         Ok(Self {
-            endpoint: Arc::new(Endpoint::new(&description.url, &Credentials::default())?),
+            endpoint: Arc::new(Endpoint::new(&description.url, &credentials)?),
             process: Process::Original(Pid::from_raw(description.pid)),
             is_paused: false,
             injected_faults: Map::new(),
             log_path: directory.join(format!("{}.log", description.id)),
             description,
             environment,
+            credentials,
         })
     }
 
@@ -105,7 +108,9 @@ impl Node {
             ("r", "--replica")
         };
         description.id = format!("{id_prefix}{number}");
-        description.url = format!("http://127.0.0.1:{port}");
+        let (scheme_and_host, _) = (self.description.url.rsplit_once(':'))
+            .with_context(|| format!("url {} has no port", self.description.url))?;
+        description.url = format!("{scheme_and_host}:{port}");
         description.data_dir.set_file_name(&description.id);
         for (flag, value) in [
             ("--data-dir", description.data_dir.display().to_string()),
@@ -117,7 +122,12 @@ impl Node {
             description.set_flag(flag, value)?;
         }
         let directory = self.log_path.parent().context("the log has no directory")?;
-        let mut node = Self::adopt(description, directory, self.environment.clone())?;
+        let mut node = Self::adopt(
+            description,
+            directory,
+            self.environment.clone(),
+            self.credentials.clone(),
+        )?;
         node.process = Process::Stopped;
         node.restart()?;
         Ok(node)
