@@ -7,4 +7,5 @@ mod freshness;
 mod guards;
 mod liveness;
 mod restarts;
+mod shards;
 mod vectors;

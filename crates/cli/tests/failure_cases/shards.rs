@@ -1,0 +1,63 @@
+//! Cases that need a sharded cluster and rows that the random workload does not generate.
+
+use anyhow::Result;
+use serde_json::json;
+use tidegate_check::cluster::ClusterOptions;
+use tidegate_check::rows::{Key, Metric, Version, format_id, generate_vector};
+use tidegate_check::transport::Method;
+
+use crate::fixture::*;
+
+/// So few rows that each shard is scanned exactly, and only a shard that is not asked loses a hit.
+const ROW_COUNT: Key = 3000;
+const OWN_KEY: Key = ROW_COUNT;
+
+/// Returns a vector that has the largest dot product with the vector of `query_version`, but points
+/// nearly in the direction of `other_version`, which decides its shard.
+fn generate_outlier(query_version: Version, other_version: Version) -> Vec<f32> {
+    let [query, other] =
+        [query_version, other_version].map(|version| generate_vector(version, DIMENSION));
+    let overlap =
+        Metric::Dot.compute_score(&query, &other) / Metric::Dot.compute_score(&query, &query);
+    (query.iter().zip(other))
+        .map(|(query, other)| 3.0 * query + 30.0 * (other - overlap * query))
+        .collect()
+}
+
+#[tokio::test]
+async fn own_row_is_returned_from_a_shard_that_is_not_asked() -> Result<()> {
+    let fixture = Fixture::start_with(&ClusterOptions::new(BINARY, 1).with_shards(4, 1)).await?;
+    let writer = &fixture.clients[0];
+    (writer.call_until_success(Method::DELETE, "", json!({}))).await?;
+    let settings = json!({"dimension": DIMENSION, "metric": "dot"});
+    writer.call_until_success(Method::PUT, "", settings).await?;
+    writer.load_rows(0..ROW_COUNT).await?;
+    let settings = json!({"placement": "neighborhood"});
+    fixture.cluster.start_resharding(settings).await?;
+    fixture.cluster.wait_until_settled().await?;
+
+    let mut unprobed_count = 0;
+    for (version, client) in (0..100).zip(fixture.clients.iter().cycle()) {
+        let vector = generate_outlier(version, version + 100);
+        let write = json!({"upserts": [{"id": format_id(OWN_KEY), "vector": vector}]});
+        let token = writer.write(write).await?.token;
+        let mut search = build_search(version, 10);
+        let answer = client
+            .read_locally("/search", search.clone(), &token)
+            .await?;
+        let keys = list_hit_keys(&answer);
+        assert!(
+            keys.len() == 10 && keys[0] == OWN_KEY && !keys[1..].contains(&OWN_KEY),
+            "version {version}: {answer}"
+        );
+
+        search["consistency"] = "strong".into();
+        let answer = (client.call_until_success(Method::POST, "/search", search)).await?;
+        unprobed_count += usize::from(!list_hit_keys(&answer).contains(&OWN_KEY));
+    }
+    assert!(
+        unprobed_count >= 10,
+        "only {unprobed_count} searches without a token skipped the shard of the own row"
+    );
+    Ok(())
+}
