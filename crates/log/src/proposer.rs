@@ -28,6 +28,12 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(10);
 /// How long a forwarded batch may wait in the leader's queue, and then for its result.
 pub(crate) const FORWARD_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// For this long after a change of leader, the writes that waited for it are committed gradually.
+/// Committed at once, they would fill every index's tail and release the searches that follow
+/// them together. See `journal/failover-latency.md`.
+const PACING_DURATION: Duration = Duration::from_secs(1);
+const PACED_BATCH_INTERVAL: Duration = Duration::from_millis(4);
+
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(500);
 
 enum Outcome {
@@ -40,6 +46,7 @@ enum Outcome {
 /// Sends batches for as long as the log runs.
 pub(crate) async fn run_proposer(context: Arc<Context>) {
     let queue = &context.queue;
+    let (mut previous_leader, mut pacing_end) = (None, Instant::now());
     loop {
         let is_tick = timeout(TICK_INTERVAL, queue.wait_for_command())
             .await
@@ -54,7 +61,11 @@ pub(crate) async fn run_proposer(context: Arc<Context>) {
         };
         let now = Instant::now();
         let is_leader = leader == context.get_replica();
-        let items = queue.take_batch(now, is_leader);
+        if (previous_leader.replace(leader)).is_some_and(|previous| previous != leader) {
+            pacing_end = now + PACING_DURATION;
+        }
+        let is_paced = now < pacing_end;
+        let items = queue.take_batch(now, is_leader, is_paced);
         if items.is_empty() && !(is_tick && is_leader) {
             continue;
         }
@@ -63,7 +74,9 @@ pub(crate) async fn run_proposer(context: Arc<Context>) {
             send_batch(&sender_context, leader, items).await;
             drop(permit);
         });
-        if let Some(interval) = context.pacer.get_interval() {
+        if is_paced && !queue.is_empty() {
+            sleep(PACED_BATCH_INTERVAL).await;
+        } else if let Some(interval) = context.pacer.get_interval() {
             collect_commands(&context, interval, is_leader).await;
         }
     }

@@ -21,6 +21,9 @@ use crate::write_limit::WriteLimit;
 pub(crate) const MAX_COMMAND_BYTES: usize = 96 << 20;
 /// A batch of this size is sent without waiting for more commands.
 const FULL_BATCH_BYTES: usize = 1 << 20;
+/// A paced batch takes this many commands, or the queue's divided by `PACED_QUEUE_DIVISOR`.
+const MIN_PACED_COMMANDS: usize = 192;
+const PACED_QUEUE_DIVISOR: usize = 64;
 /// A queue of this size refuses further commands.
 const MAX_QUEUE_BYTES: usize = 64 << 20;
 /// The memory that a pending write takes besides its command.
@@ -219,11 +222,21 @@ impl CommandQueue {
 
     /// Takes the oldest commands, up to a full batch. Other nodes' batches are never forwarded
     /// again, so they are taken only if `is_leader`.
-    pub(crate) fn take_batch(&self, now: Instant, is_leader: bool) -> Vec<Pending> {
+    ///
+    /// With `is_paced`, a batch takes only a small part of a long queue. That queue is no sign of
+    /// overload, so the write limit starts anew.
+    pub(crate) fn take_batch(&self, now: Instant, is_leader: bool, is_paced: bool) -> Vec<Pending> {
         let mut state = self.state.lock();
-        let mut batch_bytes = 0;
+        let mut max_command_count = usize::MAX;
+        if is_paced {
+            let counts = state.items.iter().map(|item| item.part.get_command_count());
+            max_command_count = MIN_PACED_COMMANDS.max(counts.sum::<usize>() / PACED_QUEUE_DIVISOR);
+            state.write_limit = WriteLimit::default();
+        }
+        let (mut batch_bytes, mut command_count) = (0, 0);
         let has_room = |item: &&Pending| {
-            let has_room = batch_bytes < FULL_BATCH_BYTES;
+            let has_room = batch_bytes < FULL_BATCH_BYTES && command_count < max_command_count;
+            command_count += item.part.get_command_count();
             batch_bytes += if has_room { item.part.get_size() } else { 0 };
             has_room
         };
@@ -233,6 +246,10 @@ impl CommandQueue {
         drop(state);
         items.retain_mut(|item| item.expire_unsent(now) && (is_leader || item.refuse_if_remote()));
         items
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.state.lock().items.is_empty()
     }
 
     /// Tells the write limit that `items` have just been applied.
@@ -291,4 +308,21 @@ impl CommandQueue {
 
 fn make_stopping_error() -> Error {
     Error::unavailable("the node is stopping")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn paced_batches_take_a_part_of_the_queue() {
+        let (queue, now) = (CommandQueue::default(), Instant::now());
+        let push_command = |_| queue.push_command("x".into(), now + Duration::from_secs(1));
+        let _receivers: Vec<_> = (0..PACED_QUEUE_DIVISOR * 200).map(push_command).collect();
+        assert_eq!(queue.take_batch(now, true, true).len(), 200);
+        while queue.take_batch(now, true, true).len() > MIN_PACED_COMMANDS {}
+        assert_eq!(queue.take_batch(now, true, true).len(), MIN_PACED_COMMANDS);
+        assert!(queue.take_batch(now, true, false).len() > 10_000);
+        assert!(queue.is_empty());
+    }
 }
