@@ -42,6 +42,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [The change stream from log nodes to index nodes](change-stream.md)
 - [Searching several shards at one watermark](shard-search.md)
 - [Lagging replicas: waiting, rerouting, or both](lag-handling.md)
+- [Search latency while the leader changes](failover-latency.md)
 - [Overload: keeping the queue where it can be seen](overload.md)
 - [The CPU cost of a request](request-cost.md)
 - [Bounding what a request can cost](request-limits.md)

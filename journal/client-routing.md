@@ -17,7 +17,8 @@ at most once per 8 requests. An idle client sends nothing.
   age of its report first, or a node that is merely quiet would look slow.
 - **Silence.** A node that has left a frame unanswered for 20 ms gets no reads. A ping follows, so a
   slow query is not mistaken for a paused node.
-- **Hedges** go out after 25 ms or 4 times the mean latency, from a budget of 10% that retries share.
+- **Hedges** come from a budget of 10% that retries share. Their delay was first 25 ms or 4 times the
+  mean latency; the last section has today's rule.
 - **Even shares.** Of two random eligible nodes the client takes the one to which it recently sent
   less. Queue length decides only when it differs greatly. We did not build the usual
   least-outstanding rule: requests in flight grow with the round-trip time, so it would favor the
@@ -68,3 +69,30 @@ cut off keeps naming itself. A pending write is copied to a new leader with the 
 the first copy stays pending. These copies do not use the budget: at 30,000 writes/s one election
 strands more writes than the budget holds, and they add no load to a node that is serving. Once a copy
 may have applied, a later `UNAVAILABLE`, `OVERLOADED` or refused key is reported as `OUTCOME_UNKNOWN`.
+
+## Unequal machines
+
+On twelve 4-core VMs, even shares failed well below the cluster's capacity. Some hosts took 0.3 to 1.3
+of a VM's cores, and the leader also parses every write. Those nodes shed reads while others were 60%
+busy, and a shed read waited 20 to 100 ms for its retry. Hedges came late, because a stalled node
+raised the mean latency that set their delay.
+
+- **Costs instead of counts.** The router evens out a decayed cost. A read costs 1, times the node's
+  mean number of pending reads over 10 if that is larger (over 2 on the leader). A write costs 0.3.
+- **A shed read goes to another node at once**, from the same budget.
+- **Hedges follow the median:** 3 times it, and at least 15 ms.
+
+The three were measured together, in one run each, and four VMs were replaced in between, so the
+table does not isolate them. Latencies are those of the worst window.
+
+| Searches + writes/s | Before: search p99, write p99, failed | After |
+|---|---|---|
+| 120,000 + 24,000 | 147 ms, 161 ms, 0 | 34 ms, 48 ms, 0 |
+| 150,000 + 30,000 | 160 ms, 121 ms, 1.5% | 47 ms, 76 ms, 0 |
+
+The first version raised the cost from the first pending read on, and without a cap. At 60% load the
+busiest healthy replica then had 1.15 to 1.24 times an even share, which breaks the lag target. With
+the threshold it had 1.07 to 1.12. Near saturation the fastest VM takes 1.7 shares, as intended.
+
+Hedges are not free: they were 2% to 6% of the searches on these VMs, and a hedged search runs twice.
+Cancelling the slower copy was not built.

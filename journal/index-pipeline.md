@@ -99,3 +99,15 @@ A cursor must work on any replica, and slot numbers are local. An ordered index 
 write. Instead the store's hash table takes its bucket from the top bits of the key, so walking it gives
 the same order everywhere. All 3M rows take 0.68 s in pages of 100 and 0.59 s in pages of 10,000 (one
 run, busy machine).
+
+## Restart time
+
+A replica with 3M rows and a backlog of 2 s served after 6.2 and 6.3 s on a 4-core VM; the target is 5.
+Samples by quarter second gave 1.6 s for the rows, 0.75 s for the attribute index, 3.4 s for the
+vector index's file and 0.4 s for the rest. The work is 13 core-seconds, so 4 cores need 3.2 s. Rejoining took 0.8 s and
+was not on the critical path, although we had suspected it.
+
+Loading the file alternated between encoding lists on all cores and adding them on one. Now encoding,
+adding lists and adding vector hashes overlap, and slots are mapped in parallel. The restart took 4.6 s.
+Up to 0.3 s of the gain came from the script, whose polls had each opened a TLS connection. Still serial are
+the id index (0.5 s) and adding the lists (0.8 s).

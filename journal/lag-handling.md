@@ -40,4 +40,21 @@ indexing; the second overlapped another run's setup.
 With our client at 60,000 searches/s, p99 was 25 to 29 ms for both causes, nothing failed, no read
 queued, and the nine healthy replicas were within 1% of each other.
 
+## The HTTP spike was handshakes
+
+At 30,000 searches/s, round-robin HTTP collapsed on one node, the leader: 4% of requests failed, and
+its accept thread was busy throughout. An HTTP/1.1 client opens a connection for every request that
+finds none idle. A slow node therefore gets thousands of TLS handshakes, which ran on its I/O threads
+and slowed it further; timeouts then closed connections and kept that going.
+
+| Handshakes on | Searches/s | Failed | Search p99 by second |
+|---|---|---|---|
+| The I/O threads | 30,000 | 4.2% | 901 ms, then 133 to 166 ms to the end |
+| One thread of their own | 40,000 | 0.7% | 158 ms, then 42 to 53 ms from the fifth second |
+
+One run each, with three replicas lagging. A forwarding node also waits longer for its first
+connections now: until most peers have reported, at most 300 ms instead of 50. That was not measured
+by itself. HTTP fails at 40,000 searches/s on these VMs even without a fault, because every request
+is a packet through the tunnel. At 60% of that rate, lag causes no spike at all.
+
 Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).

@@ -39,9 +39,41 @@ and fails 22,000, during a 10 s step to 44,000 with writes at a fifth of that:
 | Before | 5,000 to 9,000, mean 7,000 | 1,253 to 4,260 ms | 1 |
 | After | 9,000 to 22,000, means 13,900 and 16,400 | 23 to 34 ms | 2 |
 
+## On twelve machines
+
+Four-core VMs that pass 120,000 searches/s and 24,000 writes/s, during 10 s at twice that. One run each.
+
+| | On-time searches/s | On-time writes/s | Recovery |
+|---|---|---|---|
+| I/O threads at the log's priority, 10 ms batches | 142,000 | 2,600, and 30% refused | 1 to 2 s |
+| I/O threads below the log and the indexer, 4 ms batches, fewer reads on the leader | 106,000 | 10,900, none refused | 1 s |
+
+The second version commits all 48,000 writes/s, which every replica must index, so less is left for
+searches. Writes are on time at only 45% of the passing rate; searches and writes together at 81%.
+
+**The indexer must win.** In a run between those two, on-time searches fell to 50,000 to 68,000 a second.
+The indexer shared its priority with four I/O threads and waited longer than it ran. We infer that the
+tail filled and made every search dearer. I/O threads now add 4 to their nice value, and read workers
+and the calibrator 8.
+
+These scheduler settings were tried on running servers at 120,000 to 140,000 searches/s. Waiting is the
+leader's time in the run queue, in seconds per second.
+
+| Setting | Indexer waits | Log waits | Search p99 |
+|---|---|---|---|
+| Workers +5 (before) | 0.19 to 0.27 | 0.34 to 0.42 | 37 to 150 ms |
+| I/O +5, workers +10 | 0.16 to 0.24 | 0.34 to 0.39 | 32 to 96 ms |
+| The same with time slices of 4 and 6 ms | 0.15 | 0.32 | 113 and 154 ms |
+| Workers in `SCHED_IDLE` | 0.15 | 0.35 | 34 ms |
+
+The latencies mostly show the noise of the hosts. We expected the log to stop waiting, and it did not,
+even with idle-class workers; so our own threads are not what it waits for. `SCHED_IDLE` was dropped
+because any other program would starve the workers.
+
 ## What remains
 
 Plain HTTP does not hold its rate. Refusing a request costs the server about 50 µs of parsing and
 system calls, more than a third of answering it. On the same 2 cores, a step from 8,000 to 28,000
 searches/s left almost no answer on time, and the node recovered within 4 s of its end. Shedding before
-the body is parsed, or limiting connections, has not been tried.
+the body is parsed, or limiting connections, has not been tried. TLS handshakes no longer add to the
+collapse; see [lag-handling.md](lag-handling.md).
