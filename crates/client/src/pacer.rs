@@ -12,7 +12,8 @@ const WINDOW: Duration = Duration::from_millis(50);
 /// variation of open-loop arrivals would often look like a falling rate.
 const MIN_WINDOW_REQUEST_COUNT: usize = 128;
 const MAX_WINDOW: Duration = Duration::from_millis(500);
-const SUSPENSION: Duration = Duration::from_secs(2);
+/// A failed trial suspends lingering for this multiple of its duration.
+const SUSPENSION_FACTOR: u32 = 40;
 /// Lingering needs this many requests per linger interval.
 const MIN_REQUESTS_PER_INTERVAL: f64 = 1.5;
 /// Lingering is suspended if it reduces the rate below this fraction.
@@ -70,7 +71,7 @@ impl Pacer {
             Mode::Immediate { .. } => self.mode,
             Mode::Trial { immediate_rate } if rate < MIN_RATE_RATIO * immediate_rate => {
                 Mode::Immediate {
-                    until: now + SUSPENSION,
+                    until: now + (now - self.window_start) * SUSPENSION_FACTOR,
                 }
             }
             // A rate near the threshold would otherwise start one trial after another.
