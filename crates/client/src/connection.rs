@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tidegate_core::limits::MAX_REQUEST_BYTES;
-use tidegate_core::{Error, ErrorCode, Result};
+use tidegate_core::{Error, ErrorCode, Result, coalescing};
 use tidegate_proto::tidegate_client::TidegateClient;
 use tidegate_proto::{
     NodeState, Operation, Request, RequestFrame, ResponseFrame, convert_status_to_error, response,
@@ -269,7 +269,7 @@ impl Driver {
                     let (frame, is_full) = self.take_frame();
                     let now = Instant::now();
                     let next_time = self.pacer.record_frame(frame.requests.len(), now);
-                    earliest_send_time = next_time.filter(|_| !is_full);
+                    earliest_send_time = coalescing::get_next_tick().max(next_time).filter(|_| !is_full);
                     shared.health.lock().unanswered_since.get_or_insert(now);
                     permit.send(frame);
                 }

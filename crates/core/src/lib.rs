@@ -2,6 +2,7 @@
 //!
 //! This crate performs no I/O and reads no clock.
 
+pub mod coalescing;
 mod collection;
 pub mod command;
 mod error;

@@ -9,6 +9,7 @@ use tidegate_proto::{Confirmation, HeartbeatRequest};
 
 use super::IndexNode;
 use super::cluster::ClusterView;
+use super::load::LoadMonitor;
 use crate::reader::RateSample;
 use crate::sharded::RemoteLink;
 
@@ -27,10 +28,12 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// Runs until the node is dropped.
 pub(super) async fn send_heartbeats(node: Weak<IndexNode>) {
     let mut rate_sample = RateSample::default();
+    let mut load_monitor = LoadMonitor::default();
     let mut return_time = Instant::now();
     let mut warning_time = Instant::now();
     let mut previous_commit = Timestamp::ZERO;
     while let Some(node) = node.upgrade() {
+        load_monitor.update_interval();
         node.hosting.measure_lag(previous_commit);
         node.reader.measure_read_rate(&mut rate_sample, INTERVAL);
         let (cluster, now) = (&node.cluster, Instant::now());

@@ -6,6 +6,7 @@
 mod cluster;
 mod heartbeat;
 mod hosting;
+mod load;
 mod memory;
 mod status;
 

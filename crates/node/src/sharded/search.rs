@@ -1,6 +1,6 @@
 //! The path of a search in a sharded cluster: the gate, the coordinator and the receipt.
 
-use tidegate_core::{ClusterIdentity, Result, Timestamp, Watermark};
+use tidegate_core::{ClusterIdentity, Result, Timestamp, Watermark, coalescing};
 use tidegate_shard::coordinator::{SearchBatch, is_ordinary};
 
 use crate::gate::{Admission, Demand, GateSource};
@@ -53,6 +53,7 @@ impl<S: CoordinatorSource> Reader<S> {
             minimum,
             newest: source.get_watermark().0,
             may_wait: demand.on_lag != tidegate_proto::OnLag::Fail,
+            coalescing_interval: coalescing::get_interval(),
             deadline: demand.get_deadline(),
         };
         let answer = self.coordinator.search(&batch, throttle_permit).await?;

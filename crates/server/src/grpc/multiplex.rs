@@ -19,10 +19,11 @@ use futures::{FutureExt, StreamExt};
 use http_body::Frame;
 use prost::Message;
 use tidegate_core::limits::MAX_REQUEST_BYTES;
-use tidegate_core::{Error, Result};
+use tidegate_core::{Error, Result, coalescing};
 use tidegate_proto::{Request, RequestFrame, Response, ResponseFrame, response};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::coop::unconstrained;
+use tokio::time::Sleep;
 
 use super::create_trailers;
 use super::decode::decode_message;
@@ -38,6 +39,7 @@ const MAX_IN_FLIGHT_COUNT: usize = 4096;
 const MAX_IN_FLIGHT_BYTES: usize = MAX_REQUEST_BYTES;
 /// A response frame takes no further response once it has this size.
 const RESPONSE_FRAME_BYTES: usize = 1 << 20;
+const MAX_HELD_RESPONSES: usize = 256;
 const TIME_SLICE: Duration = Duration::from_millis(1);
 
 /// A request that has been decoded and not yet started.
@@ -86,6 +88,10 @@ pub(super) struct MultiplexStream {
     in_flight_bytes: usize,
     is_state_requested: bool,
     must_yield: bool,
+    /// Completes at the coalescing tick after the last frame.
+    next_tick: Pin<Box<Sleep>>,
+    /// Whether `responses` wait for `next_tick`.
+    is_holding: bool,
     /// Completes when the server starts to shut down.
     shutdown: BoxFuture<'static, ()>,
     /// Set once no more requests are read. It becomes the status after the last response.
@@ -108,6 +114,8 @@ impl MultiplexStream {
             in_flight_bytes: 0,
             is_state_requested: true,
             must_yield: false,
+            next_tick: Box::pin(tokio::time::sleep(Duration::ZERO)),
+            is_holding: false,
             outcome: None,
             is_finished: false,
         }
@@ -191,6 +199,15 @@ impl MultiplexStream {
         }
     }
 
+    /// Returns whether the responses should wait for the tick, so that pending ones join their frame.
+    fn should_hold_responses(&mut self, context: &mut Context) -> bool {
+        !coalescing::get_interval().is_zero()
+            && (1..MAX_HELD_RESPONSES).contains(&self.responses.len())
+            && self.in_flight_count > 0
+            && !self.is_state_requested
+            && self.next_tick.as_mut().poll(context).is_pending()
+    }
+
     fn encode_responses(&mut self) -> Bytes {
         let mut frame_size = 0;
         let has_room = |response: &&Response| {
@@ -221,7 +238,7 @@ impl http_body::Body for MultiplexStream {
         if self.is_finished {
             return Poll::Ready(None);
         }
-        if self.responses.is_empty() && !self.must_yield {
+        if (self.responses.is_empty() || self.is_holding) && !self.must_yield {
             if self.outcome.is_none()
                 && let Err(error) = self.read_requests(context)
             {
@@ -230,7 +247,11 @@ impl http_body::Body for MultiplexStream {
             self.start_requests();
             self.collect_responses(context);
         }
-        if !self.responses.is_empty() || self.is_state_requested {
+        self.is_holding = self.should_hold_responses(context);
+        if !self.is_holding && (!self.responses.is_empty() || self.is_state_requested) {
+            if let Some(tick) = coalescing::get_next_tick() {
+                self.next_tick.as_mut().reset(tick.into());
+            }
             return Poll::Ready(Some(Ok(Frame::data(self.encode_responses()))));
         }
         if std::mem::take(&mut self.must_yield) {

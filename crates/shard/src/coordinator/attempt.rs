@@ -34,6 +34,8 @@ pub(super) struct Attempt<'a> {
     pub usual_watermark: Timestamp,
     /// How long each node may wait for `watermark`.
     pub wait: Duration,
+    /// Whether an earlier attempt has failed.
+    pub is_retry: bool,
     /// Asks all shards at once, so that none has dropped `watermark` by the time it is asked.
     pub is_single_round: bool,
 }

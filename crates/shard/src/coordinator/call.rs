@@ -6,6 +6,7 @@
 //! | `NOT_READY` | The next node, up to a limit | No |
 //! | `OVERLOADED` | The next node, up to a limit | Yes |
 //! | No answer to a cheap search | Hedge on the next node | Yes |
+//! | The same on a busy node | Hedge if the node has sent nothing else either | Yes |
 //! | No answer to a costly search | Ping, and hedge if that is unanswered too | Yes |
 
 use std::future::poll_fn;
@@ -29,6 +30,8 @@ const MAX_REFUSALS: usize = 3;
 const MAX_CONCURRENT_REQUESTS: usize = 3;
 /// A node that waits in vain is expected to have refused this much later.
 const REFUSAL_TRANSIT_TIME: Duration = Duration::from_millis(5);
+/// A busy node that works sends frames more often than this.
+const MAX_BUSY_SILENCE: Duration = Duration::from_millis(20);
 /// After the deadline, a call ends when its nodes have been silent for this long.
 const MAX_FINAL_SILENCE: Duration = Duration::from_millis(100);
 
@@ -116,6 +119,10 @@ impl<'a> Call<'a> {
         self.part == Part::OwnRows || self.query.is_throttled
     }
 
+    fn is_busy(&self) -> bool {
+        !self.attempt.batch.coalescing_interval.is_zero()
+    }
+
     /// Counts the call, and returns the interval at which to check on its nodes.
     fn record_call(&self) -> Duration {
         let mut state = self.attempt.coordinator.state.lock();
@@ -124,7 +131,8 @@ impl<'a> Call<'a> {
             Part::Shard(_) => state.metrics.shard_requests += 1,
             Part::OwnRows => state.metrics.row_requests += 1,
         }
-        (state.hedge_delay.get_delay()).max(self.attempt.wait + REFUSAL_TRANSIT_TIME)
+        (state.hedge_delay.get_delay())
+            .max(self.attempt.wait + REFUSAL_TRANSIT_TIME + self.attempt.batch.coalescing_interval)
     }
 
     /// Sends the query to the best healthy node that has not had it, or else to any such node.
@@ -165,7 +173,11 @@ impl<'a> Call<'a> {
             self.failure = Some((peer, error));
         }
         let state = &self.attempt.coordinator.state;
+        // The other copies are as busy, and probably no further ahead.
+        let is_pointless =
+            self.is_busy() && (is_overloaded || (is_current && !self.attempt.is_retry));
         let has_sent = self.refusal_count < MAX_REFUSALS
+            && !is_pointless
             && (!is_overloaded || state.lock().budget.try_withdraw(now.into_std()))
             && self.send_request(now);
         state.lock().metrics.failovers += u64::from(has_sent);
@@ -174,8 +186,12 @@ impl<'a> Call<'a> {
 
     /// Pings the nodes that have not answered, and hedges if that is justified.
     fn handle_delay(&mut self, pinged_at: Option<Instant>, now: Instant) {
-        let should_hedge =
-            self.is_cheap() || pinged_at.is_some_and(|time| self.is_silent_since(time));
+        // On busy nodes a hedge to another copy opens a stream whose frames add to the load.
+        let should_hedge = if self.is_cheap() {
+            !self.is_busy() || self.is_silent_since(now - MAX_BUSY_SILENCE)
+        } else {
+            pinged_at.is_some_and(|time| self.is_silent_since(time))
+        };
         for PendingRequest { peer, .. } in &self.pending {
             peer.link.send_ping();
             if should_hedge {

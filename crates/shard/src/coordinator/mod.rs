@@ -79,6 +79,8 @@ pub struct SearchBatch<'a> {
     pub newest: Timestamp,
     /// Whether copies that are behind `minimum` may be waited for.
     pub may_wait: bool,
+    /// How long this node and its peers delay frames. It is zero unless their CPUs are busy.
+    pub coalescing_interval: Duration,
     /// No wait lasts beyond this time. A copy that is executing the search may.
     pub deadline: Instant,
 }
@@ -192,7 +194,8 @@ impl Coordinator {
                 watermarks.get_usual_watermark(started_at),
             )
         };
-        let mut wait = INITIAL_WAIT;
+        // Coalescing delays the change streams too.
+        let mut wait = INITIAL_WAIT + batch.coalescing_interval;
         let mut is_single_round = false;
         let mut attempt_count = 0;
         loop {
@@ -209,6 +212,7 @@ impl Coordinator {
                 watermark,
                 usual_watermark,
                 wait: if batch.may_wait { wait } else { Duration::ZERO },
+                is_retry: attempt_count > 0,
                 is_single_round,
             };
             let error = match attempt.run().await {

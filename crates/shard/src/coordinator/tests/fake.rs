@@ -52,6 +52,7 @@ pub struct Request {
     pub newest: Timestamp,
     pub may_wait: bool,
     pub timeout: Duration,
+    pub coalescing_interval: Duration,
 }
 
 impl Default for Request {
@@ -66,6 +67,7 @@ impl Default for Request {
             newest: Timestamp::from_unix_millis(NEWEST_MS),
             may_wait: true,
             timeout: Duration::from_secs(1),
+            coalescing_interval: Duration::ZERO,
         }
     }
 }
@@ -359,6 +361,7 @@ impl Cluster {
             minimum: request.minimum,
             newest: request.newest,
             may_wait: request.may_wait,
+            coalescing_interval: request.coalescing_interval,
             deadline: Instant::now() + request.timeout,
         };
         self.coordinator.search(&batch, None::<()>).await

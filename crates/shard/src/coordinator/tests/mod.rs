@@ -227,6 +227,43 @@ async fn a_slow_search_on_live_nodes_is_neither_hedged_nor_abandoned() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_busy_coordinator_hedges_only_when_a_copy_is_silent() {
+    let cluster = Cluster::start_hashed(2);
+    let request = Request {
+        coalescing_interval: Duration::from_millis(6),
+        ..Request::default()
+    };
+    cluster.set_behavior("replica0-shard0", Behavior::Slow(Duration::from_millis(40)));
+    // The answers to earlier searches show that the copy works.
+    let searches = (0..20).map(|index| {
+        let (cluster, request) = (&cluster, &request);
+        async move {
+            sleep(Duration::from_millis(5) * index).await;
+            search_and_check(cluster, request).await;
+            cluster.coordinator.get_metrics().hedges
+        }
+    });
+    let hedge_counts = futures::future::join_all(searches).await;
+    assert_eq!(hedge_counts[8], hedge_counts[19]);
+
+    let cluster = Cluster::start_hashed(2);
+    cluster.set_behavior("replica0-shard0", Behavior::Paused);
+    let started_at = Instant::now();
+    search_and_check(&cluster, &request).await;
+    assert!(started_at.elapsed() < LATENCY_TARGET);
+
+    cluster.set_behavior("replica0-shard1", Behavior::At(at_ms(NEWEST_MS - 1)));
+    search_and_check(
+        &cluster,
+        &Request {
+            minimum: at_ms(NEWEST_MS),
+            ..request
+        },
+    )
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_replaced_collection_is_looked_up_again() {
     let cluster = Cluster::start_hashed(2);
     search_and_check(&cluster, &Request::default()).await;
