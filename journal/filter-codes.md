@@ -61,7 +61,11 @@ from the mean all have the same code, and so the same error. A test with 300 suc
 in one of them. A floor of 2.5 more standard errors on the limit still failed. We suspect clipped coordinates,
 which make the errors heavy-tailed. The floor is now 0.3 times the query's squared distance from the mean, which is below
 the result of an ordinary search. Under `dot` there is no such distance, so its margin is 2.5 standard errors
-throughout, and about one such cluster in a hundred should still be affected.
+throughout. That was not enough: the same test under `dot` found a recall of 0.7 in one cluster. Its first batch
+set a bound that the lower bounds of the other members missed. Their estimates agree, however, whatever their shared error.
+So under every metric the limit is now also at least the k-th best estimate among the scored rows, and the test passes
+for all three. In an ordinary search that estimate should be below the result already, because selection favors
+negative errors.
 
 ## Above 7%
 

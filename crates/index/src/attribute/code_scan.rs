@@ -2,6 +2,9 @@
 //!
 //! Every code gives a lower bound of its row's distance, and every row whose bound beats the result
 //! is scored exactly. So recall does not depend on how the filter correlates with the vectors.
+//!
+//! The rows of a tight cluster share one error, which can exceed the margin of their bounds. Their
+//! estimates still agree, so a row whose bound beats the `k` best estimates is scored too.
 
 use std::cell::RefCell;
 use std::ops::Range;
@@ -40,6 +43,8 @@ struct Scratch {
     best: Candidates,
     remaining: Candidates,
     slots: Vec<u32>,
+    /// The `k` best estimates of the batches that improved the result, in ascending order.
+    best_estimates: Vec<f32>,
 }
 
 thread_local! {
@@ -55,17 +60,19 @@ pub(super) fn scan_codes(
 ) {
     SCRATCH.with_borrow_mut(|scratch| {
         scratch.slots.clear();
+        scratch.best_estimates.clear();
         let chunks = split_lists(lists, &mut scratch.slots);
         (chunks.iter().take(PREFETCH_CHUNK_COUNT)).for_each(|chunk| prefetch(chunk.lines));
         filter.submit(&mut scratch.slots, reranker);
         let mut scan = CodeScan {
             query: quantizer.prepare_query(vector),
+            k,
             chunks: &chunks,
             filter,
             reranker,
             scratch,
         };
-        scan.run(k);
+        scan.run();
     });
 }
 
@@ -101,6 +108,7 @@ fn get_slot<'a>(chunks: &[Chunk<'a>], item: u32) -> &'a u32 {
 
 struct CodeScan<'a, 'b> {
     query: CodeQuery,
+    k: usize,
     chunks: &'a [Chunk<'a>],
     filter: &'a mut ConjunctionFilter<'b>,
     reranker: &'a mut dyn Reranker,
@@ -108,8 +116,9 @@ struct CodeScan<'a, 'b> {
 }
 
 impl CodeScan<'_, '_> {
-    fn run(&mut self, k: usize) {
-        let (chunks, bound) = (self.chunks, self.get_bound());
+    fn run(&mut self) {
+        let (chunks, k) = (self.chunks, self.k);
+        let bound = self.query.compute_limit(self.reranker.get_distance_bound());
         let mut batch_length = MIN_BATCH_LENGTH.max(k + k / 2);
         self.scratch.pending.reset(bound);
         for (index, chunk) in chunks.iter().enumerate() {
@@ -142,10 +151,6 @@ impl CodeScan<'_, '_> {
         }
     }
 
-    fn get_bound(&self) -> f32 {
-        self.query.compute_limit(self.reranker.get_distance_bound())
-    }
-
     /// Scores about `count` of the best pending candidates, and drops those that then cannot win.
     fn submit_best(&mut self, count: usize) {
         let Scratch {
@@ -153,14 +158,27 @@ impl CodeScan<'_, '_> {
             best,
             remaining,
             slots,
+            best_estimates,
         } = &mut *self.scratch;
         best.copy_from(pending);
         best.keep_best(count);
         slots.clear();
         slots.extend((best.get_items().iter()).map(|&item| get_slot(self.chunks, item)));
+        let previous_bound = self.reranker.get_distance_bound();
         self.filter.submit(slots, self.reranker);
+        let bound = self.reranker.get_distance_bound();
+        if bound < previous_bound {
+            for (&lower_bound, &item) in best.get_scores().iter().zip(best.get_items()) {
+                let lines = self.chunks[item as usize / CHUNK_LENGTH].lines;
+                let position = item as usize % CHUNK_LENGTH;
+                best_estimates.push(self.query.compute_estimate(lower_bound, lines, position));
+            }
+            best_estimates.sort_unstable_by(f32::total_cmp);
+            best_estimates.truncate(self.k);
+        }
 
-        remaining.reset((self.query).compute_limit(self.reranker.get_distance_bound()));
+        let limit = self.query.compute_limit(bound);
+        remaining.reset((best_estimates.last()).map_or(limit, |estimate| estimate.max(limit)));
         remaining.extend_from(pending, best.get_limit());
         if self.filter.is_active() {
             remaining.retain_from(0, |item| self.filter.contains(*get_slot(self.chunks, item)));

@@ -175,6 +175,12 @@ impl CodeQuery {
         );
     }
 
+    /// Returns the estimate from which [`Self::scan`] derived `lower_bound` for the entry at
+    /// `position` of `lines`.
+    pub fn compute_estimate(&self, lower_bound: f32, lines: &[AtomicLine], position: usize) -> f32 {
+        lower_bound - self.formula.linear * EntryLayout::new(self.format).get_norm(lines, position)
+    }
+
     /// Returns the limit for the lower bounds of rows that can be nearer than the exact `distance`.
     pub fn compute_limit(&self, distance: f32) -> f32 {
         // Unit vectors at a squared distance `s` have a negated cosine of `s / 2 - 1`.

@@ -365,6 +365,12 @@ fn a_moving_range_gets_one_partial_index_and_finds_the_rows_outside_it() {
 
 #[test]
 fn codes_find_the_neighbors_within_every_tight_cluster() {
+    for metric in [Metric::L2, Metric::Cosine, Metric::Dot] {
+        check_recall_in_tight_clusters(metric);
+    }
+}
+
+fn check_recall_in_tight_clusters(metric: Metric) {
     const CLUSTER_COUNT: u64 = 300;
     let generate_member = |index: u64| -> Vec<f32> {
         let center = generate_vector(index % CLUSTER_COUNT);
@@ -373,7 +379,7 @@ fn codes_find_the_neighbors_within_every_tight_cluster() {
             .map(|(center, offset)| center + 0.002 * offset)
             .collect()
     };
-    let mut fixture = Fixture::new(IndexKind::default(), Metric::L2);
+    let mut fixture = Fixture::new(IndexKind::default(), metric);
     let rows: Vec<_> = (0..100 * CLUSTER_COUNT)
         .map(|number| TestRow::new(number, generate_member(number)))
         .collect();
@@ -395,7 +401,10 @@ fn codes_find_the_neighbors_within_every_tight_cluster() {
                 ..build_query(&vector, 10)
             };
             let recall = measure_recall(&view, &query);
-            assert!(!has_codes || recall >= 0.9, "cluster {cluster}: {recall}");
+            assert!(
+                !has_codes || recall >= 0.9,
+                "{metric:?}, cluster {cluster}: {recall}"
+            );
         }
         has_codes.then_some(())
     });
