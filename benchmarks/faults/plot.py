@@ -7,9 +7,10 @@ import argparse
 import json
 from pathlib import Path
 
-from harness import Json
 from matplotlib import pyplot, rcParams
 from matplotlib.axes import Axes
+
+from harness import Json
 
 LATENCY_TARGET_MS = 50
 CLIENT_NAMES = {"grpc": "Rust client", "http": "round-robin HTTP"}
