@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rayon::ThreadPoolBuilder;
-use tidegate_core::{CollectionId, CollectionSettings, Error, Result, Timestamp};
+use tidegate_core::{CollectionId, Error, Result, RowKey, Timestamp};
 use tidegate_store::TableView;
 use tokio::task::JoinSet;
 
@@ -114,7 +114,7 @@ impl Term {
             CollectionObservation {
                 id: collection.id,
                 row_count,
-                memory_bytes: row_count * estimate_row_bytes(collection.settings),
+                memory_bytes: row_count * estimate_row_bytes(table),
                 has_drifted: self.drifted_collections.contains(&collection.id),
             }
         };
@@ -140,17 +140,29 @@ impl Shared {
     }
 }
 
-/// Returns the memory that a row takes on an index node (docs/sizing.md).
-fn estimate_row_bytes(settings: CollectionSettings) -> u64 {
-    const FIXED_BYTES: u64 = 300;
+/// Returns the memory that a row of `table` takes on an index node (docs/sizing.md).
+fn estimate_row_bytes(table: TableView<'_>) -> u64 {
+    const FIXED_BYTES: usize = 220;
     /// The store keeps longer vectors on disk.
     const MAX_RESIDENT_DIMENSION: usize = 256;
-    let bytes_per_component = if settings.dimension <= MAX_RESIDENT_DIMENSION {
-        6
+    const SAMPLE_ROWS: usize = 64;
+    let dimension = table.get_collection().settings.dimension;
+    let vector_bytes = if dimension <= MAX_RESIDENT_DIMENSION {
+        6 * dimension
     } else {
-        1
+        3 * dimension / 5
     };
-    FIXED_BYTES + bytes_per_component * settings.dimension as u64
+    // Sampling many small collections in every round would take long and change nothing.
+    let sample_count = SAMPLE_ROWS.min(table.get_row_count() / 1000);
+    let slots = table
+        .scan_by_key(RowKey(0))
+        .take(sample_count)
+        .map(|row| row.1);
+    let text_bytes: usize = table
+        .read_rows(slots)
+        .map(|(_, row)| row.id.len() + row.attributes.len())
+        .sum();
+    (FIXED_BYTES + vector_bytes + text_bytes / sample_count.max(1)) as u64
 }
 
 async fn create_layout(shared: Arc<Shared>, request: LayoutRequest) -> Result<LayoutSummary> {
