@@ -27,6 +27,8 @@ pub struct EngineOptions {
     /// A search scans a collection exactly if its vectors are no larger than this, or than 128
     /// times this before its effort is calibrated.
     pub exact_scan_bytes: usize,
+    /// Calibration aims this far above the promised recall, for a caller that misses hits itself.
+    pub extra_recall: f64,
     /// How long views can still be opened at a timestamp after a newer one became available.
     pub history_duration: Duration,
     /// Is notified after any watermark moves. Several engines can share one.
@@ -40,6 +42,7 @@ impl Default for EngineOptions {
             tail_bytes: 2 << 20,
             min_retained_rows: 500_000,
             exact_scan_bytes: 256 << 10,
+            extra_recall: 0.0,
             history_duration: Duration::ZERO,
             watermark_sender: watch::Sender::new(()),
         }

@@ -110,8 +110,8 @@ impl LevelSamples {
         lower_bound.min(self.0[0].get_mean()) - PROMISED_RECALL
     }
 
-    fn is_passing(self) -> bool {
-        self.get_surplus() >= 0.0
+    fn is_passing(self, extra_recall: f64) -> bool {
+        self.get_surplus() >= extra_recall
     }
 
     fn get_lowest_mean(self) -> f64 {
@@ -125,6 +125,8 @@ impl LevelSamples {
 pub(super) struct EffortLadder {
     samples: BTreeMap<i32, LevelSamples>,
     level: i32,
+    /// Required above the promise.
+    pub extra_recall: f64,
 }
 
 impl EffortLadder {
@@ -146,6 +148,7 @@ impl EffortLadder {
         &mut self,
         mut measure: impl FnMut(f32) -> [RecallSample; 2],
     ) -> (f32, f32) {
+        let extra_recall = self.extra_recall;
         let mut measured_levels = Vec::new();
         let mut test_level = |ladder: &mut Self, level: i32| {
             if !measured_levels.contains(&level) {
@@ -158,7 +161,7 @@ impl EffortLadder {
         let mut stride = 1;
         let mut chosen = loop {
             match test_level(self, level) {
-                Some(samples) if samples.is_passing() => break (level, samples),
+                Some(samples) if samples.is_passing(extra_recall) => break (level, samples),
                 _ if level == MAX_LEVEL => {
                     self.level = level;
                     return (f32::INFINITY, 1.0);
@@ -170,7 +173,8 @@ impl EffortLadder {
         // Levels that fail only for lack of samples are measured too, so that they can pass later.
         let mut mean = chosen.1.get_lowest_mean();
         let mut failed: Option<(i32, LevelSamples)> = None;
-        while level > MIN_LEVEL && (failed.is_none() || mean > MIN_PROMISING_RECALL) {
+        while level > MIN_LEVEL && (failed.is_none() || mean > MIN_PROMISING_RECALL + extra_recall)
+        {
             level = (level
                 - if mean > EASY_RECALL {
                     LEVELS_PER_DOUBLING / 2
@@ -183,7 +187,7 @@ impl EffortLadder {
             };
             mean = samples.get_lowest_mean();
             match failed {
-                None if samples.is_passing() => chosen = (level, samples),
+                None if samples.is_passing(extra_recall) => chosen = (level, samples),
                 None => failed = Some((level, samples)),
                 Some(_) => {}
             }
@@ -193,7 +197,7 @@ impl EffortLadder {
         let failed = failed.filter(|&(level, _)| level == chosen.0 - 1);
         let lower = failed.map_or(chosen.1, |(_, samples)| samples);
         let fraction = failed.map_or(0.0, |_| {
-            chosen.1.get_surplus() / (chosen.1.get_surplus() - lower.get_surplus())
+            (chosen.1.get_surplus() - extra_recall) / (chosen.1.get_surplus() - lower.get_surplus())
         });
         let [mean, lower_mean] =
             [chosen.1, lower].map(|samples| samples.get_deciding_sample().get_mean());
@@ -206,7 +210,7 @@ impl EffortLadder {
     fn add_samples(&mut self, level: i32, new_samples: [RecallSample; 2]) {
         let earlier = self.samples.get(&level).copied().unwrap_or_default();
         let has_degraded = |(new, old): (&RecallSample, RecallSample)| {
-            new.is_worse_than(old) && new.get_mean() < MIN_PROMISING_RECALL
+            new.is_worse_than(old) && new.get_mean() < MIN_PROMISING_RECALL + self.extra_recall
         };
         if new_samples.iter().zip(earlier.0).any(has_degraded) {
             self.clear_samples();
@@ -267,6 +271,29 @@ mod tests {
                 "the margin at difficulty {difficulty} is too wide: {recall}"
             );
         }
+    }
+
+    #[test]
+    fn extra_recall_raises_the_chosen_recall_by_about_as_much() {
+        let [plain, raised] = [0.0, 0.01].map(|extra_recall| {
+            let rng = &mut StdRng::seed_from_u64(1);
+            let mut ladder = EffortLadder {
+                extra_recall,
+                ..EffortLadder::default()
+            };
+            let mut measure = |effort| {
+                [
+                    RecallSample::default(),
+                    draw_sample(rng, get_recall(effort, 1.0), 1_024),
+                ]
+            };
+            let efforts = [(); 8].map(|()| ladder.choose_effort(&mut measure).0);
+            get_recall(efforts[7], 1.0)
+        });
+        assert!(
+            (0.006..0.014).contains(&(raised - plain)),
+            "{plain}, {raised}"
+        );
     }
 
     #[test]

@@ -130,6 +130,7 @@ pub(super) fn run_round(
     if has_real_queries {
         history.remaining_extra_rounds = history.remaining_extra_rounds.saturating_sub(1);
     }
+    history.ladder.extra_recall = engine.context.options.extra_recall;
     let (mut effort, recall) = history.ladder.choose_effort(measure);
     // Rows that were indexed during the round are invisible to its searches and make them look hard.
     if table.get_row_count() > visible_row_count + visible_row_count / 2 {

@@ -4,9 +4,9 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 
-/// The share of hits that may lie in shards that are not asked. Each shard's own index misses 3 to
-/// 4%, so recall stays above 0.95.
-const MAX_MISSED_SHARE: f32 = 0.01;
+/// The share of hits that may lie in shards that are not asked. Each shard's own index aims that
+/// much above the promised recall.
+pub(crate) const MAX_MISSED_SHARE: f32 = 0.01;
 const STEPS_PER_HALVING: u32 = 4;
 const REMOTENESS_COUNT: usize = 256;
 /// Searches ask every shard until this many have been sampled. A prior counts as this many.

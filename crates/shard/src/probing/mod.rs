@@ -15,7 +15,7 @@ use tidegate_core::CollectionId;
 use tidegate_filter::Filter;
 
 use self::calibration::Calibration;
-pub(crate) use self::calibration::{Histogram, Remoteness};
+pub(crate) use self::calibration::{Histogram, MAX_MISSED_SHARE, Remoteness};
 use crate::placement::{ShardRanking, compute_norm};
 use crate::{Layout, Neighborhoods, Placement};
 
