@@ -78,6 +78,11 @@ A copy that receives about 5,600 changes a second spends 0.011 to 0.019 cores on
 them (2 to 3 µs a change), and 0.031 to 0.040 on its indexes. Small responses are applied on the task
 that received them. An idle copy takes 0.001 cores; a whole idle index node took 0.002, with 17 wake-ups a second.
 
+The publisher's pause protects only the log node. With three copies it allowed each to pull up to 2,000
+times a second, and on separate one-core VMs a packet turned out to cost about 100 µs. A copy now pulls every
+20 ms, and at once when a read asks for a timestamp that it lacks; other reads are 50 ms behind anyway. All
+figures on this page are from before that change, at 20 to 100 pulls a second for each copy.
+
 ## History
 
 Copies keep 1 s of history and log nodes 2 s. Its age is measured on the local clock. Subtracting a

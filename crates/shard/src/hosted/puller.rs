@@ -6,6 +6,7 @@ use std::time::Duration;
 use tidegate_core::{Error, ErrorCode};
 use tidegate_proto::PullChangesResponse;
 use tokio::sync::watch;
+use tokio::time::{Instant, timeout_at};
 
 use super::sources::Sources;
 use super::writer::{ShardWriter, remove_directory};
@@ -14,6 +15,9 @@ use super::{ChangeSource, Directive, Shared};
 /// Smaller responses are applied on the task's thread, in less time than a hand-off would take on
 /// a busy core.
 const MAX_INLINE_BYTES: usize = 128 << 10;
+/// A pull costs several packets, whatever it returns. Only a read that needs newer changes, or a
+/// backlog, shortens this interval. Other reads are further behind than this.
+const PULL_INTERVAL: Duration = Duration::from_millis(20);
 /// The delay between attempts when even an empty copy cannot be opened or filled.
 const RESTART_DELAY: Duration = Duration::from_secs(1);
 
@@ -57,12 +61,25 @@ async fn follow_log(
     let writer = run_blocking(move || ShardWriter::open(&config)).await;
     let mut writer = writer.map_err(|error| error.to_string())?;
     shared.set_reader(Some(Arc::clone(&writer.reader)));
+    let mut pull_time = Instant::now();
     let result: Result<(), Error> = loop {
+        if Instant::now() < pull_time {
+            let _ = timeout_at(pull_time, writer.reader.demand.notified()).await;
+        }
+        let start_time = Instant::now();
         let pull_result = tokio::select! {
             biased;
             () = wait_for_stop(directives) => break Ok(()),
             result = sources.pull_changes(writer.create_request()) => result,
         };
+        if pull_result
+            .as_ref()
+            .is_ok_and(|response| !response.has_more)
+        {
+            pull_time = start_time + PULL_INTERVAL;
+        } else {
+            pull_time = start_time;
+        }
         let apply_result;
         (apply_result, writer) = match pull_result {
             Ok(response) if is_small(&response) => (writer.apply_response(response), writer),

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use tidegate_core::{ClusterIdentity, Timestamp, Watermark};
 use tidegate_index::{IndexEngine, ReadTarget, ReadView, ViewRefusal};
 use tidegate_store::{Store, TableView};
+use tokio::sync::Notify;
 
 use super::HostedShardStatus;
 use crate::ShardKey;
@@ -33,6 +34,8 @@ pub(super) struct ShardReader {
     pub provenance: ArcSwap<Provenance>,
     /// Whether the indexes have reached a current log node since the start or the last snapshot.
     pub has_caught_up: AtomicBool,
+    /// Is notified when a read asks for a timestamp that the store has not reached.
+    pub demand: Notify,
 }
 
 impl ShardReader {
@@ -43,6 +46,9 @@ impl ShardReader {
         timestamp: Timestamp,
     ) -> Result<ReadView, ViewRefusal> {
         let result = self.engine.open_view_at(target, timestamp);
+        if timestamp > self.store.get_applied_timestamp() {
+            self.demand.notify_one();
+        }
         // Loaded afterwards, it describes every batch that the view can see.
         let provenance = self.provenance.load();
         let own_epoch = provenance

@@ -72,6 +72,7 @@ impl ShardWriter {
             store,
             provenance: ArcSwap::from_pointee(provenance),
             has_caught_up: false.into(),
+            demand: Default::default(),
         };
         Ok(Self {
             reader: Arc::new(reader),

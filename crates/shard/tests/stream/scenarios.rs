@@ -1,6 +1,7 @@
 //! Large writes, limits, failover and changes of history.
 
 use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
 
 use tidegate_core::{ClusterIdentity, Timestamp};
 use tidegate_index::{ReadTarget, ViewRefusal};
@@ -179,15 +180,19 @@ async fn a_copy_leaves_a_paused_or_lagging_log_node_and_returns_to_it() {
                 .map(|link| link.response_count.load(Ordering::Relaxed))
         };
         let mut last_counts = Vec::from_iter(count_responses());
-        wait_until("only the preferred log node is pulled from", || {
+        let deadline = Instant::now() + Duration::from_secs(120);
+        while count_responses().next().unwrap() < last_counts[0] + 100 {
+            assert!(
+                Instant::now() < deadline,
+                "the other log node is still pulled from"
+            );
+            // The simulated log calls a node stale as soon as it lacks any write, so each one waits.
             cluster.commit(encode_upserts(0..1, DIMENSION, 3));
-            let counts = Vec::from_iter(count_responses());
-            if counts[1] != last_counts[1] {
-                last_counts.clone_from(&counts);
+            cluster.check_all_copies(NOTES).await;
+            if count_responses().nth(1).unwrap() != last_counts[1] {
+                last_counts = count_responses().collect();
             }
-            (counts[0] >= last_counts[0] + 100).then_some(())
-        })
-        .await;
+        }
     }
     assert_eq!(network.traffic.lock().snapshot_count, 0);
     cluster.remove_copies().await;
@@ -272,5 +277,30 @@ async fn rows_that_are_assigned_in_parallel_reach_their_shards() {
         cluster.check_all_copies(NOTES).await;
     }
     assert_eq!(cluster.network.traffic.lock().snapshot_count, 0);
+    cluster.remove_copies().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_copy_without_readers_pulls_at_most_50_times_a_second() {
+    let (mut cluster, keys) =
+        start_cluster(PublisherOptions::default(), History::default(), DIMENSION).await;
+    let start_time = Instant::now();
+    cluster.network.links[0]
+        .response_count
+        .store(0, Ordering::Relaxed);
+    for id in 0..200 {
+        cluster.commit(encode_upserts(id..id + 1, DIMENSION, 1));
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+    let response_count = cluster.network.links[0]
+        .response_count
+        .load(Ordering::Relaxed);
+    // One pull can be under way at the start, and one more be due to the last read.
+    let max_count = keys.len() * (start_time.elapsed().as_millis() as usize / 20 + 3);
+    assert!(
+        response_count <= max_count,
+        "{response_count} pulls, expected at most {max_count}"
+    );
+    cluster.check_all_copies(NOTES).await;
     cluster.remove_copies().await;
 }
