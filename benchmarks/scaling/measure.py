@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Any
 
 from inventory import Machine, join_urls, select_role, wait_until
-from monitor import SAMPLES_FILE_NAME, compute_use, write_atomically
+from monitor import SAMPLES_FILE_NAME, compute_use
 
 Json = dict[str, Any]
 
@@ -67,6 +67,12 @@ def measure_rates(arguments: argparse.Namespace, machines: list[Machine], own: M
             is_overloaded = report["on_time_searches_per_second"] < 0.8 * search_rate
 
 
+def write_atomically(path: Path, value: Any) -> None:
+    temporary_path = path.with_suffix(".tmp")
+    temporary_path.write_text(json.dumps(value))
+    temporary_path.replace(path)
+
+
 def fetch_when_present(machine: Machine, name: str) -> bytes:
     return wait_until(lambda: machine.fetch_file(name), 300)
 
@@ -97,7 +103,8 @@ def collect_use(machines: list[Machine], start: float, end: float) -> dict[str, 
     """Return the resource use of a sample of the machines of each role, the busiest first."""
 
     def fetch_use(machine: Machine) -> dict[str, float]:
-        return compute_use(json.loads(machine.fetch_file(SAMPLES_FILE_NAME) or "[]"), start, end)
+        lines = (machine.fetch_file(SAMPLES_FILE_NAME) or b"").splitlines()
+        return compute_use([json.loads(line) for line in lines], start, end)
 
     use = {}
     with ThreadPoolExecutor(32) as pool:

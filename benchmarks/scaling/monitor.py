@@ -14,11 +14,9 @@ import sys
 import threading
 import time
 from pathlib import Path
-from typing import Any
 
-SAMPLE_INTERVAL_SECONDS = 2
-SAMPLES_FILE_NAME = "samples.json"
-RETAINED_SAMPLE_COUNT = 150
+SAMPLE_INTERVAL_SECONDS = 3
+SAMPLES_FILE_NAME = "samples.jsonl"
 
 
 def read_counters(directory: Path) -> dict[str, float]:
@@ -57,23 +55,18 @@ def compute_use(samples: list[dict[str, float]], start: float, end: float) -> di
     }
 
 
-def write_atomically(path: Path, value: Any) -> None:
-    temporary_path = path.with_suffix(".tmp")
-    temporary_path.write_text(json.dumps(value))
-    temporary_path.replace(path)
-
-
 def main() -> None:
     directory, port = Path(sys.argv[1]), int(sys.argv[2])
     handler = functools.partial(http.server.SimpleHTTPRequestHandler, directory=str(directory))
     http.server.ThreadingHTTPServer.request_queue_size = 128
     server = http.server.ThreadingHTTPServer(("", port), handler)
     threading.Thread(target=server.serve_forever, daemon=True).start()
-    samples: collections.deque[dict[str, float]] = collections.deque(maxlen=RETAINED_SAMPLE_COUNT)
-    while True:
-        samples.append({name: round(value, 3) for name, value in read_counters(directory).items()})
-        write_atomically(directory / SAMPLES_FILE_NAME, list(samples))
-        time.sleep(SAMPLE_INTERVAL_SECONDS)
+    # Replacing a file would force a disk write, which can stall a small virtual machine.
+    with (directory / SAMPLES_FILE_NAME).open("w") as file:
+        while True:
+            sample = {name: round(value, 3) for name, value in read_counters(directory).items()}
+            print(json.dumps(sample), file=file, flush=True)
+            time.sleep(SAMPLE_INTERVAL_SECONDS)
 
 
 if __name__ == "__main__":

@@ -84,10 +84,10 @@ def start_server(arguments: argparse.Namespace, machines: list[Machine], own: Ma
 
 def start_machine(arguments: argparse.Namespace, machines: list[Machine], own: Machine) -> None:
     directory = arguments.directory
-    if not (directory / "monitor.pid").exists():
-        script = str(Path(__file__).with_name("monitor.py"))
-        command = [sys.executable, script, str(directory), str(own.port + 1)]
-        spawn_process(command, directory / "monitor.pid", Path(os.devnull))
+    stop_process(directory / "monitor.pid")
+    script = str(Path(__file__).with_name("monitor.py"))
+    command = [sys.executable, script, str(directory), str(own.port + 1)]
+    spawn_process(command, directory / "monitor.pid", Path(os.devnull))
     stop_process(directory / "server.pid")
     if not arguments.keep_data:
         shutil.rmtree(f"{directory}.data", ignore_errors=True)
