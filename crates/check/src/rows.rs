@@ -15,7 +15,8 @@ pub type Version = u64;
 
 const TOPIC_COUNT: u64 = 48;
 const GROUP_COUNT: u64 = 8;
-const RANK_COUNT: u64 = 1000;
+/// The `rank` attribute is uniform below this number.
+pub const RANK_COUNT: u64 = 1000;
 const TAG_COUNT: u64 = 5;
 
 /// Returns the row id of `key`.

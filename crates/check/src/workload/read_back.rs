@@ -8,14 +8,17 @@ use rand::rngs::StdRng;
 use super::behavior::Context;
 use super::generator::{Generator, VOLATILE_COLLECTION};
 use super::recorder::{Caller, Route};
-use crate::history::{OnLag, Query, ReadOptions, Search};
+use crate::history::{OnLag, Query, ReadOptions, Search, SearchTarget};
+use crate::rows::{Filter, QueryVector, RANK_COUNT};
 use crate::transport::Protocol;
 
 const KEYS_PER_GET: usize = 1000;
+const MAX_K: u32 = 1000;
 const SEARCHES_PER_COLLECTION: u64 = 10;
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Returns once every node has itself answered a strong get of every key and a few searches.
+/// Returns once every node has itself answered a strong get of every key, searches that return
+/// every row, and a few other searches.
 pub(super) async fn read_back_rows(context: &Context) {
     let readers = context
         .recorder
@@ -54,11 +57,14 @@ async fn read_back_collection(context: &Context, route: &Route, collection: u8) 
         .map(|keys| Query::Get(keys.to_vec()));
     let searches = (0..SEARCHES_PER_COLLECTION).map(|version| {
         Query::Search(Search {
-            k: 1000,
+            k: MAX_K,
             ..Generator::draw_search(version, &mut rng)
         })
     });
-    for query in Vec::from_iter(gets.chain(searches)) {
+    let queries = gets
+        .chain(searches)
+        .chain(list_covering_searches(keys.len()));
+    for query in Vec::from_iter(queries) {
         while context
             .recorder
             .send_read(caller, route, options, query.clone())
@@ -68,4 +74,24 @@ async fn read_back_collection(context: &Context, route: &Route, collection: u8) 
             tokio::time::sleep(RETRY_INTERVAL).await;
         }
     }
+}
+
+/// Returns searches whose filters divide `row_count` rows into sets of about `MAX_K / 2`, so that each
+/// must return all its matches. A get reads neither the attribute index nor a copy of a shard.
+fn list_covering_searches(row_count: usize) -> impl Iterator<Item = Query> {
+    let width = (RANK_COUNT * u64::from(MAX_K / 2) / row_count as u64).max(1);
+    (0..RANK_COUNT).step_by(width as usize).map(move |start| {
+        Query::Search(Search {
+            target: SearchTarget::Vector(QueryVector::EqualTo(start)),
+            score_threshold: None,
+            k: MAX_K,
+            filter: Some(Filter::RankRange {
+                start,
+                end: start + width,
+            }),
+            is_exact: false,
+            includes_attributes: true,
+            own_keys: Vec::new(),
+        })
+    })
 }
