@@ -40,6 +40,8 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 
 - [The gate](gate.md)
 - [The change stream from log nodes to index nodes](change-stream.md)
+- [Placing rows in shards, and choosing the shards to ask](shard-placement.md)
+- [The shard map and its planner](shard-map.md)
 - [Searching several shards at one watermark](shard-search.md)
 - [Lagging replicas: waiting, rerouting, or both](lag-handling.md)
 - [Search latency while the leader changes](failover-latency.md)
