@@ -32,3 +32,17 @@ The leader's zone is paused in the fifth second of a 10 s window. One run each.
 
 The last build also had cheaper searches, but its seconds without a fault were no faster. The cost
 is in the writes of the following second, whose p99 was 93 ms against 34 to 70 ms, and 305 ms when the leader was killed.
+
+## Newest first
+
+Pacing in arrival order made new writes queue behind those that had waited. A probe that needs an
+acknowledgement within 100 ms got none for 1.50 s when the leader was killed, which is the limit. Paced
+batches now take the newest commands. No promise orders writes that are not yet acknowledged.
+
+| Three replicas and 14,000 writes/s on 4 saturated cores, alternating | Gap of the probe | Write p99 in the window |
+|---|---|---|
+| Oldest first | 1.36 s; 1.30 s | 795; 786 ms |
+| Newest first (kept) | 0.91 s; 0.65 s | 1,114; 868 ms |
+
+The commit rate is the same, so searches should be unaffected. That was not measured on the twelve VMs,
+and these cores were too busy to tell: search p99 was 181 to 532 ms in both variants.

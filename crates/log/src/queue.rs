@@ -223,8 +223,8 @@ impl CommandQueue {
     /// Takes the oldest commands, up to a full batch. Other nodes' batches are never forwarded
     /// again, so they are taken only if `is_leader`.
     ///
-    /// With `is_paced`, a batch takes only a small part of a long queue. That queue is no sign of
-    /// overload, so the write limit starts anew.
+    /// With `is_paced`, a batch takes only a small part of a long queue: the newest commands, which
+    /// can still be on time. That queue is no sign of overload, so the write limit starts anew.
     pub(crate) fn take_batch(&self, now: Instant, is_leader: bool, is_paced: bool) -> Vec<Pending> {
         let mut state = self.state.lock();
         let mut max_command_count = usize::MAX;
@@ -240,9 +240,14 @@ impl CommandQueue {
             batch_bytes += if has_room { item.part.get_size() } else { 0 };
             has_room
         };
-        let item_count = state.items.iter().take_while(has_room).count();
+        let range = if is_paced {
+            let item_count = state.items.iter().rev().take_while(has_room).count();
+            state.items.len() - item_count..state.items.len()
+        } else {
+            0..state.items.iter().take_while(has_room).count()
+        };
         state.part_bytes -= batch_bytes;
-        let mut items: Vec<_> = state.items.drain(..item_count).collect();
+        let mut items: Vec<_> = state.items.drain(range).collect();
         drop(state);
         items.retain_mut(|item| item.expire_unsent(now) && (is_leader || item.refuse_if_remote()));
         items
@@ -315,11 +320,20 @@ mod tests {
     use super::*;
 
     #[test]
-    fn paced_batches_take_a_part_of_the_queue() {
+    fn paced_batches_take_the_newest_part_of_the_queue() {
         let (queue, now) = (CommandQueue::default(), Instant::now());
-        let push_command = |_| queue.push_command("x".into(), now + Duration::from_secs(1));
-        let _receivers: Vec<_> = (0..PACED_QUEUE_DIVISOR * 200).map(push_command).collect();
-        assert_eq!(queue.take_batch(now, true, true).len(), 200);
+        let get_deadline = |number: usize| now + Duration::from_secs(number as u64);
+        let push_command = |number| queue.push_command("x".into(), get_deadline(number));
+        let command_count = PACED_QUEUE_DIVISOR * 200;
+        let _receivers: Vec<_> = (1..=command_count).map(push_command).collect();
+        let batch = queue.take_batch(now, true, true);
+        let expected_deadlines = (command_count - 199..=command_count).map(get_deadline);
+        assert!(
+            batch
+                .iter()
+                .map(|item| item.deadline)
+                .eq(expected_deadlines)
+        );
         while queue.take_batch(now, true, true).len() > MIN_PACED_COMMANDS {}
         assert_eq!(queue.take_batch(now, true, true).len(), MIN_PACED_COMMANDS);
         assert!(queue.take_batch(now, true, false).len() > 10_000);
