@@ -14,6 +14,7 @@ use hyper::body::Incoming;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
+use rustix::process::{Resource, getrlimit};
 use tidegate_core::Error;
 use tidegate_log::PEER_PREAMBLE;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -34,7 +35,6 @@ const TLS_HANDSHAKE_BYTE: u8 = 0x16;
 /// Bounds each step before a connection's first request, and the wait for each HTTP/1.1 request.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(60);
-/// Further client connections are closed, which keeps file descriptors for peers and storage.
 const MAX_CONNECTION_COUNT: usize = 50_000;
 const MAX_HEADER_BYTES: usize = 64 << 10;
 const MAX_CONCURRENT_STREAMS: u32 = 1024;
@@ -42,6 +42,13 @@ const STREAM_WINDOW_BYTES: u32 = 4 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
 const MAX_HTTP2_FRAME_BYTES: u32 = 256 << 10;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// Returns the number of client connections beyond which new ones are closed. It leaves a quarter
+/// of `file_limit` to peers and storage.
+fn get_connection_limit(file_limit: Option<u64>) -> usize {
+    let available_count = file_limit.map_or(u64::MAX, |limit| limit - limit / 4);
+    available_count.min(MAX_CONNECTION_COUNT as u64) as usize
+}
 
 /// Serves the connections of one listener.
 pub(crate) struct Acceptor {
@@ -84,7 +91,8 @@ impl Acceptor {
             log.accept_peer_connection(stream.into_std()?);
             return Ok(());
         }
-        if self.connections.is_closed() || self.connections.len() >= MAX_CONNECTION_COUNT {
+        let connection_limit = get_connection_limit(getrlimit(Resource::Nofile).current);
+        if self.connections.is_closed() || self.connections.len() >= connection_limit {
             return Err(io::ErrorKind::ConnectionRefused.into());
         }
         // Frees the buffered response of a client that has vanished or stopped reading.
@@ -180,4 +188,16 @@ fn create_builder(executor: InlineExecutor) -> Builder<InlineExecutor> {
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
     builder
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn connection_limit_leaves_file_descriptors_for_storage() {
+        assert_eq!(get_connection_limit(Some(1024)), 768);
+        assert_eq!(get_connection_limit(Some(1 << 20)), MAX_CONNECTION_COUNT);
+        assert_eq!(get_connection_limit(None), MAX_CONNECTION_COUNT);
+    }
 }
