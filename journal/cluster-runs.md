@@ -20,8 +20,36 @@ with apply and fsync 0.15 to 0.2 (0.35 on the leader). Searches are the whole ga
 scans stall on memory; see [partitioned-search.md](partitioned-search.md).
 
 Writes miss because the leader also serves a full share of searches: without them the median write
-fell from 32 to 23 ms. Not tried: giving the leader a smaller share in the client's router, and a
-batch interval below 10 ms. The full load with a zone down was not run.
+fell from 32 to 23 ms.
+
+## A second set of machines: still not reached
+
+These VMs were slower: the first build, which had passed 120,000 + 24,000, failed it with a p99 of
+147 ms. `/proc/stat` showed why. Hosts took up to 1.3 of a replica's 4 cores and 2 of a load machine's 8,
+changing by the minute. We replaced four VMs, which helped only for a while. The tunnel is a process and
+competed with the server as an equal scheduler group, so later runs lowered the server's group.
+
+| Attempt, at 150,000 + 30,000, each on top of the last | Seconds | Search p99 | Write p50, p99 | Failed |
+|---|---|---|---|---|
+| Start | 20 | 160 ms | 49, 121 ms | 1.5% |
+| Routing by queue and by writes ([client-routing.md](client-routing.md)) | 10 | 47 ms | 37, 76 ms | 0 |
+| Batches of 4 ms, inline apply, thread priorities, a shorter tail | 20 | 59 ms | 24, 58 ms | 0 |
+| Cheaper calibration and scans; the first three windows | 30 | 56 ms | p99 77 ms | 0 |
+| The same run in full | 200 | 124 ms | 33, 170 ms | 2.3% |
+
+Short runs look better than the steady state. In the long one, the indexer rose from 0.25 core to 0.55 and to 0.44 in two
+periods, and most shedding falls in them or where the hosts took more.
+
+**The limit is CPU.** The tunnel, the kernel and the host leave a replica about 2.2 cores. The log and the
+indexer take about 0.65, so 12,500 searches/s may cost 125 µs each, including protocol and hedges; they cost
+about 128. In a profile of the leader at the start, distance kernels had 20% of all samples, the tunnel 10%, and
+exact scoring, the allocator and the scanner with the centroid search 5% each. With three replicas lagging or a
+zone down, the rest answered 119,000 searches/s. Passing those needs about 80 µs a search on these VMs.
+
+**768 dimensions.** One TCP connection between two VMs carried 42 to 52 MiB/s with BBR or Reno, and four
+52 to 127. That allows about 20,000 writes/s, as the first machines committed. These committed all of 12,000,
+but only 9,700 of 30,000; we did not find out why overload lowers the rate. One replica also ran its searches
+in the pool for expensive reads throughout, and the clients routed around it.
 
 ## Log replay
 
@@ -41,9 +69,17 @@ each made a pass over a 3M-row backlog under the lock that apply needs. In the l
 waited for 500,000 expired rows while paused. An [incremental discard](change-stream.md#discarding-from-a-long-backlog)
 has since replaced that.
 
+On the second set of machines, the whole backlog of 20.2M writes and 5.9 GB then took 135 s, with 3.03M rows
+inserted and 40% of the CPU idle. A plain TCP stream between those VMs was no faster. On one machine, 20.0M
+writes took 45 s. A replica that is far behind could choose a state transfer (32 s here) even when the log
+is retained, or read from several followers. Neither was built, because the default retention already leads to a transfer.
+
 ## A mistake in the method
 
 The first power-loss run reported 145,093 violations from `bench`, while the history checker beside it
 reported none. Another `bench` had still been writing to the same collection while this one read its
 starting state; the examples in its report were all committed in that interval, before the first
 fault. The run was repeated on a new cluster with one writer, and both reported none.
+
+Ten later fault runs passed with no fault injected, because the replicas' side of the script was still
+waiting in an earlier run. They were discarded, and the published cases were run again.

@@ -36,7 +36,7 @@ def draw_lag(axes: Axes, reports: list[Json], fault_second: float) -> None:
             ".-",
             label=f"search p99, {CLIENT_NAMES[report['protocol']]}, {rate:,.0f}/s",
         )
-    axes.axvline(fault_second, color="gray", label="3 of 12 replicas start to lag by 2 s")
+    axes.axvline(fault_second, ymax=0.8, color="gray", label="3 of 12 replicas start to lag by 2 s")
     axes.set_xlabel("second")
 
 
