@@ -112,8 +112,8 @@ The budget was to be 1% for routing and 3 to 4% for each shard. But a shard's ma
 dimensions, with perfect routing, searches measured 0.958 to 0.961. At 64 dimensions this was hidden, because shards also calibrate on the harder
 queries for which they are second choice. Shards now calibrate to 0.96. The CPU cost of that was not measured.
 
-| Whole searches, recall@10 | Before | After, by 10 s window, one run |
+| Whole searches, recall@10 | Before | After, by 10 s window |
 |---|---|---|
 | Synthetic × 768 | 0.958–0.961 on 4 shards | 0.965–0.970 on 16 |
-| MiniLM, 4 shards | 0.950–0.967 | 0.957–0.966 |
+| MiniLM, 4 shards | 0.950–0.967 | 0.957–0.966; 0.970–0.976 in a second run of 170 s |
 | MiniLM, 16 shards | | 0.964–0.971 |
