@@ -68,7 +68,7 @@ impl PartitionIndex {
 
 impl VectorIndex for PartitionIndex {
     fn insert(&self, slots: &[u32], context: UpdateContext<'_>) {
-        self.update(context, |writer| writer.insert_items(0, slots));
+        self.update(context, |writer| writer.insert_rows(slots));
     }
 
     fn remove(&self, slots: &[u32], context: UpdateContext<'_>) {

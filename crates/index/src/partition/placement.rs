@@ -72,17 +72,21 @@ fn create_beams(level: usize, entry_count: usize, scale: usize) -> [Beam; LEVEL_
     beams
 }
 
+/// Returns how many of `item_count` items one thread plans at a time.
+pub(super) fn get_plan_length(item_count: usize) -> usize {
+    // Centroids come in small batches, which would otherwise leave most threads idle.
+    (item_count / 64).clamp(4, 256)
+}
+
 impl Writer<'_> {
     /// Plans giving each of `items` its entries in the best lists of the whole layer.
     pub fn plan_best_lists_in_parallel(&self, level: usize, items: &[u32]) -> Vec<Plan> {
-        // Centroids come in small batches, which would otherwise leave most threads idle.
-        let chunk_length = (items.len() / 64).clamp(4, 64);
-        self.map_chunks(items, chunk_length, |items| {
+        self.map_chunks(items, get_plan_length(items.len()), |items| {
             self.plan_best_lists(level, items)
         })
     }
 
-    fn plan_best_lists(&self, level: usize, items: &[u32]) -> Plan {
+    pub fn plan_best_lists(&self, level: usize, items: &[u32]) -> Plan {
         let (mut plan, mut descent) = (Plan::default(), Descent::default());
         // An item is planned after the next one's descent, by when its centroids are in the cache.
         let (mut previous_item, mut previous_descent) = (None, Descent::default());
@@ -129,7 +133,7 @@ impl Writer<'_> {
                 prefetch(layer.get_centroid_lines(list));
                 state.live_lists.contains(list)
             });
-            if !descent.lists.get_items().is_empty() || scale > state.lists.len() {
+            if !descent.lists.get_items().is_empty() || scale > layer.get_list_count() as usize {
                 return;
             }
             // Every list in the beam was replaced and still waits for its grace period.

@@ -1,17 +1,20 @@
 //! Inserting and removing items.
 //!
 //! Work alternates between read-only planning, which can use the thread pool, and short sequential
-//! steps that write the plan into the tree.
+//! steps that write the plan into the tree. For new rows the two overlap.
 
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering;
+use std::sync::mpsc::sync_channel;
 
+use rayon::ThreadPool;
 use rayon::prelude::*;
 use tidegate_core::Metric;
 use tidegate_kernels::{normalize, prefetch};
 
 use super::exact_matches::{SlotHashes, VectorHash};
 use super::layer::Location;
+use super::placement::{Overflow, get_plan_length};
 use super::position_set::PositionSet;
 use super::reclamation::DeferredSteps;
 use super::tree::{LEVEL_COUNT, Tree};
@@ -191,17 +194,64 @@ impl Writer<'_> {
     }
 
     /// Gives the distinct `items` entries in their best lists, splitting lists that overflow.
-    pub fn insert_items(&mut self, level: usize, mut items: &[u32]) {
+    pub fn insert_items(&mut self, level: usize, items: &[u32]) {
+        self.insert_batches(level, items, |writer, batch| {
+            let plans = writer.plan_best_lists_in_parallel(level, batch);
+            plans
+                .iter()
+                .flat_map(|plan| writer.apply_plan(level, plan, true))
+                .collect()
+        });
+    }
+
+    /// Does the same as [`Self::insert_items`] for rows that have no entry.
+    pub fn insert_rows(&mut self, slots: &[u32]) {
+        match self.context.thread_pool {
+            Some(pool) => {
+                self.insert_batches(0, slots, |writer, batch| writer.place_new_rows(pool, batch))
+            }
+            None => self.insert_items(0, slots),
+        }
+    }
+
+    /// Plans chunks of `slots` on `pool`, and applies each plan while the later ones are computed.
+    fn place_new_rows(&mut self, pool: &ThreadPool, slots: &[u32]) -> Vec<Overflow> {
+        // Planning a new row reads only centroids and the live lists, and applying changes neither.
+        let mut planning_state = WriterState::default();
+        planning_state.layers[0].live_lists = self.state.layers[0].live_lists.clone();
+        let planner = &Writer {
+            tree: self.tree,
+            state: &mut planning_state,
+            context: self.context,
+        };
+        pool.in_place_scope_fifo(|scope| {
+            let spawn_planning = |slots| {
+                let (sender, receiver) = sync_channel(1);
+                // Sending fails only if the receiving thread has panicked.
+                scope.spawn_fifo(move |_| drop(sender.send(planner.plan_best_lists(0, slots))));
+                receiver
+            };
+            let chunks = slots.chunks(get_plan_length(slots.len()));
+            let receivers: Vec<_> = chunks.map(spawn_planning).collect();
+            (receivers.into_iter().flatten())
+                .flat_map(|plan| self.apply_plan(0, &plan, true))
+                .collect()
+        })
+    }
+
+    /// Calls `place_batch` for consecutive batches of `items`, and splits the lists that overflow.
+    fn insert_batches(
+        &mut self,
+        level: usize,
+        mut items: &[u32],
+        place_batch: impl Fn(&mut Self, &[u32]) -> Vec<Overflow>,
+    ) {
         while !items.is_empty() {
             // A batch chooses among the lists that existed before it, so it must be small beside them.
             let batch_length = (self.state.layers[level].entry_count / 32).max(32);
             let batch;
             (batch, items) = items.split_at(batch_length.min(items.len()));
-            let plans = self.plan_best_lists_in_parallel(level, batch);
-            let overflow = plans
-                .iter()
-                .flat_map(|plan| self.apply_plan(level, plan, true))
-                .collect();
+            let overflow = place_batch(self, batch);
             self.split_lists(level, overflow);
             self.reclaim();
         }
