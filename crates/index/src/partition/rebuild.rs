@@ -3,14 +3,15 @@
 //! A list's centroid never changes, because its entries are encoded against it. A rebuild writes
 //! new lists, links them into the layer above, and only then retires the old list.
 
+use rayon::prelude::*;
 use tidegate_kernels::{AtomicLine, Centroid, Residual};
 
 use super::clustering::Vectors;
-use super::layer::{Band, Location};
+use super::layer::{Band, Layer, Location};
 use super::placement::{Destination, Overflow};
 use super::position_set::PositionSet;
 use super::tree::LEVEL_COUNT;
-use super::writer::{DeferredStep, ListState, PREFETCH_DISTANCE, Writer};
+use super::writer::{DeferredStep, LayerState, ListState, PREFETCH_DISTANCE, Writer};
 
 /// An item looks for better lists when a rebuild multiplies its squared residual by more than this.
 const ROW_DISPLACEMENT_RATIO: f32 = 1.06;
@@ -18,6 +19,9 @@ const CENTROID_DISPLACEMENT_RATIO: f32 = 0.9;
 
 /// The weight in a centroid of a row whose other list is nearer.
 const SECONDARY_WEIGHT: f32 = 0.02;
+
+/// Fewer new lists are written faster than the thread pool wakes up.
+const MIN_PARALLEL_IMAGE_COUNT: usize = 32;
 
 /// A list to replace, if any, and items to add to its replacements.
 struct Rebuild {
@@ -36,6 +40,43 @@ pub(super) struct ListImage {
     pub members: Vec<Member>,
     words: Vec<u32>,
     squared_norms: Vec<f32>,
+}
+
+impl ListImage {
+    /// Fills the unused `list` of `layer`.
+    fn write(&self, layer: &Layer, list: u32) {
+        let length = self.members.len();
+        assert!(
+            length <= layer.capacity,
+            "an image of {length} entries exceeds the list capacity"
+        );
+        layer.initialize_list(list, &self.centroid, self.band);
+        let entries = self.words.chunks_exact(layer.format.get_word_count());
+        for (position, (&(item, _), words)) in self.members.iter().zip(entries).enumerate() {
+            layer.set_entry(Location::new(list, position), item, words);
+        }
+        layer.set_length(list, length);
+    }
+
+    /// Makes the entries that [`Self::write`] gives `list` the current ones of their items.
+    fn record(&self, state: &mut LayerState, list: u32) {
+        let mut positions = PositionSet::default();
+        for (position, &(item, source)) in self.members.iter().enumerate() {
+            if let Some(&(item, _)) = self.members.get(position + 4 * PREFETCH_DISTANCE) {
+                state.prefetch_locations(item);
+            }
+            positions.insert(position);
+            state.replace_location(item, source, Location::new(list, position));
+        }
+        state.lists[list as usize] = ListState {
+            current: positions,
+            occupied: positions,
+            size: self.members.len(),
+            ..ListState::default()
+        };
+        state.live_lists.insert(list);
+        state.entry_count += self.members.len();
+    }
 }
 
 impl Writer<'_> {
@@ -287,35 +328,27 @@ impl Writer<'_> {
 
     /// Writes `images` into unused lists, links those into the layer above, and returns them.
     pub fn add_lists(&mut self, level: usize, images: &[ListImage]) -> Vec<u32> {
-        let layer = &self.tree.layers[level];
-        let mut lists = Vec::new();
-        for image in images {
-            let state = &mut self.state.layers[level];
-            let list = state
-                .unused_lists
-                .pop()
-                .unwrap_or_else(|| layer.allocate_list());
-            state
-                .lists
-                .resize(layer.get_list_count() as usize, ListState::default());
-            state.lists[list as usize] = ListState::default();
-            state.live_lists.insert(list);
-            layer.initialize_list(list, &image.centroid, image.band);
-            for (index, words) in image
-                .words
-                .chunks_exact(layer.format.get_word_count())
-                .enumerate()
-            {
-                if let Some(&(item, _)) = image.members.get(index + 2 * PREFETCH_DISTANCE) {
-                    self.state.layers[level].prefetch_locations(item);
-                }
-                let (item, source) = image.members[index];
-                assert!(
-                    self.add_entry(level, list, item, source, words),
-                    "an image exceeds the list capacity"
-                );
+        let (layer, state) = (&self.tree.layers[level], &mut self.state.layers[level]);
+        let take_list = |_| (state.unused_lists.pop()).unwrap_or_else(|| layer.allocate_list());
+        let lists: Vec<u32> = images.iter().map(take_list).collect();
+        let list_count = layer.get_list_count() as usize;
+        state.lists.resize(list_count, ListState::default());
+        let write_image = |(image, &list): (&ListImage, &u32)| image.write(layer, list);
+        let mut record_images = || {
+            let pairs = images.iter().zip(&lists);
+            pairs.for_each(|(image, &list)| image.record(state, list));
+        };
+        match self.context.thread_pool {
+            Some(pool) if images.len() >= MIN_PARALLEL_IMAGE_COUNT => {
+                pool.in_place_scope(|scope| {
+                    scope.spawn(|_| images.par_iter().zip(&lists).for_each(write_image));
+                    record_images();
+                })
             }
-            lists.push(list);
+            _ => {
+                images.iter().zip(&lists).for_each(write_image);
+                record_images();
+            }
         }
         if level + 1 < LEVEL_COUNT {
             self.insert_items(level + 1, &lists);
