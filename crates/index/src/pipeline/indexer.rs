@@ -7,7 +7,7 @@ use rayon::ThreadPool;
 
 use super::Pipeline;
 use super::reclaimer::Reclaimer;
-use super::tracked_index::{Step, Workload};
+use super::tracked_index::{BATCH_ROWS, Step, Workload};
 use crate::engine::EngineState;
 
 /// How often the indexer looks at work that becomes due with time.
@@ -15,6 +15,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// While searches are served, the tails must not fill during another index's batch.
 const SERVING_BATCH_DURATION: Duration = Duration::from_millis(30);
 const CATCH_UP_BATCH_DURATION: Duration = Duration::from_millis(200);
+/// From this backlog, a collection's watermark waits for many batches, whatever their size.
+const MIN_BULK_LOAD_ROWS: usize = 65_536;
 /// Removal may take this long in a step, or else as long as insertion took.
 const MIN_REMOVAL_DURATION: Duration = Duration::from_millis(20);
 
@@ -73,18 +75,32 @@ fn run_step(
         let Some(table) = snapshot.get_table(id) else {
             continue;
         };
+        // Long batches keep the thread pool busier, but would delay other collections.
+        let is_bulk_load = indexes.vectors.get_backlog_row_count() >= MIN_BULK_LOAD_ROWS
+            && collections.iter().all(|(&other_id, other)| {
+                other_id == id || other.vectors.get_backlog_row_count() < BATCH_ROWS
+            });
         let step = Step {
             table,
             available_timestamp,
-            batch_duration: if pipeline.is_ready() {
+            batch_duration: if pipeline.is_ready() && !is_bulk_load {
                 SERVING_BATCH_DURATION
             } else {
                 CATCH_UP_BATCH_DURATION
             },
             thread_pool,
         };
-        let (attribute_workload, _) = indexes.attributes.advance(step);
-        let (vector_workload, row_count) = indexes.vectors.advance(step);
+        let mut attribute_workload = Workload::Idle;
+        let mut advance_attributes = || attribute_workload = indexes.attributes.advance(step).0;
+        let (vector_workload, row_count) = if is_bulk_load {
+            thread_pool.in_place_scope(|scope| {
+                scope.spawn(|_| advance_attributes());
+                indexes.vectors.advance(step)
+            })
+        } else {
+            advance_attributes();
+            indexes.vectors.advance(step)
+        };
         workload = workload.max(attribute_workload).max(vector_workload);
         engine.catch_up.add_indexed_rows(row_count);
         if let Some(replacement) = &indexes.replacement {
