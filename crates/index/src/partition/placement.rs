@@ -262,12 +262,21 @@ impl Writer<'_> {
                 .collect();
             items.sort_unstable();
             items.dedup();
+            items
+                .iter()
+                .for_each(|&item| state.prefetch_locations(item));
             items.retain(|&item| {
                 state
                     .get_locations(item)
                     .iter()
                     .all(|location| location.get_list() != list)
             });
+            let locations = items.iter().flat_map(|&item| state.get_locations(item));
+            for location in locations.filter(|&location| location != Location::NONE) {
+                layer.prefetch_summary(location.get_list());
+                layer.prefetch_norm(location);
+                prefetch(layer.get_centroid_lines(location.get_list()));
+            }
             self.visit_vectors(level, &items, |item, vector| {
                 descent
                     .scanner
@@ -299,6 +308,9 @@ impl Writer<'_> {
             if let Some(upcoming) = plan.placements.get(index + 2 * PREFETCH_DISTANCE) {
                 state.prefetch_list(upcoming.list);
                 state.prefetch_locations(upcoming.item);
+                if upcoming.source != Location::NONE {
+                    state.prefetch_list(upcoming.source.get_list());
+                }
             }
             if let Some(upcoming) = plan.placements.get(index + PREFETCH_DISTANCE) {
                 let position = state.lists[upcoming.list as usize]

@@ -104,6 +104,7 @@ impl LayerState {
 }
 
 /// A step that must not affect a search already in progress.
+#[derive(Clone, Copy)]
 pub(super) enum DeferredStep {
     ClearEntry { level: usize, location: Location },
     HideList { level: usize, list: u32 },
@@ -330,6 +331,13 @@ impl Writer<'_> {
             .push(DeferredStep::ClearEntry { level, location });
     }
 
+    /// Prefetches what [`Self::clear_entry`] writes.
+    fn prefetch_clearing(&self, level: usize, location: Location) {
+        self.state.layers[level].prefetch_list(location.get_list());
+        self.tree.layers[level].prefetch_summary(location.get_list());
+        self.tree.layers[level].prefetch_norm(location);
+    }
+
     fn clear_entry(&mut self, level: usize, location: Location) {
         let list_state = &mut self.state.layers[level].lists[location.get_list() as usize];
         list_state.occupied.remove(location.get_position());
@@ -370,9 +378,7 @@ impl Writer<'_> {
                 .flat_map(|&slot| self.take_locations(0, slot))
                 .collect();
             for &location in &locations {
-                self.state.layers[0].prefetch_list(location.get_list());
-                layer.prefetch_summary(location.get_list());
-                layer.prefetch_norm(location);
+                self.prefetch_clearing(0, location);
             }
             for location in locations {
                 self.detach_entry(0, location, layer.get_min_size());
@@ -384,7 +390,12 @@ impl Writer<'_> {
     /// Runs the deferred steps whose grace period is over.
     pub fn reclaim(&mut self) {
         while let Some(steps) = self.state.deferred_steps.pop_ready(&self.tree.epochs) {
-            for step in steps {
+            for (index, &step) in steps.iter().enumerate() {
+                if let Some(&DeferredStep::ClearEntry { level, location }) =
+                    steps.get(index + 2 * PREFETCH_DISTANCE)
+                {
+                    self.prefetch_clearing(level, location);
+                }
                 match step {
                     DeferredStep::ClearEntry { level, location } => {
                         self.clear_entry(level, location)
