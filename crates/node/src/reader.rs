@@ -151,6 +151,7 @@ impl<S: GateSource> Reader<S> {
             reads_per_second: self.get_reads_per_second(),
             pending_reads: queue_length
                 + (waiting_count + self.coordinated_searches.get_count()) as u32,
+            busy_percent: 0,
             forward_credit: if accepts_forwarded_reads {
                 FORWARD_CREDIT.saturating_sub(queue_length)
             } else {

@@ -1,5 +1,6 @@
 //! Polls one log node at a time, so control traffic grows only linearly with the cluster.
 
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -34,6 +35,7 @@ pub(super) async fn send_heartbeats(node: Weak<IndexNode>) {
     let mut previous_commit = Timestamp::ZERO;
     while let Some(node) = node.upgrade() {
         load_monitor.update_interval();
+        (node.busy_percent).store(load_monitor.get_busy_percent(), Ordering::Relaxed);
         node.hosting.measure_lag(previous_commit);
         node.reader.measure_read_rate(&mut rate_sample, INTERVAL);
         let (cluster, now) = (&node.cluster, Instant::now());

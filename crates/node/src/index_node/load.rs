@@ -31,7 +31,10 @@ struct CpuTime {
 #[derive(Default)]
 pub(super) struct LoadMonitor {
     previous: Option<CpuTime>,
+    /// Decides the interval.
     busy_share: f32,
+    /// Follows the samples equally fast in both directions.
+    recent_busy_share: f32,
 }
 
 impl LoadMonitor {
@@ -51,13 +54,19 @@ impl LoadMonitor {
         coalescing::set_interval_ms(self.record_sample(time));
     }
 
+    pub fn get_busy_percent(&self) -> u32 {
+        (self.recent_busy_share * 100.0).round() as u32
+    }
+
     /// Returns the interval in milliseconds.
     fn record_sample(&mut self, time: CpuTime) -> u32 {
         if let Some(previous) = self.previous.replace(time)
             && time.total > previous.total
         {
             let busy = time.busy.saturating_sub(previous.busy);
-            let change = busy as f32 / (time.total - previous.total) as f32 - self.busy_share;
+            let share = busy as f32 / (time.total - previous.total) as f32;
+            self.recent_busy_share += (share - self.recent_busy_share) * RISING_WEIGHT;
+            let change = share - self.busy_share;
             self.busy_share += change
                 * if change > 0.0 {
                     RISING_WEIGHT

@@ -12,6 +12,7 @@ mod status;
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
 
 use tidegate_core::{Error, ErrorCode, Result, Watermark};
 use tidegate_proto::{
@@ -37,6 +38,7 @@ pub struct IndexNode {
     config: NodeConfig,
     cluster: Arc<ClusterView>,
     hosting: Arc<Hosting>,
+    busy_percent: AtomicU32,
     /// Ends the background tasks.
     stop: CancellationToken,
 }
@@ -64,6 +66,7 @@ impl IndexNode {
             config,
             cluster,
             hosting,
+            busy_percent: AtomicU32::new(0),
             stop: CancellationToken::new(),
         });
         let tasks = futures::future::join3(

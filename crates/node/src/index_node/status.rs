@@ -14,6 +14,10 @@ use super::{IndexNode, memory};
 use crate::sharded::PartServer;
 use crate::status::{build_index_status, describe_indexing, format_cluster_id};
 
+/// Shard requests queue in sockets, where the node cannot count them. So that clients spare it, each
+/// percent of CPU load above this counts as one pending read.
+const QUEUEING_BUSY_PERCENT: u32 = 80;
+
 impl IndexNode {
     /// Returns whether the node coordinates searches, and its copies in the active layout are
     /// caught up and within the default staleness bound.
@@ -31,7 +35,14 @@ impl IndexNode {
 
     pub(crate) fn get_state(&self) -> NodeState {
         let leader_id = Option::clone(&self.cluster.leader_id.load());
-        (self.reader).build_state(leader_id, self.is_ready(), self.get_serving_watermark())
+        let state =
+            (self.reader).build_state(leader_id, self.is_ready(), self.get_serving_watermark());
+        let busy_percent = self.busy_percent.load(Ordering::Relaxed);
+        NodeState {
+            busy_percent,
+            pending_reads: state.pending_reads + busy_percent.saturating_sub(QUEUEING_BUSY_PERCENT),
+            ..state
+        }
     }
 
     pub(crate) fn get_lag_ms(&self) -> u32 {

@@ -11,7 +11,7 @@ use tidegate_core::{Error, Result, Timestamp, Watermark};
 use tidegate_proto::{
     Operation, PartialQuery, PartialResult, ScoreRowsRequest, ShardSearchRequest,
 };
-use tidegate_shard::coordinator::{Link, Location, Part, RouteBuilder};
+use tidegate_shard::coordinator::{Link, Location, Part, Report, RouteBuilder};
 use tokio::time::Instant;
 
 use crate::NodeConfig;
@@ -109,9 +109,19 @@ impl Link for RemoteLink {
         }
     }
 
-    fn get_report(&self) -> Option<(Watermark, Instant)> {
+    fn get_report(&self) -> Option<Report> {
         let (state, received_at) = self.get_connection().ok()?.get_health().report?;
-        Some((Watermark(Timestamp(state.watermark)), received_at.into()))
+        // A coordinator must not move to a node that is catching up.
+        let busy_percent = if state.is_ready {
+            state.busy_percent
+        } else {
+            100
+        };
+        Some(Report {
+            watermark: Watermark(Timestamp(state.watermark)),
+            busy_percent,
+            received_at: received_at.into(),
+        })
     }
 }
 
@@ -142,8 +152,12 @@ impl<N: PartServer> Link for LocalLink<N> {
 
     fn send_ping(&self) {}
 
-    fn get_report(&self) -> Option<(Watermark, Instant)> {
-        Some((self.0.upgrade()?.get_serving_watermark(), Instant::now()))
+    fn get_report(&self) -> Option<Report> {
+        Some(Report {
+            watermark: self.0.upgrade()?.get_serving_watermark(),
+            busy_percent: 0,
+            received_at: Instant::now(),
+        })
     }
 }
 

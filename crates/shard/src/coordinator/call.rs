@@ -45,6 +45,8 @@ struct Call<'a> {
     part: Part,
     query: &'a PartialQuery,
     candidates: &'a [Arc<Peer>],
+    /// This candidate is tried first, and the others in their order.
+    first_index: usize,
     /// Indexes into `candidates`.
     tried: SmallVec<[usize; 4]>,
     pending: SmallVec<[PendingRequest<'a>; 1]>,
@@ -57,14 +59,19 @@ impl Attempt<'_> {
     /// Returns `part` of `query`. If no node serves it, a retryable error carries the highest
     /// watermark that a refusing node reported.
     pub async fn call(&self, part: Part, query: &PartialQuery) -> Result<PartialResult> {
+        let (candidates, first_index) = match part {
+            Part::Shard(key) => {
+                let route = &self.routes.shards[key.shard as usize];
+                (&route.copies, route.select_first_copy(Instant::now()))
+            }
+            Part::OwnRows => (&self.routes.log_nodes, 0),
+        };
         let call = Call {
             attempt: self,
             part,
             query,
-            candidates: match part {
-                Part::Shard(key) => &self.routes.shards[key.shard as usize],
-                Part::OwnRows => &self.routes.log_nodes,
-            },
+            candidates,
+            first_index,
             tried: SmallVec::new(),
             pending: SmallVec::new(),
             refusal_count: 0,
@@ -138,7 +145,11 @@ impl<'a> Call<'a> {
     /// Sends the query to the best healthy node that has not had it, or else to any such node.
     /// Returns false if there is none.
     fn send_request(&mut self, now: Instant) -> bool {
-        let mut untried = (0..self.candidates.len()).filter(|index| !self.tried.contains(index));
+        let indexes = 0..self.candidates.len();
+        let first = indexes.clone().skip(self.first_index).take(1);
+        let mut untried = first
+            .chain(indexes)
+            .filter(|index| !self.tried.contains(index));
         let is_healthy =
             |&index: &usize| self.candidates[index].check_health(self.attempt.usual_watermark, now);
         let Some(index) = untried.clone().find(is_healthy).or_else(|| untried.next()) else {

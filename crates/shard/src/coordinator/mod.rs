@@ -11,10 +11,12 @@
 //! | `attempt.rs` | Probes the shards and scores the session's own rows |
 //! | `call.rs` | Gets one part from some node, with hedges and failover |
 //! | `routes.rs`, `peer.rs` | The order in which copies are tried, and their health |
+//! | `balance.rs` | Leaves a saturated copy |
 //!
 //! See `journal/shard-search.md`.
 
 mod attempt;
+mod balance;
 mod call;
 mod merge;
 mod peer;
@@ -36,7 +38,7 @@ use tidegate_proto::Hit;
 use tokio::time::Instant;
 
 use self::attempt::{Attempt, Collection};
-pub use self::peer::{Link, Part};
+pub use self::peer::{Link, Part, Report};
 pub use self::routes::{Location, RouteBuilder, Routes};
 use self::watermark::WatermarkChooser;
 

@@ -24,6 +24,17 @@ pub enum Part {
     OwnRows,
 }
 
+/// What a node has said about itself.
+#[derive(Clone, Copy, Debug)]
+pub struct Report {
+    /// The lowest watermark of what it serves.
+    pub watermark: Watermark,
+    /// The load of its CPUs, or 0 if it does not measure that.
+    pub busy_percent: u32,
+    /// When the message arrived.
+    pub received_at: Instant,
+}
+
 /// The way to one node, which may be this one.
 pub trait Link: Send + Sync {
     /// Makes one attempt to get `part`. The future has no timeout.
@@ -32,8 +43,8 @@ pub trait Link: Send + Sync {
     /// Asks the node for a new report.
     fn send_ping(&self);
 
-    /// Returns the watermark in the node's last message, and when that arrived.
-    fn get_report(&self) -> Option<(Watermark, Instant)>;
+    /// Returns the state in the node's last message.
+    fn get_report(&self) -> Option<Report>;
 }
 
 #[derive(Clone, Copy)]
@@ -77,8 +88,11 @@ impl Peer {
         }
         let mut last_ping = self.last_ping.lock();
         if let Some(ping) = *last_ping {
-            let has_recovered = self.link.get_report().is_some_and(|(watermark, time)| {
-                time >= ping.sent_at && ping.expected.is_some_and(|value| watermark.covers(value))
+            let has_recovered = self.link.get_report().is_some_and(|report| {
+                report.received_at >= ping.sent_at
+                    && ping
+                        .expected
+                        .is_some_and(|value| report.watermark.covers(value))
             });
             if has_recovered || now < ping.sent_at + PING_INTERVAL {
                 self.is_suspected.store(!has_recovered, Ordering::Relaxed);
@@ -95,6 +109,6 @@ impl Peer {
 
     /// Returns whether a message from the node has arrived at or after `time`.
     pub fn has_answered_since(&self, time: Instant) -> bool {
-        (self.link.get_report()).is_some_and(|(_, received_at)| received_at >= time)
+        (self.link.get_report()).is_some_and(|report| report.received_at >= time)
     }
 }

@@ -7,10 +7,17 @@ use std::collections::HashMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use tidegate_proto::LogNode;
+use tokio::time::Instant;
 
+use super::balance::CopyChoice;
 use super::peer::{Link, Peer};
 use crate::{CopyState, IndexNode, Layout, Prober, ShardMap};
+
+/// A coordinator balances among the copies in its zone, but among at least and at most this many.
+/// Each one that it compares keeps a connection open.
+const ALTERNATIVE_COUNTS: (usize, usize) = (2, 8);
 
 /// Where a coordinator is.
 #[derive(Clone, Debug)]
@@ -26,8 +33,23 @@ pub struct Location {
 /// The nodes that can answer each part of a search in one layout, best first.
 pub struct Routes {
     pub(super) prober: Arc<Prober>,
-    pub(super) shards: Vec<Vec<Arc<Peer>>>,
+    pub(super) shards: Vec<ShardRoute>,
     pub(super) log_nodes: Vec<Arc<Peer>>,
+}
+
+/// The copies of one shard, best first.
+pub(super) struct ShardRoute {
+    pub copies: Vec<Arc<Peer>>,
+    /// The first choice moves among this many of `copies`.
+    alternative_count: usize,
+    choice: Arc<Mutex<CopyChoice>>,
+}
+
+impl ShardRoute {
+    /// Returns the index of the copy to ask first.
+    pub fn select_first_copy(&self, now: Instant) -> usize {
+        (self.choice.lock()).select_copy(&self.copies[..self.alternative_count], now)
+    }
 }
 
 /// Creates the link to the node with the given id and URL.
@@ -38,6 +60,8 @@ pub struct RouteBuilder {
     location: Location,
     create_link: LinkFactory,
     prober: Option<Arc<Prober>>,
+    /// By shard.
+    choices: Vec<Arc<Mutex<CopyChoice>>>,
     /// By node id and URL.
     peers: HashMap<(String, String), Arc<Peer>>,
 }
@@ -87,6 +111,7 @@ impl RouteBuilder {
             location,
             create_link: Box::new(create_link),
             prober: None,
+            choices: Vec::new(),
             peers: HashMap::new(),
         }
     }
@@ -113,9 +138,18 @@ impl RouteBuilder {
                 previous_peers.remove(key).unwrap_or_else(create)
             }))
         };
-        let shards = map.group_copies(summary).into_iter().map(|copies| {
-            let nodes = sort_copies(&location, map, &copies).into_iter();
-            nodes.map(|node| get_peer(&node.id, &node.url)).collect()
+        (self.choices).resize_with(summary.shard_count as usize, Arc::default);
+        let groups = map.group_copies(summary).into_iter().zip(&self.choices);
+        let shards = groups.map(|(copies, choice)| {
+            let (nodes, alternative_count) = sort_copies(&location, map, &copies);
+            ShardRoute {
+                copies: nodes
+                    .iter()
+                    .map(|node| get_peer(&node.id, &node.url))
+                    .collect(),
+                alternative_count,
+                choice: Arc::clone(choice),
+            }
         });
         let shards = shards.collect();
         let log_nodes = location.sort_log_nodes(log_nodes).into_iter();
@@ -127,12 +161,13 @@ impl RouteBuilder {
     }
 }
 
-/// Returns the nodes of `copies`: serving ones before others, and then nearest first.
+/// Returns the nodes of `copies`: serving ones before others, and then nearest first. Also
+/// returns how many of the first ones are good enough to balance the load among.
 fn sort_copies<'a>(
     location: &Location,
     map: &'a ShardMap,
     copies: &[(usize, CopyState)],
-) -> Vec<&'a IndexNode> {
+) -> (Vec<&'a IndexNode>, usize) {
     let rank_copy = |&(node_index, state): &(usize, CopyState)| {
         let node: &IndexNode = &map.nodes[node_index];
         let (distance, order) = location.rank_node(&node.id, node.replica, &node.zone);
@@ -153,5 +188,18 @@ fn sort_copies<'a>(
         .count();
     let first_choice = turn.checked_rem(nearest.len()).map(|index| nearest[index]);
     ranked.sort_by_key(|copy| Some(copy.2) != first_choice);
-    ranked.iter().map(|copy| &map.nodes[copy.2]).collect()
+    let nodes: Vec<_> = ranked.iter().map(|copy| &map.nodes[copy.2]).collect();
+
+    let serving = &nodes[..ranked.partition_point(|&((is_last_resort, _), ..)| !is_last_resort)];
+    let zone_count = serving
+        .iter()
+        .take_while(|node| node.zone == location.zone)
+        .count();
+    // The node's own copy costs no packets, so leaving it would not relieve the node.
+    let has_own_copy = serving
+        .first()
+        .is_some_and(|node| node.id == location.node_id);
+    let (min_count, max_count) = ALTERNATIVE_COUNTS;
+    let alternative_count = zone_count.clamp(min_count, max_count).min(serving.len());
+    (nodes, if has_own_copy { 1 } else { alternative_count })
 }

@@ -15,7 +15,7 @@ use tidegate_proto::{Hit, LogNode, PartialQuery, PartialResult};
 use tokio::time::{Instant, sleep};
 
 use crate::coordinator::{
-    Answer, Coordinator, Link, Location, Part, RouteBuilder, Search, SearchBatch,
+    Answer, Coordinator, Link, Location, Part, Report, RouteBuilder, Search, SearchBatch,
 };
 use crate::placement::tests::load_rows;
 use crate::{
@@ -76,7 +76,8 @@ impl Default for Request {
 struct NodeState {
     behavior: Behavior,
     call_count: usize,
-    report: Option<(Watermark, Instant)>,
+    busy_percent: u32,
+    report: Option<Report>,
 }
 
 struct State {
@@ -210,12 +211,18 @@ impl Link for FakeLink {
 
     fn send_ping(&self) {
         if !matches!(self.get_behavior(), Behavior::Dead | Behavior::Paused) {
-            let report = (Watermark(self.get_watermark()), Instant::now());
-            self.state.lock().get_node(&self.node_id).report = Some(report);
+            let watermark = Watermark(self.get_watermark());
+            let mut state = self.state.lock();
+            let node = state.get_node(&self.node_id);
+            node.report = Some(Report {
+                watermark,
+                busy_percent: node.busy_percent,
+                received_at: Instant::now(),
+            });
         }
     }
 
-    fn get_report(&self) -> Option<(Watermark, Instant)> {
+    fn get_report(&self) -> Option<Report> {
         self.state.lock().get_node(&self.node_id).report
     }
 }
@@ -306,6 +313,10 @@ impl Cluster {
         for replica in 0..REPLICA_COUNT {
             self.set_behavior(&format!("replica{replica}-shard{shard}"), behavior);
         }
+    }
+
+    pub fn set_load(&self, node_id: &str, busy_percent: u32) {
+        self.state.lock().get_node(node_id).busy_percent = busy_percent;
     }
 
     pub fn count_calls(&self, node_id: &str) -> usize {

@@ -264,6 +264,28 @@ async fn a_busy_coordinator_hedges_only_when_a_copy_is_silent() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_coordinator_leaves_a_saturated_copy_only_for_a_less_busy_one() {
+    let cluster = Cluster::start_hashed(1);
+    let copies = ["replica0-shard0", "replica1-shard0", "replica2-shard0"];
+    // Returns the calls of the first copy in the last of 5 s.
+    let count_calls = async |loads: [u32; 3]| {
+        (copies.iter().zip(loads)).for_each(|(copy, load)| cluster.set_load(copy, load));
+        let mut call_counts = Vec::new();
+        for _ in 0..100 {
+            sleep(Duration::from_millis(50)).await;
+            search_and_check(&cluster, &Request::default()).await;
+            call_counts.push(cluster.count_calls(copies[0]));
+        }
+        call_counts[99] - call_counts[79]
+    };
+    assert_eq!(count_calls([70, 0, 0]).await, 20);
+    assert_eq!(count_calls([100, 90, 90]).await, 20);
+    assert_eq!(count_calls([100, 60, 60]).await, 0);
+    cluster.activate_layout(crate::Layout::new(1, 1));
+    assert_eq!(count_calls([10, 70, 70]).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_replaced_collection_is_looked_up_again() {
     let cluster = Cluster::start_hashed(2);
     search_and_check(&cluster, &Request::default()).await;
@@ -357,10 +379,10 @@ fn each_coordinator_prefers_its_own_copy_and_all_copies_get_equal_shares() {
             .build_routes(&map, Arc::clone(&layout), &[])
             .unwrap();
         assert_eq!(
-            routes.shards[node.copies[0].key.shard as usize][0].node_id,
+            routes.shards[node.copies[0].key.shard as usize].copies[0].node_id,
             node.id
         );
-        for copies in &routes.shards {
+        for routes::ShardRoute { copies, .. } in &routes.shards {
             let is_in_replica = |peer: &Arc<peer::Peer>| {
                 map.find_node(&peer.node_id).unwrap().replica == node.replica
             };
