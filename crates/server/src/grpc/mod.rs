@@ -5,6 +5,7 @@ mod dump;
 mod framing;
 mod health;
 mod multiplex;
+mod pending;
 
 use std::convert::Infallible;
 use std::future::poll_fn;

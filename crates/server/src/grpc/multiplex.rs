@@ -13,21 +13,20 @@ use std::time::{Duration, Instant};
 
 use axum::body::Body;
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::BoxFuture;
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
 use http_body::Frame;
 use prost::Message;
 use tidegate_core::limits::MAX_REQUEST_BYTES;
 use tidegate_core::{Error, Result, coalescing};
 use tidegate_proto::{Request, RequestFrame, Response, ResponseFrame, response};
 use tokio::sync::OwnedSemaphorePermit;
-use tokio::task::coop::unconstrained;
 use tokio::time::Sleep;
 
 use super::create_trailers;
 use super::decode::decode_message;
 use super::framing::{MessageReader, encode_message};
+use super::pending::{Completion, PendingRequests};
 use crate::payload::{LARGE_PAYLOAD_BYTES, Payload, create_size_error};
 use crate::security::Role;
 use crate::service::Service;
@@ -50,11 +49,6 @@ struct QueuedRequest {
     reservation: Option<Arc<OwnedSemaphorePermit>>,
 }
 
-struct Completion {
-    response: Response,
-    request_size: usize,
-}
-
 /// A request after its first poll.
 #[expect(
     clippy::large_enum_variant,
@@ -74,6 +68,24 @@ impl Started {
     }
 }
 
+/// The requests that have been read, until a frame takes their responses.
+#[derive(Default)]
+struct InFlight {
+    /// The number of those without a response.
+    count: usize,
+    /// The size of those without a response.
+    size_bytes: usize,
+    responses: VecDeque<Response>,
+}
+
+impl InFlight {
+    fn record_completion(&mut self, completion: Completion) {
+        self.count -= 1;
+        self.size_bytes -= completion.request_size;
+        self.responses.push_back(completion.response);
+    }
+}
+
 /// The response body of a `Multiplex` call. Polling it drives the requests.
 pub(super) struct MultiplexStream {
     service: Arc<Service>,
@@ -82,10 +94,8 @@ pub(super) struct MultiplexStream {
     /// A large frame on the compute pool.
     decoding: Option<BoxFuture<'static, Result<Vec<QueuedRequest>>>>,
     queued: VecDeque<QueuedRequest>,
-    pending: FuturesUnordered<BoxFuture<'static, Completion>>,
-    responses: VecDeque<Response>,
-    in_flight_count: usize,
-    in_flight_bytes: usize,
+    pending: PendingRequests,
+    in_flight: InFlight,
     is_state_requested: bool,
     must_yield: bool,
     /// Completes at the coalescing tick after the last frame.
@@ -108,10 +118,8 @@ impl MultiplexStream {
             role,
             decoding: None,
             queued: VecDeque::new(),
-            pending: FuturesUnordered::new(),
-            responses: VecDeque::new(),
-            in_flight_count: 0,
-            in_flight_bytes: 0,
+            pending: PendingRequests::new(),
+            in_flight: InFlight::default(),
             is_state_requested: true,
             must_yield: false,
             next_tick: Box::pin(tokio::time::sleep(Duration::ZERO)),
@@ -123,8 +131,8 @@ impl MultiplexStream {
 
     /// Queues the requests of every frame that has arrived, within the in-flight limits.
     fn read_requests(&mut self, context: &mut Context) -> Result<()> {
-        while self.in_flight_count < MAX_IN_FLIGHT_COUNT
-            && self.in_flight_bytes < MAX_IN_FLIGHT_BYTES
+        while self.in_flight.count < MAX_IN_FLIGHT_COUNT
+            && self.in_flight.size_bytes < MAX_IN_FLIGHT_BYTES
         {
             let requests = if let Some(decoding) = &mut self.decoding {
                 let Poll::Ready(requests) = decoding.poll_unpin(context) else {
@@ -148,8 +156,8 @@ impl MultiplexStream {
                 }
             };
             self.is_state_requested |= requests.is_empty();
-            self.in_flight_count += requests.len();
-            self.in_flight_bytes += requests.iter().map(|queued| queued.size).sum::<usize>();
+            self.in_flight.count += requests.len();
+            self.in_flight.size_bytes += requests.iter().map(|queued| queued.size).sum::<usize>();
             self.queued.extend(requests);
         }
         match self.shutdown.poll_unpin(context) {
@@ -173,7 +181,7 @@ impl MultiplexStream {
                 continue;
             }
             match start_request(&self.service, self.role, queued) {
-                Started::Complete(completion) => self.record_completion(completion),
+                Started::Complete(completion) => self.in_flight.record_completion(completion),
                 Started::Pending(future) => self.pending.push(future),
             }
             if !self.queued.is_empty() && Instant::now() > deadline {
@@ -183,27 +191,16 @@ impl MultiplexStream {
         }
     }
 
-    fn record_completion(&mut self, completion: Completion) {
-        self.in_flight_count -= 1;
-        self.in_flight_bytes -= completion.request_size;
-        self.responses.push_back(completion.response);
-    }
-
     fn collect_responses(&mut self, context: &mut Context) {
-        // Under tokio's cooperative budget, one poll would collect at most 128 responses while it
-        // starts any number of requests. The in-flight limit bounds this loop instead.
-        while let Poll::Ready(Some(completion)) =
-            unconstrained(self.pending.next()).poll_unpin(context)
-        {
-            self.record_completion(completion);
-        }
+        let record = |completion| self.in_flight.record_completion(completion);
+        self.pending.collect(context, record);
     }
 
     /// Returns whether the responses should wait for the tick, so that pending ones join their frame.
     fn should_hold_responses(&mut self, context: &mut Context) -> bool {
         !coalescing::get_interval().is_zero()
-            && (1..MAX_HELD_RESPONSES).contains(&self.responses.len())
-            && self.in_flight_count > 0
+            && (1..MAX_HELD_RESPONSES).contains(&self.in_flight.responses.len())
+            && self.in_flight.count > 0
             && !self.is_state_requested
             && self.next_tick.as_mut().poll(context).is_pending()
     }
@@ -215,13 +212,13 @@ impl MultiplexStream {
             frame_size += response.encoded_len();
             has_room
         };
-        let response_count = match self.responses.len() {
+        let response_count = match self.in_flight.responses.len() {
             1 => 1,
-            _ => self.responses.iter().take_while(has_room).count(),
+            _ => self.in_flight.responses.iter().take_while(has_room).count(),
         };
         self.is_state_requested = false;
         encode_message(&ResponseFrame {
-            responses: self.responses.drain(..response_count).collect(),
+            responses: self.in_flight.responses.drain(..response_count).collect(),
             state: Some(self.service.node.get_state()),
         })
     }
@@ -238,7 +235,7 @@ impl http_body::Body for MultiplexStream {
         if self.is_finished {
             return Poll::Ready(None);
         }
-        if (self.responses.is_empty() || self.is_holding) && !self.must_yield {
+        if (self.in_flight.responses.is_empty() || self.is_holding) && !self.must_yield {
             if self.outcome.is_none()
                 && let Err(error) = self.read_requests(context)
             {
@@ -248,17 +245,18 @@ impl http_body::Body for MultiplexStream {
             self.collect_responses(context);
         }
         self.is_holding = self.should_hold_responses(context);
-        if !self.is_holding && (!self.responses.is_empty() || self.is_state_requested) {
+        if !self.is_holding && (!self.in_flight.responses.is_empty() || self.is_state_requested) {
             if let Some(tick) = coalescing::get_next_tick() {
                 self.next_tick.as_mut().reset(tick.into());
             }
+            self.pending.record_frame();
             return Poll::Ready(Some(Ok(Frame::data(self.encode_responses()))));
         }
         if std::mem::take(&mut self.must_yield) {
             // Unlike an immediate wake-up, this lets the runtime poll for I/O first.
             return pin!(tokio::task::yield_now()).poll(context).map(|()| None);
         }
-        if self.in_flight_count == 0
+        if self.in_flight.count == 0
             && let Some(outcome) = self.outcome.take()
         {
             self.is_finished = true;

@@ -3,12 +3,15 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use futures::stream;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use reqwest::Method;
 use serde_json::{Value, json};
 use tidegate_node::NodeRole;
-use tidegate_proto::DumpRequest;
+use tidegate_proto::tidegate_client::TidegateClient;
+use tidegate_proto::{DumpRequest, Operation, Request, RequestFrame, SearchRequest};
+use tonic::transport::Endpoint;
 
 use crate::harness::{GET, NOTES, SEARCH, TestNode, WRITE, get_ids, parse_timestamp};
 
@@ -332,4 +335,55 @@ async fn an_index_node_reports_its_shards_and_passes_on_dumps_and_collections() 
     let reply = node.post(SEARCH, add_token(query, &deleted["token"])).await;
     let error = reply.expect_error(404, "NOT_FOUND", &["notes"]);
     assert!(parse_timestamp(&error["watermark"]) >= parse_timestamp(&deleted["commit_timestamp"]));
+}
+
+#[tokio::test]
+async fn a_stream_that_is_not_read_does_not_block_other_searches() {
+    const SEARCH_COUNT: u64 = 500;
+    let cluster = ShardedCluster::start(2, 2).await;
+    let node = &cluster.index_nodes[0];
+    let query = add_token(
+        json!({"vector": [1, 2], "k": 1}),
+        &write_rows(node, 1).await,
+    );
+    node.post(SEARCH, &query).await.expect_success();
+
+    let search = SearchRequest {
+        collection: "notes".to_owned(),
+        vector: vec![1.0, 2.0],
+        k: 100,
+        ..Default::default()
+    };
+    let create_request = |id| Request {
+        id,
+        body: Some(search.clone().into_body()),
+    };
+    let requests = (0..SEARCH_COUNT).map(create_request).collect();
+    let endpoint = Endpoint::from_shared(node.url.clone()).unwrap();
+    let channel = endpoint.initial_stream_window_size(1024).connect_lazy();
+    let mut client = TidegateClient::new(channel);
+    let frames = client.multiplex(stream::iter([RequestFrame { requests }]));
+    let mut frames = frames.await.unwrap().into_inner();
+
+    let wait_for_searches = async {
+        loop {
+            let metrics = node.server.get_node().get_metrics();
+            // The stream starts no further requests once it is stalled.
+            let has_started = metrics.reads_served + metrics.reads_waited > 1;
+            if has_started && metrics.coordinated_search_count == 0 {
+                break;
+            }
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    let result = tokio::time::timeout(Duration::from_secs(30), wait_for_searches).await;
+    result.expect("the unread stream keeps its searches in flight");
+    node.post(SEARCH, &query).await.expect_success();
+
+    let mut ids = Vec::new();
+    while let Some(frame) = frames.message().await.unwrap() {
+        ids.extend(frame.responses.iter().map(|response| response.id));
+    }
+    ids.sort_unstable();
+    assert_eq!(ids, Vec::from_iter(0..SEARCH_COUNT));
 }
