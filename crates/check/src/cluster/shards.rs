@@ -24,11 +24,14 @@ impl LocalCluster {
             .await
     }
 
-    /// Waits until no log node reports a change in progress, and returns the state of the shards.
+    /// Waits until no running log node reports a change in progress, and returns the state of the shards.
     pub async fn wait_until_settled(&self) -> Result<Value> {
         wait_until("the shard map to settle", async || {
             let mut status = Value::Null;
-            for node in &self.nodes[..self.replica_count] {
+            for node in self.nodes[..self.replica_count]
+                .iter()
+                .filter(|node| node.is_running())
+            {
                 status = (node
                     .endpoint
                     .send_control(Method::GET, SHARDS_PATH, Value::Null))

@@ -67,6 +67,20 @@ impl Fixture {
         self.recover().await
     }
 
+    /// Tells the node at `receiver` to recover without the member at `missing`, until it accepts.
+    pub async fn proceed_without(&self, missing: usize, receiver: usize) -> Result<()> {
+        let body = json!({"node_ids": [self.cluster.nodes[missing].description.id]});
+        wait_until("proceed-without to succeed", async || {
+            let (endpoint, path) = (&self.clients[receiver].0, "/v1/cluster/proceed-without");
+            let reply = endpoint
+                .send_json(Method::POST, path, body.clone(), REQUEST_TIMEOUT)
+                .await;
+            ensure!(matches!(reply, Ok(Reply::Success(_))), "{reply:?}");
+            Ok(())
+        })
+        .await
+    }
+
     pub async fn recover(&mut self) -> Result<()> {
         self.cluster.heal().await?;
         self.cluster.wait_until_healthy().await

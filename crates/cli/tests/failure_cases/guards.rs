@@ -107,19 +107,7 @@ async fn cluster_waits_for_a_missing_member_until_the_operator_proceeds() -> Res
     })
     .await?;
 
-    wait_until("proceed-without to succeed", async || {
-        let (path, body) = (
-            "/v1/cluster/proceed-without",
-            json!({"node_ids": [missing_id]}),
-        );
-        let reply = client
-            .0
-            .send_json(Method::POST, path, body, REQUEST_TIMEOUT)
-            .await;
-        ensure!(matches!(reply, Ok(Reply::Success(_))), "{reply:?}");
-        Ok(())
-    })
-    .await?;
+    fixture.proceed_without(leader, lagging).await?;
     let latest = client.load_rows(21..22).await?;
     for index in [follower, lagging] {
         let client = &fixture.clients[index];

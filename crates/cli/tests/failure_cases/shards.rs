@@ -1,8 +1,11 @@
-//! Cases that need a sharded cluster and rows that the random workload does not generate.
+//! Cases of a sharded cluster that the random workload and its faults do not reach.
+
+use std::collections::BTreeSet;
 
 use anyhow::Result;
 use serde_json::json;
 use tidegate_check::cluster::ClusterOptions;
+use tidegate_check::faults::disk::empty_directory;
 use tidegate_check::rows::{Key, Metric, Version, format_id, generate_vector};
 use tidegate_check::transport::Method;
 
@@ -60,4 +63,54 @@ async fn own_row_is_returned_from_a_shard_that_is_not_asked() -> Result<()> {
         "only {unprobed_count} searches without a token skipped the shard of the own row"
     );
     Ok(())
+}
+
+/// Asserts that a search on each running node returns exactly the rows `expected`.
+async fn assert_searches_return(
+    fixture: &Fixture,
+    expected: &BTreeSet<Key>,
+    token: &str,
+) -> Result<()> {
+    for (node, client) in fixture.cluster.nodes.iter().zip(&fixture.clients) {
+        if node.is_running() {
+            let answer = client
+                .read_locally("/search", build_search(0, 1000), token)
+                .await?;
+            let keys = collect_keys(get_array(&answer, "hits"));
+            assert_eq!(&keys, expected, "node {}", node.description.id);
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn copies_forget_the_rows_and_the_layout_that_a_forced_recovery_loses() -> Result<()> {
+    let mut fixture =
+        Fixture::start_with(&ClusterOptions::new(BINARY, 3).with_shards(2, 1)).await?;
+    let (leader, follower) = fixture.find_roles().await?;
+    let lagging = 3 - leader - follower;
+    let kept = fixture.clients[leader].load_rows(0..200).await?;
+    fixture.clients[lagging].get_rows(0..1, &kept.token).await?;
+    fixture.cluster.nodes[lagging].kill().await?;
+
+    fixture.clients[leader].delete_rows(0..100).await?;
+    let lost = fixture.clients[leader].load_rows(200..300).await?;
+    let settings = json!({"shards": 3, "placement": "neighborhood"});
+    fixture.cluster.start_resharding(settings).await?;
+    fixture.cluster.wait_until_settled().await?;
+    assert_searches_return(&fixture, &BTreeSet::from_iter(100..300), &lost.token).await?;
+
+    fixture.cluster.kill_nodes(&[leader, follower]).await?;
+    empty_directory(&fixture.cluster.nodes[follower].description.data_dir)?;
+    fixture.cluster.nodes[follower].restart()?;
+    fixture.cluster.nodes[lagging].restart()?;
+    fixture.proceed_without(leader, lagging).await?;
+
+    let latest = fixture.clients[lagging].load_rows(300..400).await?;
+    let expected = BTreeSet::from_iter((0..200).chain(300..400));
+    assert_searches_return(&fixture, &expected, &latest.token).await?;
+    let settings = json!({"shards": 3, "placement": "hash"});
+    fixture.cluster.start_resharding(settings).await?;
+    fixture.cluster.wait_until_settled().await?;
+    assert_searches_return(&fixture, &expected, &latest.token).await
 }

@@ -240,6 +240,7 @@ mod tests {
         backlog.pop_front(1);
         backlog.discard(&[4]);
         assert_eq!(backlog.get_row_count(), 3);
+        assert_eq!(backlog.get_watermark(Timestamp(40)), Timestamp(30));
         assert_eq!(backlog.copy_tail(Timestamp(40)), [2, 3, 5]);
         backlog.pop_front(1);
         assert_eq!(backlog.get_watermark(Timestamp(40)), Timestamp(40));
