@@ -92,8 +92,14 @@ cause was the sample: three rounds had 672 queries, because an exact answer cost
 We had rejected a high-effort search as the truth, since correcting its bias seemed to need many exact
 answers. But the correction needs only a count of missed rows. All queries against a random sixteenth of
 the rows give that without bias, and read a sixteenth of the vectors. Each query's recall is lowered by 16
-times what the audit found for it, and the variance of that term widens the margin. If the reference misses
-over 1.2%, it is repeated with four times the effort, and at last replaced by the exact pass.
+times what the audit found for it, and the variance of that term widens the margin. If the misses and their margin
+take over 0.02 from the recall, the reference is repeated with four times the effort, and at last replaced by
+the exact pass.
+
+The first version tested only the mean of the misses. In a round of 100 real queries, one audited miss then
+lowered the bound by 0.06 at every effort, so none passed. That is the likely reason why one of twelve replicas
+answered with exact scans for over a minute after a load of 1M × 768 rows; we did not reproduce it. Small rounds
+now also audit up to a quarter of the rows, and need 64 real queries instead of 32.
 
 A round now takes 1,024 real queries and 256 stored rows in 1.3 to 2.2 s, about what 272 took. The first
 load ended at an effort of 1.23 after two rounds, with an estimated recall of 0.961 and a measured one of

@@ -120,6 +120,16 @@ impl LevelSamples {
     }
 }
 
+/// Returns the most that corrections take from the recall that must pass, for `samples` of stored
+/// rows and of real queries whose recalls against their references are all 1.
+pub(super) fn compute_audit_penalty(samples: [RecallSample; 2]) -> f64 {
+    let samples = LevelSamples(samples);
+    let deciding = samples.get_deciding_sample();
+    let standard_error = deciding.correction_sum_of_squares.sqrt() / deciding.weight;
+    let lower_bound = deciding.get_mean() - MARGIN_STANDARD_ERRORS * standard_error;
+    1.0 - lower_bound.min(samples.get_lowest_mean())
+}
+
 /// The samples at each level, accumulated over rounds.
 #[derive(Default)]
 pub(super) struct EffortLadder {
@@ -316,6 +326,21 @@ mod tests {
             let recall = get_recall(effort, 1.0);
             assert!((0.953..0.975).contains(&recall), "recall is {recall}");
         }
+    }
+
+    #[test]
+    fn a_few_audited_misses_in_a_small_sample_have_a_large_penalty() {
+        let create_sample = |query_count: usize, miss_count: usize| {
+            let mut sample = RecallSample::default();
+            for query in 0..query_count {
+                sample.add_recall(1.0, if query < miss_count { 1.6 } else { 0.0 });
+            }
+            sample
+        };
+        // The first two would leave no effort that passes.
+        assert!(compute_audit_penalty([create_sample(48, 0), create_sample(100, 1)]) > 0.05);
+        assert!(compute_audit_penalty([create_sample(48, 2), create_sample(224, 0)]) > 0.05);
+        assert!(compute_audit_penalty([create_sample(256, 1), create_sample(1_024, 3)]) < 0.015);
     }
 
     #[test]

@@ -33,8 +33,9 @@ pub(crate) const PROMISED_K: usize = 10;
 /// for a narrower margin to pay.
 const SAMPLE_SIZE: usize = 224;
 const LARGE_SAMPLE_SIZE: usize = 1_024;
-/// Fewer new real queries than this wait for a later round.
-const MIN_QUERY_COUNT: usize = 32;
+/// Fewer new real queries than this wait for a later round. The margin of 32 queries would be
+/// so wide that even perfect searches barely pass.
+const MIN_QUERY_COUNT: usize = 64;
 /// Once the sample is full, one in this many queries replaces its oldest.
 const QUERY_SAMPLING_PERIOD: u32 = 61;
 /// The effort for a collection that is too large to scan before the first round.

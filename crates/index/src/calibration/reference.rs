@@ -11,7 +11,7 @@ use tidegate_store::TableView;
 
 use super::PROMISED_K;
 use super::ground_truth::find_true_neighbors;
-use super::ladder::MAX_EFFORT;
+use super::ladder::{MAX_EFFORT, RecallSample, compute_audit_penalty};
 use crate::read::top_hits::{Criteria, TopHits};
 use crate::slot_set::SlotSet;
 use crate::vector_index::Reranker;
@@ -22,11 +22,15 @@ const MAX_EXACT_PASS_PRODUCTS: usize = 1 << 35;
 const MAX_EXACT_PASS_BYTES: usize = 1 << 30;
 /// The effort of a reference search over the calibrated one.
 const REFERENCE_EFFORT_RATIO: f32 = 8.0;
-/// A reference search that misses more than this share of the neighbors is repeated with more effort.
-const MAX_MISSED_FRACTION: f64 = 0.012;
+/// A reference search is repeated with more effort if its misses, with the margin for their error,
+/// take more than this from the recall. Otherwise they could keep every effort from passing.
+const MAX_AUDIT_PENALTY: f64 = 0.02;
 const RETRY_EFFORT_RATIO: f32 = 4.0;
-/// The audit reads this share of the rows, in runs of consecutive slots.
-const AUDITED_FRACTION: f64 = 1.0 / 16.0;
+/// The audit compares as many pairs as an exact pass for this many queries, so that one miss weighs
+/// little. It reads a share of the rows within these limits, in runs of consecutive slots.
+const AUDITED_QUERY_COUNT: f64 = 32.0;
+const MIN_AUDITED_FRACTION: f64 = 1.0 / 16.0;
+const MAX_AUDITED_FRACTION: f64 = 1.0 / 4.0;
 const AUDIT_RUN_LENGTH: u32 = 64;
 
 /// What the searches for one query are compared with.
@@ -57,8 +61,12 @@ impl Sample<'_> {
         let mut effort = REFERENCE_EFFORT_RATIO * effort.max(1.0);
         while !is_exact_pass_cheap && effort <= 2.0 * MAX_EFFORT {
             let references = self.audit_searches(effort.min(MAX_EFFORT), rng)?;
-            let missed_sum: f64 = references.iter().map(|other| other.missed_fraction).sum();
-            if missed_sum <= MAX_MISSED_FRACTION * references.len() as f64 {
+            let mut samples = [RecallSample::default(); 2];
+            for (query, reference) in self.queries.iter().zip(&references) {
+                let is_real_query = query.excluded_slot.is_none();
+                samples[usize::from(is_real_query)].add_recall(1.0, reference.missed_fraction);
+            }
+            if compute_audit_penalty(samples) <= MAX_AUDIT_PENALTY {
                 return Some(references);
             }
             effort *= RETRY_EFFORT_RATIO;
@@ -84,8 +92,10 @@ impl Sample<'_> {
             (self.search)(effort, &mut hits);
             searches.push(hits);
         }
+        let audited_fraction = (AUDITED_QUERY_COUNT / self.queries.len() as f64)
+            .clamp(MIN_AUDITED_FRACTION, MAX_AUDITED_FRACTION);
         let is_audited: Vec<bool> = (0..=self.table.get_slot_count() / AUDIT_RUN_LENGTH)
-            .map(|_| rng.random_bool(AUDITED_FRACTION))
+            .map(|_| rng.random_bool(audited_fraction))
             .collect();
         let slots = self.slots.iter();
         let slots = slots.filter(|slot| is_audited[(slot / AUDIT_RUN_LENGTH) as usize]);
@@ -104,7 +114,7 @@ impl Sample<'_> {
         let references = references.map(|(hits, (distance_bound, seen_count))| Reference {
             distance_bound,
             missed_fraction: (hits.count_seen_slots() - seen_count) as f64
-                / (AUDITED_FRACTION * PROMISED_K as f64),
+                / (audited_fraction * PROMISED_K as f64),
         });
         Some(references.collect())
     }
