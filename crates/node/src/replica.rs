@@ -8,6 +8,7 @@ use tidegate_core::limits::DEFAULT_MAX_STALENESS_MS;
 use tidegate_core::{ClusterIdentity, Result, SessionToken, Timestamp, Watermark};
 use tidegate_index::{EngineOptions, IndexEngine, ReadTarget, ReadView};
 use tidegate_log::ReplicatedLog;
+use tidegate_store::file::sync_directory;
 use tidegate_store::{Store, StoreOptions, StoreWriter};
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -84,6 +85,8 @@ fn open_store(config: &NodeConfig) -> io::Result<(Arc<Store>, StoreWriter)> {
             let log_directory = config.build_log_config().directory;
             if log_directory.exists() {
                 fs::rename(log_directory, quarantine.join("log"))?;
+                sync_directory(&quarantine)?;
+                sync_directory(&config.data_directory)?;
             }
             fs::rename(&rows_directory, quarantine.join("rows"))?;
             Store::open(&rows_directory, options)
