@@ -1,4 +1,4 @@
-//! The shard map and the index nodes. All endpoints need the admin role.
+//! The shard map and the index nodes. Changes need the admin role.
 
 use serde::{Deserialize, Deserializer, Serialize};
 use tidegate_shard::{CopyState, IndexNode, LayoutSummary, Overview, PlacementPolicy, Topology};

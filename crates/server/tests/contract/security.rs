@@ -6,7 +6,11 @@ use reqwest::Method;
 use serde_json::json;
 use tidegate_client::{Connection, ConnectionOptions};
 use tidegate_core::ErrorCode;
-use tidegate_proto::StatusRequest;
+use tidegate_node::NodeRole;
+use tidegate_proto::{
+    ExchangeReportsRequest, GetLayoutRequest, HeartbeatRequest, PullChangesRequest,
+    RebuildIndexRequest, ScoreRowsRequest, ShardSearchRequest, StatusRequest,
+};
 use tidegate_server::{ApiKeys, Server, ServerConfig, TlsFiles};
 use tonic::Code;
 
@@ -37,8 +41,52 @@ async fn start_node_with_keys() -> TestNode {
 
 #[tokio::test]
 async fn every_documented_operation_requires_its_role() {
+    check_http_roles(&start_node_with_keys().await).await;
+}
+
+#[tokio::test]
+async fn an_index_node_does_not_lend_its_own_key_to_a_caller() {
+    let set_credentials = |config: &mut ServerConfig| {
+        set_keys(config);
+        config.credentials.cluster_secret = Some("cluster-secret-for-the-tests".parse().unwrap());
+    };
+    let log_node = TestNode::start_with(set_credentials).await;
+    log_node.wait_until_ready().await;
+    let index_node = TestNode::start_with(|config| {
+        set_credentials(config);
+        config.node.role = NodeRole::Index {
+            number: 0,
+            has_fixed_replica: false,
+        };
+        config.node.seed_urls = vec![log_node.url.clone()];
+    });
+    let index_node = index_node.await;
+    index_node.wait_until_ready().await;
+    check_http_roles(&index_node).await;
+
+    for node in [&log_node, &index_node] {
+        let options = ConnectionOptions {
+            api_key: Some(WRITE_KEY.to_owned()),
+            ..Default::default()
+        };
+        let stream = Connection::new(&node.url, &options).unwrap();
+        for error in [
+            stream.call(RebuildIndexRequest::default()).await.err(),
+            stream.call(ShardSearchRequest::default()).await.err(),
+            stream.call(ScoreRowsRequest::default()).await.err(),
+            stream.call(HeartbeatRequest::default()).await.err(),
+            stream.call(GetLayoutRequest::default()).await.err(),
+            stream.call(PullChangesRequest::default()).await.err(),
+            stream.call(ExchangeReportsRequest::default()).await.err(),
+        ] {
+            assert_eq!(error.unwrap().code, ErrorCode::PermissionDenied);
+        }
+    }
+}
+
+/// Sends every documented operation with every key.
+async fn check_http_roles(node: &TestNode) {
     const PUBLIC_PATHS: [&str; 2] = ["/healthz", "/readyz"];
-    let node = start_node_with_keys().await;
     let document = node.get("/openapi.json").await.expect_success();
     for (template, operations) in document["paths"].as_object().unwrap() {
         for (method, operation) in operations.as_object().unwrap() {
