@@ -4,7 +4,6 @@ use std::collections::HashMap;
 
 use futures::channel::mpsc;
 use futures::future::join_all;
-use reqwest::Method;
 use serde_json::json;
 use tidegate_core::limits::MAX_REQUEST_BYTES;
 use tidegate_core::{Error, ErrorCode};
@@ -17,7 +16,7 @@ use tonic_reflection::pb::v1::{
     ServerReflectionRequest, server_reflection_request::MessageRequest,
 };
 
-use crate::harness::{TestNode, WRITE, assert_contains};
+use crate::harness::{TestNode, assert_contains};
 
 pub fn create_write(id: &str, vector: &[f32]) -> WriteRequest {
     WriteRequest {
@@ -268,19 +267,7 @@ async fn stream_answers_each_request_once_and_then_ends() {
 
 #[tokio::test]
 async fn waiting_read_does_not_block_its_stream() {
-    let node = TestNode::start_with(|config| config.is_fault_injection_enabled = true).await;
-    let node = node.create_notes().await;
-    node.send(
-        Method::PUT,
-        "/v1/faults",
-        json!({"index_delay_ms": 600_000}),
-    )
-    .await
-    .expect_success();
-    let written = node
-        .post(WRITE, json!({"upserts": [{"id": "a", "vector": [1, 0]}]}))
-        .await
-        .expect_success();
+    let (node, written) = TestNode::start_lagging().await;
     let stream = node.connect_stream();
     let waiting = stream.call(create_search(
         &[1.0, 0.0],
@@ -289,9 +276,7 @@ async fn waiting_read_does_not_block_its_stream() {
     for result in join_all((0..100).map(|_| stream.call(create_write("b", &[0.0, 1.0])))).await {
         result.unwrap();
     }
-    node.send(Method::PUT, "/v1/faults", "{}")
-        .await
-        .expect_success();
+    node.set_faults(json!({})).await;
     assert_eq!(waiting.await.unwrap().hits[0].id, "a");
 }
 

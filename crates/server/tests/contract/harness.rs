@@ -148,6 +148,21 @@ impl TestNode {
         Self::start_with(|_| {}).await.create_notes().await
     }
 
+    /// Starts such a node, whose indexes then stop, and writes the row `a`. Returns that response.
+    pub async fn start_lagging() -> (Self, Value) {
+        let node = Self::start_with(|config| config.is_fault_injection_enabled = true).await;
+        let node = node.create_notes().await;
+        node.assert_no_rows().await;
+        node.set_faults(json!({"index_delay_ms": 600_000})).await;
+        let write = json!({"upserts": [{"id": "a", "vector": [1, 0]}]});
+        let written = node.post(WRITE, write).await.expect_success();
+        (node, written)
+    }
+
+    pub async fn set_faults(&self, faults: Value) {
+        (self.send(Method::PUT, "/v1/faults", faults).await).expect_success();
+    }
+
     pub async fn create_notes(self) -> Self {
         self.wait_until_ready().await;
         let settings = json!({"dimension": 2, "metric": "cosine"});

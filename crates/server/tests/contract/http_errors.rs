@@ -208,20 +208,7 @@ async fn request_id_outside_the_window_is_refused() {
 
 #[tokio::test]
 async fn lagging_index_returns_not_ready_with_its_watermark() {
-    let node = TestNode::start_with(|config| config.is_fault_injection_enabled = true).await;
-    let node = node.create_notes().await;
-    node.assert_no_rows().await;
-    node.send(
-        Method::PUT,
-        "/v1/faults",
-        json!({"index_delay_ms": 600_000}),
-    )
-    .await
-    .expect_success();
-    let written = node
-        .post(WRITE, json!({"upserts": [{"id": "a", "vector": [1, 0]}]}))
-        .await
-        .expect_success();
+    let (node, written) = TestNode::start_lagging().await;
     for on_lag in ["fail", "wait", "auto"] {
         let query = json!({"vector": [1, 0], "k": 1, "token": written["token"], "on_lag": on_lag, "timeout_ms": 50});
         let reply = node.post(SEARCH, query).await;
@@ -231,9 +218,7 @@ async fn lagging_index_returns_not_ready_with_its_watermark() {
         );
         assert!(error["retry_after_ms"].is_u64() && reply.headers.contains_key("retry-after"));
     }
-    node.send(Method::PUT, "/v1/faults", "{}")
-        .await
-        .expect_success();
+    node.set_faults(json!({})).await;
     let query = json!({"vector": [1, 0], "k": 1, "token": written["token"], "timeout_ms": 60_000});
     assert_eq!(
         get_ids(&node.post(SEARCH, query).await.expect_success()["hits"]),

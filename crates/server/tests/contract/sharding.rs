@@ -65,12 +65,6 @@ impl ShardedCluster {
     }
 }
 
-impl TestNode {
-    async fn set_faults(&self, faults: Value) {
-        (self.send(Method::PUT, "/v1/faults", faults).await).expect_success();
-    }
-}
-
 /// Writes seeded rows, and returns the token.
 async fn write_rows(node: &TestNode, seed: u64) -> Value {
     let mut rng = SmallRng::seed_from_u64(seed);
