@@ -97,12 +97,6 @@ impl SlotSet {
                     .map(move |bits| word_index * 64 + bits.trailing_zeros())
             })
     }
-
-    /// Returns the bitmap: slot `s` is bit `s % 64` of word `s / 64`. Later slots are absent.
-    #[inline]
-    pub fn as_words(&self) -> &[u64] {
-        &self.words
-    }
 }
 
 impl Extend<u32> for SlotSet {

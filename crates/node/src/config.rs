@@ -25,7 +25,7 @@ pub enum NodeRole {
 pub struct NodeConfig {
     /// What the node holds.
     pub role: NodeRole,
-    /// Holds the subdirectories `log`, `rows` and `indexes`.
+    /// Holds the subdirectories `log`, `rows` and `indexes`, or on an index node `shards`.
     pub data_directory: PathBuf,
     /// This node's replica number, advertised URL and zone.
     pub member: Member,

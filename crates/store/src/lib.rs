@@ -45,5 +45,5 @@ pub use metadata::Metadata;
 pub use resolved::{Effect, ResolvedChange};
 pub use snapshot::{Snapshot, TableView};
 pub use store::{Store, StoreOptions};
-pub use table::{Lifetime, Row, StoredVector};
+pub use table::{Lifetime, Row, StoredVector, has_external_vectors};
 pub use writer::StoreWriter;

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use rayon::ThreadPoolBuilder;
 use tidegate_core::{CollectionId, Error, Result, RowKey, Timestamp};
-use tidegate_store::TableView;
+use tidegate_store::{TableView, has_external_vectors};
 use tokio::task::JoinSet;
 
 use super::{MapState, PlannerStatus, Shared};
@@ -143,14 +143,12 @@ impl Shared {
 /// Returns the memory that a row of `table` takes on an index node (docs/sizing.md).
 fn estimate_row_bytes(table: TableView<'_>) -> u64 {
     const FIXED_BYTES: usize = 220;
-    /// The store keeps longer vectors on disk.
-    const MAX_RESIDENT_DIMENSION: usize = 256;
     const SAMPLE_ROWS: usize = 64;
     let dimension = table.get_collection().settings.dimension;
-    let vector_bytes = if dimension <= MAX_RESIDENT_DIMENSION {
-        6 * dimension
-    } else {
+    let vector_bytes = if has_external_vectors(dimension) {
         3 * dimension / 5
+    } else {
+        6 * dimension
     };
     // Sampling many small collections in every round would take long and change nothing.
     let sample_count = SAMPLE_ROWS.min(table.get_row_count() / 1000);

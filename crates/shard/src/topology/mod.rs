@@ -23,7 +23,7 @@ use tokio::task::JoinSet;
 pub use self::admin::Overview;
 use self::reports::Reports;
 pub use self::state::MapState;
-use crate::{Layout, NodeObservation};
+use crate::Layout;
 
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -96,11 +96,6 @@ impl Topology {
     /// Returns the members of the log.
     pub fn list_log_nodes(&self) -> Vec<LogNode> {
         self.shared.list_log_nodes()
-    }
-
-    /// Returns the newest report of each index node, whichever log node it polls, ordered by id.
-    pub fn list_index_nodes(&self) -> Vec<NodeObservation> {
-        self.shared.reports.lock().list(Instant::now()).collect()
     }
 
     /// Records an index node's report, and tells it what it needs to serve.

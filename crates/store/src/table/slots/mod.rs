@@ -47,7 +47,7 @@ const MAX_INLINE_DIMENSION: usize = 256;
 const MAX_SLOTS_FREED_INLINE: usize = 1 << 16;
 
 /// Returns whether vectors of `dimension` are served from checkpoint files.
-pub(crate) fn has_external_vectors(dimension: usize) -> bool {
+pub fn has_external_vectors(dimension: usize) -> bool {
     dimension > MAX_INLINE_DIMENSION
 }
 
