@@ -248,7 +248,8 @@ impl Writer<'_> {
                 candidate_count: layer.capacity / 2,
                 limit: 0.0,
                 margin: 0.0,
-                split_margin: 1.0,
+                // A margin here would put the limit below the refined scores of true arrivals.
+                split_margin: 0.0,
                 allowed_items: None,
             };
             descent.scanner.run(self.tree, &scan, &mut candidates);
