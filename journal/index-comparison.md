@@ -8,6 +8,8 @@ The target is half the CPU of the best library. `benchmarks/peers/README.md` has
 
 ## Result at commit 0cf7e07
 
+Later runs are in [search-in-process.md](search-in-process.md).
+
 A 32-core AMD EPYC with AVX2 only, with the three datasets running side by side. CPU µs at recall@10
 of 0.95, range of 3 repeats. The synthetic seed and the sample of texts were not used for tuning. The
 partitioned index was measured after 1 to 2 turnovers, and the graph after only 0.01 to 0.02.

@@ -112,6 +112,36 @@ retried and a search took 103 µs instead of 74. So the first pass only ranks, a
 **Retries at a low effort.** At 768 dimensions 6% of the queries ran out of lists and were repeated for 16
 times the hits. Four times is enough when no filter explains it.
 
+**Another bug.** The scan for a new list's arrivals had a margin in its first stage and none in its second, so
+its limit dropped most of them. Memory at 1M × 768 grew from 338 to 357 bytes a row. Without the margin it is 345.
+
+## Result
+
+An idle 32-core AMD EPYC with AVX2 only, data of a seed that was not used for tuning, and the two commits
+alternating three times. The newer one also has the changes of [write-latency.md](write-latency.md), and
+still has the second bug above.
+
+| | 75021e1 | 1ce314c | Best library | Target |
+|---|---|---|---|---|
+| Cores a replica share, whole process | 2.75, 2.65, 2.57 | 2.30, 2.43, 2.09 | hnswlib: 17.0, 14.2, 13.6 | 1.5, and a tenth: **missed** |
+| Index alone, 3M × 64 | 0.89 to 1.02 | 0.87 to 0.89 | Faiss: 2.14 to 2.15 | Half: met |
+| Index alone, 1M × 768 | 1.88 to 2.14 | 1.66 to 1.78 | Faiss: 2.20 to 2.27 | Half: **missed** |
+
+The runs of the whole process last 32 s, too short for a turnover of the rows. Longer runs on other machines
+showed the indexer rising from 0.25 to 0.55 core in waves, presumably of lists that become due for a new
+centroid together. Spreading their thresholds was not tried.
+
+Split codes gained only about 12% of a search there, against about 30% in the table above. We did not find out
+why; the kernels, the churn and the recall of 0.95 all differ. Faiss with 1,024 lists, which had not been tried
+before, is also 7% cheaper than with 2,048, and needs only 11 of them: this generator is easy for long lists. Inserts
+are now 30% of our cost at 768, and their profile is flat: routing scans 17%, rotating 13%, copying 11%.
+
+MiniLM was measured only on the busy machine, where Faiss took 1.66, 2.64 and 2.69 cores beside our 1.02, 0.91
+and 0.89. Best against best is 0.54, so the target of half is not shown.
+
+A build with fat LTO and one codegen unit took 17 minutes on the busy machine. Its share was 2.25 cores,
+against about 2.15 in an earlier run without, which shows no gain; the release profile is unchanged.
+
 ## Not tried
 
 - Routing all queries of a frame before scanning any, so that centroids stay in L2. By arithmetic it saves
