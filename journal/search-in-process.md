@@ -32,7 +32,7 @@ The vector kernels share one symbol name in this profile, so the smaller ones ar
 order in a profile of the index alone.
 
 The gap to the index alone has four parts. The calibrated effort was 1.1 to 1.4, where a recall of 0.95
-needs about 0.85. The tail held about 250 rows. A third of the searches changed threads. And each search
+needs about 0.7. The tail held about 250 rows. A third of the searches changed threads. And each search
 streams 450 KB through a 1 MB L2 cache, so centroids, free lists and code are cold at the next request.
 
 A trap on the way: incremental release builds made a search from warm caches take 46 µs instead of 30,
@@ -131,7 +131,7 @@ The runs of the whole process last 32 s, too short for a turnover of the rows. L
 showed the indexer rising from 0.25 to 0.55 core in waves, presumably of lists that become due for a new
 centroid together. Spreading their thresholds was not tried.
 
-Split codes gained only about 12% of a search there, against about 30% in the table above. We did not find out
+Split codes gained only about 12% of a search there, against about 20% by the table above. We did not find out
 why; the kernels, the churn and the recall of 0.95 all differ. Faiss with 1,024 lists, which had not been tried
 before, is also 7% cheaper than with 2,048, and needs only 11 of them: this generator is easy for long lists. Inserts
 are now 30% of our cost at 768, and their profile is flat: routing scans 17%, rotating 13%, copying 11%.
