@@ -184,6 +184,8 @@ fn create_builder(executor: InlineExecutor) -> Builder<InlineExecutor> {
         .timer(TokioTimer::new())
         .keep_alive_interval(KEEP_ALIVE_INTERVAL)
         .max_concurrent_streams(MAX_CONCURRENT_STREAMS)
+        // The default closes the connection when 20 requests have timed out during a pause.
+        .max_pending_accept_reset_streams(MAX_CONCURRENT_STREAMS as usize)
         .max_frame_size(MAX_HTTP2_FRAME_BYTES)
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
