@@ -52,6 +52,7 @@ they may be the only copy.
 |---|---|---|
 | State transfer came from the leader in 6 of 24 runs | The source was chosen before the node's view named the leader | Take the leader from the request |
 | An emptied node waited forever after its seeds had been replaced (fault runner) | It asked only its seeds | It also asks peers that connect to it |
+| Two emptied nodes waited forever when each was the only live seed of the other (fault runner) | Any answer from a seed ruled out those peers, even one without a cluster | Then it believes a peer whose cluster has a leader. A leftover member has none, so it cannot capture nodes that wait for `cluster init`. |
 | A clean restart reinserted every row (failure-case test) | No row checkpoint existed below 64 MiB of writes | Checkpoint at shutdown |
 
 Still open: a replica that is removed while it is cut off keeps reporting `is_voter`. It has no leader,

@@ -48,6 +48,7 @@ struct Admission<'a> {
     /// Seeds that have neither answered nor failed yet.
     untried_seeds: BTreeSet<String>,
     has_seed_answered: bool,
+    has_seed_named_cluster: bool,
 }
 
 /// Returns once this node is admitted and has caught up with its fence.
@@ -68,6 +69,7 @@ pub(crate) async fn run_admission(context: &Arc<Context>, consensus: &Consensus)
         warned_urls: BTreeSet::new(),
         is_rejoin_entry_pending: false,
         has_seed_answered: false,
+        has_seed_named_cluster: false,
         untried_seeds: context.iter_peer_seeds().cloned().collect(),
     };
     let mut poll_timer = tokio::time::interval(POLL_INTERVAL);
@@ -117,9 +119,9 @@ impl Admission<'_> {
         }
         let round = self.get_round();
         let member_urls = self.members.values().map(|member| &member.url);
-        // The seeds may all have been replaced, but the leader still connects to this node. A node
-        // with no cluster believes such a caller only if no seed answers.
-        let are_seeds_gone = self.untried_seeds.is_empty() && !self.has_seed_answered;
+        // The seeds may all have been replaced or emptied, but the leader still connects to this
+        // node. A node with no cluster asks such a caller only if no seed names a cluster.
+        let are_seeds_gone = self.untried_seeds.is_empty() && !self.has_seed_named_cluster;
         let caller_urls = match are_seeds_gone || context.identity.get_cluster_id().is_some() {
             true => context.list_caller_urls(),
             false => Vec::new(),
@@ -160,9 +162,16 @@ impl Admission<'_> {
             } => {
                 self.pending_urls.remove(&url);
                 self.untried_seeds.remove(&url);
-                self.has_seed_answered |=
-                    description.is_ok() && self.context.config.seed_urls.contains(&url);
+                let is_seed = self.context.config.seed_urls.contains(&url);
+                if is_seed && let Ok(seed) = &description {
+                    self.has_seed_answered = true;
+                    self.has_seed_named_cluster |= seed.cluster_id.is_some();
+                }
                 let own_cluster_id = self.context.identity.get_cluster_id();
+                // Seeds without a cluster may be about to found one. A leftover member of an earlier
+                // cluster at these addresses must not prevent that, and it has no leader.
+                let may_be_founding =
+                    own_cluster_id.is_none() && self.has_seed_answered && self.members.is_empty();
                 match description {
                     Ok(node)
                         if node
@@ -172,6 +181,7 @@ impl Admission<'_> {
                     {
                         self.warn_once(url, "the node belongs to another cluster");
                     }
+                    Ok(node) if may_be_founding && !is_seed && node.leader.is_none() => {}
                     Ok(node) => self.record_description(round, *node),
                     Err(error) if error.is_handshake_failure() => {
                         self.warn_once(url, error);

@@ -174,6 +174,29 @@ async fn an_emptied_node_rejoins_although_its_seeds_are_gone() {
 }
 
 #[tokio::test]
+async fn an_emptied_node_whose_seed_has_no_cluster_rejoins_only_a_cluster_with_a_leader() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    let departed_url = cluster.add_node(8).await.get_url();
+    let seed_url = cluster.add_node(9).await.get_url();
+    cluster.nodes[4].config.seed_urls = vec![departed_url];
+    cluster.nodes[4].start();
+    cluster.nodes[1].stop();
+    cluster.nodes[2].stop();
+    cluster.nodes[2].erase_directory();
+    cluster.nodes[2].config.seed_urls = vec![seed_url];
+    let survivor = cluster.nodes[0].get_log();
+    wait_until("no leader", || survivor.get_leader().is_none()).await;
+
+    cluster.nodes[2].start();
+    let emptied = cluster.nodes[2].get_log();
+    tokio::time::sleep(OBSERVATION_PERIOD).await;
+    assert_eq!(emptied.get_cluster_identity(), None);
+
+    cluster.nodes[1].start();
+    wait_until("the emptied node to vote", || emptied.get_status().is_voter).await;
+}
+
+#[tokio::test]
 async fn the_last_voter_cannot_be_removed_and_one_replica_can_grow() {
     let mut cluster = Cluster::create(2, |_| {}).await;
     cluster.nodes[0].config.seed_urls.clear();
