@@ -14,11 +14,13 @@ mod round;
 
 use std::cell::Cell;
 use std::collections::VecDeque;
+use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 use tidegate_store::TableView;
 
@@ -103,8 +105,11 @@ pub(crate) struct Calibration {
     recall_bits: AtomicU32,
     row_count: AtomicUsize,
     has_real_queries: AtomicBool,
-    queries: Mutex<VecDeque<Box<[f32]>>>,
+    /// Distinct real queries with their hashes. Repeats of one query are not independent samples.
+    queries: Mutex<VecDeque<(u64, Box<[f32]>)>>,
     query_count: AtomicUsize,
+    /// The queries that were considered for a sample, repeats included.
+    search_count: AtomicUsize,
     is_large: AtomicBool,
     history: Mutex<History>,
 }
@@ -183,10 +188,15 @@ impl Calibration {
             || self.query_count.load(Ordering::Relaxed) < sample_size)
             && let Some(mut queries) = self.queries.try_lock()
         {
+            self.search_count.fetch_add(1, Ordering::Relaxed);
+            let hash = FxBuildHasher.hash_one(bytemuck::cast_slice::<_, u8>(vector));
+            if queries.iter().any(|&(other_hash, _)| other_hash == hash) {
+                return;
+            }
             if queries.len() >= sample_size {
                 queries.pop_front();
             }
-            queries.push_back(vector.into());
+            queries.push_back((hash, vector.into()));
             self.query_count.store(queries.len(), Ordering::Relaxed);
         }
     }
@@ -198,13 +208,7 @@ impl Calibration {
             return Vec::new();
         }
         self.query_count.store(0, Ordering::Relaxed);
-        let mut queries = Vec::from(std::mem::take(&mut *queries));
-        // Repeats of one query are not independent samples.
-        queries.sort_unstable_by(|left, right| {
-            bytemuck::cast_slice::<_, u32>(left).cmp(bytemuck::cast_slice(right))
-        });
-        queries.dedup();
-        queries
+        queries.drain(..).map(|(_, vector)| vector).collect()
     }
 
     /// Returns whether a round is due for an index of `row_count` rows after `change_count` changes.
@@ -226,8 +230,9 @@ impl Calibration {
         let is_outgrown = row_count as f32 > result.row_count as f32 * MAX_SAMPLE_GROWTH;
         let is_imprecise = is_outgrown || has_queries && !history.ladder.has_converged();
         // Until a small index has been searched often, its searches cost less than a round.
+        let search_count = self.search_count.load(Ordering::Relaxed);
         if row_count <= round::MIN_ROW_COUNT
-            || !is_large && !result.has_real_queries && query_count < SAMPLE_SIZE
+            || !is_large && !result.has_real_queries && search_count < SAMPLE_SIZE
         {
             return None;
         }
@@ -327,5 +332,46 @@ pub(crate) fn run_calibrator(engine: &EngineState) {
             }
         }
         engine.context.calibrator_signal.wait_for(POLL_INTERVAL);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ROW_COUNT: usize = 100_000;
+
+    fn offer_queries(calibration: &Calibration, distinct_count: usize) {
+        for index in 0..1_000 {
+            calibration.offer_query(&[(index % distinct_count) as f32, 1.0]);
+        }
+    }
+
+    /// Every effort would fail the margin of so small a sample, which forces exact scans.
+    #[test]
+    fn a_few_repeated_queries_form_no_sample_and_cause_one_round() {
+        let calibration = Calibration::default();
+        let is_due = || {
+            calibration
+                .find_urgency(ROW_COUNT, 0, TableSize::Medium)
+                .is_some()
+        };
+        assert!(!is_due());
+        offer_queries(&calibration, 3);
+        assert!(is_due());
+        assert!(calibration.take_queries().is_empty());
+
+        calibration.set_result(CalibrationResult {
+            effort: 1.0,
+            recall: 0.96,
+            row_count: ROW_COUNT,
+            has_real_queries: false,
+        });
+        offer_queries(&calibration, 3);
+        assert!(!is_due());
+
+        offer_queries(&calibration, 100);
+        assert!(is_due());
+        assert_eq!(calibration.take_queries().len(), 100);
     }
 }
