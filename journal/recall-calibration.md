@@ -116,3 +116,15 @@ searches. That keeps 1,000 small collections from costing 1,000 rounds. A larger
 has doubled during a load and the budget allows, and again when the load pauses.
 It searches at effort 4 without any round, and with a margin of 1.5 until real queries have been sampled.
 The result is saved with the index, so a restart does not begin again.
+
+## Repeated queries, and rounds that delay reclamation
+
+Repeats were removed from the sample only after it had been judged large enough. By the margin's
+formula, fewer than about 30 distinct queries fail at every effort even with a recall of 1, so a
+client that repeats one query would have forced exact scans. Repeats now never enter the sample.
+
+A round holds a view, and no row that expires meanwhile is reclaimed until it ends. We found this
+because the test of slot reuse failed in 12 of 120 runs on two oversubscribed cores, and in none
+of 120 without calibration. The test now runs without it, with the same writes and bound. In a server
+the delay retains the writes of one round. It may contribute to the indexer's waves at saturation, where rounds
+are slow; that was not measured.

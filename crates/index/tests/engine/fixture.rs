@@ -116,7 +116,7 @@ pub struct Fixture {
 }
 
 /// Options under which even a small collection is searched through its index.
-fn get_test_options() -> EngineOptions {
+pub fn get_test_options() -> EngineOptions {
     EngineOptions {
         thread_count: 2,
         tail_bytes: 0,
@@ -134,12 +134,16 @@ impl Fixture {
     }
 
     pub fn open(directory: TempDir) -> Self {
+        Self::open_with_options(directory, get_test_options())
+    }
+
+    pub fn open_with_options(directory: TempDir, options: EngineOptions) -> Self {
         let (store, writer) =
             Store::open(&directory.path().join("rows"), StoreOptions::default()).unwrap();
         let engine = IndexEngine::start(
             Arc::clone(&store),
             &directory.path().join("indexes"),
-            get_test_options(),
+            options,
         );
         Self {
             engine: Arc::new(engine.unwrap()),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidegate_core::command::{Operation, Write};
 use tidegate_core::{Command, IndexKind, Metric, Timestamp, Watermark};
-use tidegate_index::{Lag, ReadTarget, ViewRefusal};
+use tidegate_index::{EngineOptions, Lag, ReadTarget, ViewRefusal};
 
 use crate::fixture::*;
 
@@ -123,7 +123,14 @@ fn a_long_backlog_indexes_only_the_last_version_of_each_row() {
 
 #[test]
 fn expired_slots_are_reused_under_churn() {
-    let mut fixture = Fixture::new(IndexKind::default(), Metric::Cosine);
+    // A calibration round holds a view, which retains later expiries for as long as it runs. By
+    // default, a collection of this size is not calibrated before it is searched.
+    let options = EngineOptions {
+        exact_scan_bytes: EngineOptions::default().exact_scan_bytes,
+        ..get_test_options()
+    };
+    let mut fixture = Fixture::open_with_options(tempfile::tempdir().unwrap(), options);
+    fixture.create_collection(IndexKind::default(), Metric::Cosine);
     let rows = generate_rows(0..500);
     for _ in 0..40 {
         fixture.write(&rows, &[]);
