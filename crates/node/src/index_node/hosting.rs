@@ -55,6 +55,15 @@ fn format_directory_name(key: ShardKey) -> String {
     format!("{}-{}", key.layout, key.shard)
 }
 
+fn parse_directory_name(name: &str) -> Option<ShardKey> {
+    let (layout, shard) = name.split_once('-')?;
+    let key = ShardKey {
+        layout: layout.parse().ok()?,
+        shard: shard.parse().ok()?,
+    };
+    (format_directory_name(key) == name).then_some(key)
+}
+
 impl Hosting {
     pub fn new(config: &NodeConfig, cluster: Arc<ClusterView>) -> io::Result<Self> {
         let directory = config.data_directory.join("shards");
@@ -167,16 +176,12 @@ impl Hosting {
         })
     }
 
-    /// Deletes the copies that were reassigned while the node was stopped.
+    /// Deletes the copies that were reassigned while the node was stopped, and no other files.
     async fn remove_unassigned_directories(&self) -> io::Result<()> {
-        let assignments = self.assignments.load_full();
-        let names = assignments
-            .iter()
-            .map(|entry| format_directory_name(entry.copy.key));
-        let names: Vec<_> = names.collect();
         let mut entries = tokio::fs::read_dir(&self.directory).await?;
         while let Some(entry) = entries.next_entry().await? {
-            if !names.iter().any(|name| entry.file_name() == **name) {
+            let key = entry.file_name().to_str().and_then(parse_directory_name);
+            if key.is_some_and(|key| self.find_copy(key).is_none()) {
                 tokio::fs::remove_dir_all(entry.path()).await?;
             }
         }

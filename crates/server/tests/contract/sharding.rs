@@ -381,3 +381,30 @@ async fn a_stream_that_is_not_read_does_not_block_other_searches() {
     ids.sort_unstable();
     assert_eq!(ids, Vec::from_iter(0..SEARCH_COUNT));
 }
+
+#[tokio::test]
+async fn an_index_node_deletes_only_its_own_outdated_directories() {
+    let log_node = TestNode::start().await;
+    let mut directory = std::path::PathBuf::new();
+    let index_node = TestNode::start_with(|config| {
+        config.node.role = NodeRole::Index {
+            number: 0,
+            has_fixed_replica: false,
+        };
+        config.node.seed_urls = vec![log_node.url.clone()];
+        directory = config.node.data_directory.join("shards");
+        for name in ["1-0", "2026-01", "notes"] {
+            std::fs::create_dir_all(directory.join(name)).unwrap();
+        }
+    })
+    .await;
+    let cluster = ShardedCluster {
+        log_node,
+        index_nodes: vec![index_node],
+    };
+    let settings = json!({"shards": 1});
+    (cluster.log_node.send(Method::PUT, SHARDS, settings).await).expect_success();
+    cluster.wait_until_settled().await;
+    let existence = ["1-0", "2026-01", "notes"].map(|name| directory.join(name).exists());
+    assert_eq!(existence, [false, true, true]);
+}
