@@ -1,12 +1,13 @@
 //! Signals, resource limits and directory locks.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{File, TryLockError};
 use std::io;
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
 use rustix::process::{Resource, getrlimit, setrlimit};
+use tidegate_store::file::create_directory;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::time::Instant;
 
@@ -44,9 +45,9 @@ pub fn raise_open_file_limit() {
     setrlimit(Resource::Nofile, limit).ok();
 }
 
-/// Creates `directory` if needed, and locks it until the returned file is closed.
+/// Creates `directory` durably if needed, and locks it until the returned file is closed.
 pub async fn lock_directory(directory: &Path) -> anyhow::Result<File> {
-    let file = fs::create_dir_all(directory)
+    let file = create_directory(directory)
         .and_then(|()| File::create(directory.join("LOCK")))
         .with_context(|| format!("cannot write to the data directory {directory:?}"))?;
     let deadline = Instant::now() + LOCK_TIMEOUT;

@@ -104,7 +104,7 @@ impl OpenLog {
 fn check_is_writable(context: &Context) -> io::Result<()> {
     let path = context.config.directory.join("write-test");
     check_disk_space(&context.faults.borrow(), &path)?;
-    fs::create_dir_all(&context.config.directory)?;
+    tidegate_store::file::create_directory(&context.config.directory)?;
     let written = fs::write(&path, vec![0; WRITE_TEST_BYTES]);
     written.and(fs::remove_file(path))
 }
