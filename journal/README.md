@@ -61,3 +61,4 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [The load generator](load-generator.md)
 - [The history checker](history-checker.md)
 - [Fault testing](fault-testing.md)
+- [Design review, and what the code assumes of its libraries](design-review.md)
