@@ -44,6 +44,7 @@ No run on unmodified code broke a promise. All findings were about recovery or p
 | 384 dimensions with 1 MiB of log | A follower repeated state transfers for 90 s, because the log was truncated past each checkpoint before it was installed. | Peers keep a bounded extra amount of log for a live member that is behind. |
 | `log-delay` on the leader | The hook also delayed acknowledgements, so the leader kept leading while every commit took 2 s. | The hook delays only entries. |
 | `peer-delay` of 512 ms on the leader | No write committed for 90 s. The leader's lease kept lapsing, so it refused writes, while its heartbeats kept the followers from electing another. | Such a leader hands over after about 2 s. |
+| `membership-change` until only two seeds were members, then `stale-quorum` on those two (seed 9125) | Neither rejoined. Each took the other's answer, which named no cluster, as a sign that its seeds were alive, and ignored the leader. | Such a node believes a peer whose cluster has a leader. The same seed then passed. |
 
 The damage faults first chose a file uniformly, and mostly hit the many small deduplication files. They now choose the kind of file first.
 
@@ -63,6 +64,49 @@ On 2 cores, `faults_quick` took 103 s and `failure_cases` 50 s.
 Commit `dada5e3` replaced a fixed amount of writes with a wait for log truncation. By a reading of the code, the scenario is as strict about deletes as before. Its final assertions are unchanged, so it still fails unless the replica downloads a checkpoint, every node lacks the 1,000 deleted rows, and every node has the other 1,000. The old setup had become wrong, because peers keep extra log for 2 s after a member's last report.
 
 Two things are looser. The wait can end after one round of writes instead of two, and it retries a failed write for up to 90 s where the old setup failed at once. In return it checks that both peers truncate their logs.
+
+## Does the checker see errors of sharding?
+
+This and the next two sections are by a reviewer, a model, that wrote none of the product's code. Each change was made alone, and run for 8 to 25 s on 3 replicas of 4 shards with 3 × 12,000 rows.
+
+| Change | Reported |
+|---|---|
+| An overwrite that moves a row sends no delete to the old shard | `NoStaleRow` 118, `Snapshot` 279, `Durability` 8,050 |
+| A copy answers at its newest watermark instead of W | `Snapshot` 110, `Eligibility` 12, `OwnWrite` 2, `NeverSilentlyOld` 1, `Recall` |
+| A shard that is not ready counts as empty | `Eligibility` 39, `OwnWrite` 25, `Recall` |
+| A copy that takes a snapshot keeps the rows deleted meanwhile | `NoStaleRow` 227, `Snapshot` 417, `Durability` 26,255 |
+| No second round of probing | `Eligibility` 33 |
+| The log node's hits for own rows are dropped | **Nothing**, at 32 dimensions and at 4 |
+
+So the runs do exercise placement by neighborhood, moving rows, skipped shards and snapshots. They do not exercise P8 in a skipped shard: a row that beats the k-th hit is nearly always in a shard that is asked. Overlapping topics (4 dimensions) did not help. `own_row_is_returned_from_a_shard_that_is_not_asked` builds the case with a long vector under `dot`. It fails with that change, and it also fails unless searches without a token miss the row.
+
+A second gap was the read-back. Log nodes answer gets, so it saw only a sample of each shard's copies. It now also sends every node searches whose filters cover all rows.
+
+One response of a recorded sharded history was then altered in each of 22 ways: a row, hit or own hit removed; a score, timestamp, attribute, vector or count changed; a hit repeated; a watermark or token lowered; a `wait` read forwarded; a commit moved, refused or turned into a delete. Each was reported under the expected promise. Two were silent at first, on a write that had a second copy in the history; on a write with one copy both were reported.
+
+| Not reached by the runner | Tried by script | Result |
+|---|---|---|
+| An unsharded cluster gets index nodes under load; later all of them restart at each other's URLs | `check record`, 67,963 operations | No violation |
+| Outages beyond 60 s of a log node, index nodes and a zone; all 12 index nodes emptied at once; 4 changes of the map | `check record` beside `bench`, TLS, 79,921 operations | No violation. The machine was saturated, so it says nothing about latency. |
+| A forced recovery loses rows and a layout that index nodes hold | Now a test in `failure_cases` | Passed at once |
+| Filters on mixed types, arrays, integers beyond 2^53, -0.0 and long strings, with concurrent deletes by filter | An independent evaluator in Python; 3 replicas, and 3 shards | 2,207 reads after 977 deletes by filter, all right |
+| Recall on 16 shards by neighborhood: synthetic, sentence embeddings, Gaussian, and `dot` with uneven norms, 50,000 to 150,000 rows; then rows and queries unlike the training sample | 800 queries a case, against brute force | Recall@10 0.978 to 0.997, and 0.958 to 0.999 for the unlike queries. None of 144,000 searches by a row's own vector, without a token, missed it. |
+
+In the last script, batches of 50 searches at 384 dimensions once cost 42 shard requests a search on 16 shards, so whole batches were repeated. The likely cause, not confirmed, is that on the saturated machine an attempt outlasted the 1 s of history that copies keep.
+
+Not checked in any history: a change of layout that does not fit in memory, and a full disk on an index node, which ignores `disk-full`.
+
+## Review of the tests changed since `75021e1`
+
+| Change | Verdict |
+|---|---|
+| `97bd53d`: `--lose-all-disks` keeps the first saved disks | Right, and stricter. `a_lost_write_is_reported` tests the checker, and needs a loss to exist. In its seed a disk was saved again at 2.6 s, and the run then found nothing lost. Of seeds 1 to 30, 26 reported a loss before the change and 30 after. The seed, length and assertion are unchanged, and without the flag seed 7 has the same history hash. |
+| The fault runner and `faults_quick` learn about shards | As strict. Without shards the runner draws the same random numbers and has the same limits. Progress now also requires answered searches. |
+| `8f18304`: the backlog's unit test no longer expects the watermark to rise at a discard | Looser, because the design changed: a discarded entry stays in the tail, so the watermark is lower and still safe. An assertion of the new value is added. |
+| `6a5a514`: the coordinator's own-row test calibrates first, then makes 5 searches instead of 200 | Fewer searches, same property: at least one skips the row's shard, and all return the row. |
+| `b162d73`: the snapshot test changes to placement by neighborhood | Stricter: rows now move. `reshard` still covers changes between hashed layouts. |
+| `3b555f0`: the client uses 9 index nodes, not 12 | Follows a changed constant; still an equality. |
+| The other changes | New tests, new assertions, or changed signatures |
 
 ## Review of the security, limits and rejoin pages
 
