@@ -88,13 +88,14 @@ One response of a recorded sharded history was then altered in each of 22 ways: 
 |---|---|---|
 | An unsharded cluster gets index nodes under load; later all of them restart at each other's URLs | `check record`, 67,963 operations | No violation |
 | Outages beyond 60 s of a log node, index nodes and a zone; all 12 index nodes emptied at once; 4 changes of the map | `check record` beside `bench`, TLS, 79,921 operations | No violation. The machine was saturated, so it says nothing about latency. |
+| Index nodes cannot write for 65 s at 768 dimensions (they ignore `disk-full`, so a file size limit of 0 was set) | `check record`, 49,201 operations | No violation. The old copies kept serving; those of a new layout could not be built meanwhile. |
 | A forced recovery loses rows and a layout that index nodes hold | Now a test in `failure_cases` | Passed at once |
 | Filters on mixed types, arrays, integers beyond 2^53, -0.0 and long strings, with concurrent deletes by filter | An independent evaluator in Python; 3 replicas, and 3 shards | 2,207 reads after 977 deletes by filter, all right |
 | Recall on 16 shards by neighborhood: synthetic, sentence embeddings, Gaussian, and `dot` with uneven norms, 50,000 to 150,000 rows; then rows and queries unlike the training sample | 800 queries a case, against brute force | Recall@10 0.978 to 0.997, and 0.958 to 0.999 for the unlike queries. None of 144,000 searches by a row's own vector, without a token, missed it. |
 
 In the last script, batches of 50 searches at 384 dimensions once cost 42 shard requests a search on 16 shards, so whole batches were repeated. The likely cause, not confirmed, is that on the saturated machine an attempt outlasted the 1 s of history that copies keep.
 
-Not checked in any history: a change of layout that does not fit in memory, and a full disk on an index node, which ignores `disk-full`.
+Not checked in any history: a change of layout that does not fit in memory.
 
 ## Review of the tests changed since `75021e1`
 
@@ -106,6 +107,8 @@ Not checked in any history: a change of layout that does not fit in memory, and 
 | `6a5a514`: the coordinator's own-row test calibrates first, then makes 5 searches instead of 200 | Fewer searches, same property: at least one skips the row's shard, and all return the row. |
 | `b162d73`: the snapshot test changes to placement by neighborhood | Stricter: rows now move. `reshard` still covers changes between hashed layouts. |
 | `3b555f0`: the client uses 9 index nodes, not 12 | Follows a changed constant; still an equality. |
+| `3b2f556`: in the stream's failover test, each write waits for the copies | The same assertions and timeout under a lighter load. The old test was wrong for timed pulls: its fake log calls a node stale when it lacks one write, where the real bound is 1.2 s. A return to the preferred log node under continuous writes is no longer tested. |
+| `f9ae78a`: the slot-reuse test runs without calibration | The old test asserted a speed, that of a calibration round. The new one has the same writes and bound, but would pass if a round never released its view. `slot_reuse_resumes_after_a_calibration_round` is added for that; together they are as strict. |
 | The other changes | New tests, new assertions, or changed signatures |
 
 ## Review of the security, limits and rejoin pages

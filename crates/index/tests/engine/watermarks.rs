@@ -145,6 +145,28 @@ fn expired_slots_are_reused_under_churn() {
     assert!(slot_count < 5_000, "{slot_count} slots hold 500 rows");
 }
 
+#[test]
+fn slot_reuse_resumes_after_a_calibration_round() {
+    let mut fixture = Fixture::new(IndexKind::default(), Metric::Cosine);
+    let rows = generate_rows(0..500);
+    fixture.load(&rows);
+    wait_until("a calibration round has ended", || {
+        let indexes = fixture.engine.get_status().indexes;
+        indexes.iter().find_map(|index| index.sampled_recall)
+    });
+    let mut previous_slot_count = 0;
+    wait_until("40 overwrites of all rows need no new slot", || {
+        for _ in 0..40 {
+            fixture.write(&rows, &[]);
+            fixture.wait_until_indexed();
+        }
+        let snapshot = fixture.store.pin_latest();
+        let slot_count = snapshot.find_table(COLLECTION).unwrap().get_slot_count();
+        assert!(slot_count < 200_000, "{slot_count} slots hold 500 rows");
+        (std::mem::replace(&mut previous_slot_count, slot_count) == slot_count).then_some(())
+    });
+}
+
 fn a_replacement_takes_over_without_an_outage(kind: IndexKind) {
     let mut fixture = Fixture::new(IndexKind::Graph, Metric::Cosine);
     let mut rows = generate_rows(0..6_000);
