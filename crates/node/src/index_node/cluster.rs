@@ -12,6 +12,7 @@ use tidegate_proto::{HeartbeatResponse, LogNode, PullChangesRequest, PullChanges
 use tidegate_shard::{ChangeSource, ShardMap};
 use tokio::sync::watch;
 use tokio::time::Instant;
+use uuid::Uuid;
 
 use super::hosting::Hosting;
 use crate::gate::GateSource;
@@ -89,6 +90,19 @@ impl ClusterView {
     /// Returns the newest timestamp that a log node has reported as applied.
     pub fn get_newest_commit(&self) -> Timestamp {
         Timestamp(self.newest_commit.load(Ordering::Relaxed))
+    }
+
+    /// Returns an id with the cluster's time, so that this node's clock cannot make a write expire.
+    /// Only a node that has no recent confirmation uses its own clock.
+    pub fn create_request_id(&self) -> Uuid {
+        const MAX_CONFIRMATION_AGE: Duration = Duration::from_secs(30);
+        let timestamp = self.get_newest_commit();
+        if timestamp == Timestamp::ZERO || self.freshness.get_floor(MAX_CONFIRMATION_AGE).is_none()
+        {
+            return Uuid::now_v7();
+        }
+        uuid::Builder::from_unix_timestamp_millis(timestamp.to_unix_millis(), &rand::random())
+            .into_uuid()
     }
 
     /// Records the answer to a heartbeat that was sent at `sent_at` on the boot clock. Only one

@@ -152,7 +152,11 @@ impl IndexNode {
         }))
     }
 
-    async fn pass_write<W: WriteOperation>(&self, request: W) -> response::Body {
+    async fn pass_write<W: WriteOperation>(&self, mut request: W) -> response::Body {
+        let request_id = &mut request.get_options_mut().request_id;
+        if request_id.is_empty() {
+            *request_id = self.cluster.create_request_id().to_string();
+        }
         wrap_result::<W>(self.reader.forwarder.pass_write(request).await)
     }
 

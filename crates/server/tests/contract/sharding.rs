@@ -26,7 +26,14 @@ struct ShardedCluster {
 impl ShardedCluster {
     /// Starts a cluster with the collection `notes`, in which each index node hosts one shard.
     async fn start(shard_count: u32, index_node_count: u32) -> Self {
-        let log_node = TestNode::start().await;
+        Self::start_with_log_node(TestNode::start().await, shard_count, index_node_count).await
+    }
+
+    async fn start_with_log_node(
+        log_node: TestNode,
+        shard_count: u32,
+        index_node_count: u32,
+    ) -> Self {
         let settings = json!({"shards": shard_count});
         (log_node.send(Method::PUT, SHARDS, settings).await).expect_success();
         let start_index_node = |number| {
@@ -407,4 +414,23 @@ async fn an_index_node_deletes_only_its_own_outdated_directories() {
     cluster.wait_until_settled().await;
     let existence = ["1-0", "2026-01", "notes"].map(|name| directory.join(name).exists());
     assert_eq!(existence, [false, true, true]);
+}
+
+#[tokio::test]
+async fn a_write_without_request_id_does_not_depend_on_the_clock_of_an_index_node() {
+    let log_node = TestNode::start_with(|config| config.is_fault_injection_enabled = true).await;
+    let faults = json!({"clock_offset_ms": 600_000});
+    (log_node.send(Method::PUT, "/v1/faults", faults).await).expect_success();
+    let cluster = ShardedCluster::start_with_log_node(log_node, 1, 1).await;
+    let reply = cluster.index_nodes[0]
+        .send(
+            Method::PUT,
+            NOTES,
+            json!({"dimension": 2, "metric": "cosine"}),
+        )
+        .await;
+    let timestamp = parse_timestamp(&reply.expect_success()["commit_timestamp"]);
+    let local_time = std::time::UNIX_EPOCH.elapsed().unwrap();
+    let commit_time = Duration::from_millis(tidegate_core::Timestamp(timestamp).to_unix_millis());
+    assert!(commit_time > local_time + Duration::from_secs(300));
 }
