@@ -29,6 +29,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [The index pipeline: tail, watermarks and catch-up](index-pipeline.md)
 - [The graph index](graph.md)
 - [The partitioned index](partitioned-index.md)
+- [Bulk load](bulk-load.md)
 - [Searching the partitioned index](partitioned-search.md)
 - [The cost of a search in the serving process](search-in-process.md)
 - [Choosing the default index, and comparing it with other libraries](index-comparison.md)

@@ -65,7 +65,8 @@ throughout. That was not enough: the same test under `dot` found a recall of 0.7
 set a bound that the lower bounds of the other members missed. Their estimates agree, however, whatever their shared error.
 So under every metric the limit is now also at least the k-th best estimate among the scored rows, and the test passes
 for all three. In an ordinary search that estimate should be below the result already, because selection favors
-negative errors.
+negative errors. On 500,000 rows at 0.1% to 3%, three alternating runs on a busy machine gave the same recall. The cost
+ratios rose by about 0.1, which is near their noise.
 
 ## Above 7%
 

@@ -49,11 +49,12 @@ instead of 0.5.
 The old benchmark was its own limit. It kept 65,000 writes in flight, the log shed most of them, and the
 generator spent its time making them again, while apply was half idle and the disk three quarters. With
 16,000 in flight the old commit gives 453,000 to 683,000 writes/s on the quiet machine, and the new one
-704,000 and 708,000. The ranges nearly touch, so little of that is a gain of the code. Apply is now the
+704,000 and 708,000. Three later alternating runs gave 681,000 to 695,000 for the old commit and 670,000 to 697,000
+for ba558a1, so none of that is a gain of the code. Apply is now the
 limit: 1.25 µs a write on one thread allows 800,000. Up to four purged segments are now reused instead of one,
 because allocating page cache was a third of the writer thread's profile.
 
-## Bulk load: 300,000 rows/s was not reached
+## Bulk load
 
 One replica on 8 busy cores used 22 µs of CPU a row: 16 in the index's pool, 2 in its serial steps, 2 in
 decoding and validation, and 1.3 in the log with apply. The index's backlog never emptied. With 9 cores
@@ -65,8 +66,8 @@ for each replica, the roofline is 2 + 16 / 9 = 3.8 µs, or 265,000 rows/s.
 | The log's changes above | 110,000 and 172,000 |
 | 10 threads a replica instead of 32 | 224,000 and 234,000 |
 
-`cluster up` now divides the cores that way. Not tried: planning the next batch of the index during the
-serial step of the last, which the roofline says is needed.
+`cluster up` now divides the cores that way. [bulk-load.md](bulk-load.md) continues with the index, and
+reaches the target.
 
 ## Twelve replicas
 
