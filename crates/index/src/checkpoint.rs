@@ -38,6 +38,11 @@ const MIN_CHANGE_COUNT: u64 = 1_024;
 const BUSY_IDLE_RATIO: u32 = 50;
 /// The same for an index that has stopped changing.
 const QUIET_IDLE_RATIO: u32 = 4;
+/// The same for an index whose file is outdated.
+const OUTDATED_IDLE_RATIO: u32 = 10;
+/// A file that lacks this many changes would add about a second to a restart on 4 cores. See
+/// `journal/restart.md`.
+const OUTDATED_CHANGE_COUNT: u64 = 400_000;
 const MIN_SAVE_DURATION: Duration = Duration::from_millis(200);
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Identities are read and matched in chunks of this many slots.
@@ -70,12 +75,15 @@ impl CheckpointSchedule {
     fn is_save_due(&mut self, change_count: u64, row_count: usize, is_final: bool) -> bool {
         let is_quiet =
             std::mem::replace(&mut self.polled_change_count, change_count) == change_count;
+        let unsaved_count = change_count - self.saved_change_count;
         let idle_ratio = if is_quiet {
             QUIET_IDLE_RATIO
+        } else if unsaved_count >= OUTDATED_CHANGE_COUNT {
+            OUTDATED_IDLE_RATIO
         } else {
             BUSY_IDLE_RATIO
         };
-        change_count - self.saved_change_count >= MIN_CHANGE_COUNT.max(row_count as u64 / 100)
+        unsaved_count >= MIN_CHANGE_COUNT.max(row_count as u64 / 100)
             && (is_final
                 || self.last_save.is_none_or(|(time, duration)| {
                     time.elapsed() >= duration.max(MIN_SAVE_DURATION) * idle_ratio
@@ -293,4 +301,24 @@ fn remove_orphaned_files(engine: &EngineState) -> io::Result<()> {
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_outdated_file_is_replaced_sooner_but_not_continuously() {
+        let is_due = |change_count, idle_ratio| {
+            let duration = Duration::from_secs(2);
+            let mut schedule = CheckpointSchedule {
+                last_save: Some((Instant::now() - duration * idle_ratio, duration)),
+                ..CheckpointSchedule::default()
+            };
+            schedule.is_save_due(change_count, 3_000_000, false)
+        };
+        assert!(is_due(OUTDATED_CHANGE_COUNT, OUTDATED_IDLE_RATIO));
+        assert!(!is_due(OUTDATED_CHANGE_COUNT - 1, OUTDATED_IDLE_RATIO));
+        assert!(!is_due(10 * OUTDATED_CHANGE_COUNT, 1));
+    }
 }

@@ -128,6 +128,10 @@ impl Writer<'_> {
             slots.retain(|&slot| loaded_slots.insert(slot) || twice_loaded_slots.insert(slot));
         }
         lists.retain(|(_, slots)| !slots.is_empty());
+        // The first list spans all slots, and would reallocate the locations dozens of times.
+        if let Some(&last_slot) = lists.iter().filter_map(|(_, slots)| slots.last()).max() {
+            self.state.layers[0].replace_location(last_slot, Location::NONE, Location::NONE);
+        }
 
         // Adding lists and adding hashes are serial, so both overlap with encoding later lists.
         let mut slot_hashes = std::mem::take(&mut self.state.slot_hashes);

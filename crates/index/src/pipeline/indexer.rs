@@ -1,6 +1,7 @@
 //! The thread that moves rows from the backlogs into the main structures.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use rayon::ThreadPool;
@@ -90,16 +91,15 @@ fn run_step(
             },
             thread_pool,
         };
-        let mut attribute_workload = Workload::Idle;
-        let mut advance_attributes = || attribute_workload = indexes.attributes.advance(step).0;
-        let (vector_workload, row_count) = if is_bulk_load {
-            thread_pool.in_place_scope(|scope| {
-                scope.spawn(|_| advance_attributes());
-                indexes.vectors.advance(step)
-            })
+        let is_concurrent = is_bulk_load
+            || (!pipeline.is_ready()
+                && indexes.attributes.get_backlog_row_count() >= MIN_BULK_LOAD_ROWS);
+        let advance_attributes = || indexes.attributes.advance(step).0;
+        let advance_vectors = || indexes.vectors.advance(step);
+        let (attribute_workload, (vector_workload, row_count)) = if is_concurrent {
+            repeat_during(thread_pool, advance_attributes, advance_vectors)
         } else {
-            advance_attributes();
-            indexes.vectors.advance(step)
+            (advance_attributes(), advance_vectors())
         };
         workload = workload.max(attribute_workload).max(vector_workload);
         engine.catch_up.add_indexed_rows(row_count);
@@ -130,5 +130,64 @@ fn run_step(
         workload.max(Workload::Deferred)
     } else {
         workload
+    }
+}
+
+/// Runs `task` on the calling thread. Meanwhile `thread_pool` runs `advance` at least once, and
+/// again while it has work due. Restoring a vector index is one long step that leaves cores idle.
+fn repeat_during<T>(
+    thread_pool: &ThreadPool,
+    advance: impl Fn() -> Workload + Sync,
+    task: impl FnOnce() -> T,
+) -> (Workload, T) {
+    let is_finished = AtomicBool::new(false);
+    let mut workload = Workload::Idle;
+    let output = thread_pool.in_place_scope(|scope| {
+        scope.spawn(|_| {
+            workload = advance();
+            while workload == Workload::Due && !is_finished.load(Ordering::Relaxed) {
+                workload = advance();
+            }
+        });
+        let output = task();
+        is_finished.store(true, Ordering::Relaxed);
+        output
+    });
+    (workload, output)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::AtomicUsize;
+    use std::sync::mpsc;
+
+    use super::*;
+
+    fn create_pool() -> ThreadPool {
+        let builder = rayon::ThreadPoolBuilder::new().num_threads(1);
+        builder.build().unwrap()
+    }
+
+    #[test]
+    fn due_work_is_repeated_while_the_task_runs() {
+        let (sender, receiver) = mpsc::channel();
+        let step_count = AtomicUsize::new(0);
+        let advance = || match step_count.fetch_add(1, Ordering::Relaxed) {
+            ..3 => Workload::Due,
+            _ => sender.send(()).map(|()| Workload::Idle).unwrap(),
+        };
+        let result = repeat_during(&create_pool(), advance, || {
+            receiver.recv_timeout(Duration::from_secs(240))
+        });
+        assert_eq!(result, (Workload::Idle, Ok(())));
+        assert_eq!(step_count.into_inner(), 4);
+    }
+
+    #[test]
+    fn repetition_ends_with_the_task() {
+        assert_eq!(
+            repeat_during(&create_pool(), || Workload::Due, || 7),
+            (Workload::Due, 7)
+        );
     }
 }
