@@ -62,6 +62,11 @@ impl Node {
         dispatch!(self, node => node.execute(request).await)
     }
 
+    /// Returns `OVERLOADED`, and counts a shed read, if the node has no time for it.
+    pub fn check_read_capacity(&self) -> Result<()> {
+        dispatch!(self, node => node.reader.check_read_capacity())
+    }
+
     /// Returns whether the node is caught up and within the default staleness bound.
     pub fn is_ready(&self) -> bool {
         dispatch!(self, node => node.is_ready())

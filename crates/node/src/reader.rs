@@ -105,6 +105,14 @@ impl<S: GateSource> Reader<S> {
         }
     }
 
+    /// Sheds a read that has not been decoded yet, if the node has no time for it.
+    pub(crate) fn check_read_capacity(&self) -> Result<()> {
+        if self.executor.should_refuse_read() {
+            return Err(self.shed_read());
+        }
+        Ok(())
+    }
+
     /// Counts a read that the node has no time for, and returns its error.
     pub(crate) fn shed_read(&self) -> Error {
         self.shed_reads.increment();

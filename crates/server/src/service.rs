@@ -6,7 +6,7 @@ use std::time::Instant;
 use axum::http::HeaderMap;
 use axum::http::header::AUTHORIZATION;
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, ready};
 use prost::Message;
 use tidegate_core::{Error, Result};
 use tidegate_node::{Node, PreparedWrite, wrap_result};
@@ -43,6 +43,15 @@ impl Service {
         self.node.is_ready() && !self.shutdown.is_cancelled()
     }
 
+    /// Refuses a search before any work is spent on it, if the node is overloaded.
+    fn check_capacity(&self, kind: OperationKind) -> Result<()> {
+        if !matches!(kind, OperationKind::Search | OperationKind::BatchSearch) {
+            return Ok(());
+        }
+        (self.node.check_read_capacity())
+            .inspect_err(|error| self.metrics.record_refusal(kind, error.code))
+    }
+
     /// Authorizes, runs and measures one request.
     pub(crate) async fn execute(&self, role: Role, body: Option<request::Body>) -> response::Body {
         let (Some(kind), Some(body)) = (OperationKind::from_body(body.as_ref()), body) else {
@@ -65,6 +74,11 @@ impl Service {
         role: Role,
         body: Option<request::Body>,
     ) -> BoxFuture<'static, response::Body> {
+        if let Some(kind) = OperationKind::from_body(body.as_ref())
+            && let Err(error) = self.check_capacity(kind)
+        {
+            return Box::pin(ready(response::Body::Error(error.into())));
+        }
         let kind = OperationKind::Write;
         match body {
             Some(request::Body::Write(request))
@@ -95,6 +109,7 @@ impl Service {
         decode: impl FnOnce(&[u8]) -> Result<E> + Send + 'static,
         encode: impl FnOnce(E::Response) -> Bytes + Send + 'static,
     ) -> Result<Bytes> {
+        self.check_capacity(E::KIND)?;
         let pool = payload.is_large().then(|| self.pool.clone());
         let run = async move {
             let request = decode(payload.as_slice())?;

@@ -4,6 +4,9 @@ use std::time::{Duration, Instant};
 
 /// Queueing delay that is tolerated under sustained overload.
 const TARGET_DELAY: Duration = Duration::from_millis(10);
+/// Under overload, arrivals are refused while the oldest job has waited this long. At twice the
+/// capacity, an accepted job then waits about [`TARGET_DELAY`].
+const ADMISSION_DELAY: Duration = Duration::from_millis(5);
 /// The queue is overloaded once every job of this period has exceeded [`TARGET_DELAY`].
 const DETECTION_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -29,6 +32,13 @@ impl Codel {
             self.shedding_until = Some(now + DETECTION_INTERVAL);
         }
         is_overloaded
+    }
+
+    /// Returns whether to refuse a job that arrives at `now`, when the oldest queued one has waited
+    /// for `oldest_delay`. A refusal does not extend the overload, or a queue that stays just below
+    /// the target would never leave it.
+    pub(super) fn should_refuse(&self, now: Instant, oldest_delay: Duration) -> bool {
+        oldest_delay > ADMISSION_DELAY && self.is_shedding(now)
     }
 
     /// Returns whether a job was shed recently.
@@ -66,5 +76,17 @@ mod tests {
         assert!(codel.should_shed(at(102), LONG_DELAY));
         assert!(!codel.should_shed(at(300), Duration::ZERO));
         assert!(!codel.should_shed(at(301), LONG_DELAY));
+    }
+
+    #[test]
+    fn arrivals_are_refused_only_under_overload_and_behind_a_queue() {
+        let (mut codel, start) = (Codel::default(), Instant::now());
+        let at = |millis| start + Duration::from_millis(millis);
+        codel.should_shed(at(0), LONG_DELAY);
+        assert!(!codel.should_refuse(at(50), LONG_DELAY));
+        assert!(codel.should_shed(at(100), LONG_DELAY));
+        assert!(!codel.should_refuse(at(101), ADMISSION_DELAY));
+        assert!(codel.should_refuse(at(199), TARGET_DELAY));
+        assert!(!codel.should_refuse(at(200), TARGET_DELAY));
     }
 }

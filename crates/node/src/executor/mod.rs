@@ -2,47 +2,26 @@
 //!
 //! Handing a read to another thread costs about as much as a search, so cheap reads run on the I/O
 //! thread that received them. Once that thread has a backlog, it hands reads to a pool until it
-//! has drained its sockets. Excess load therefore queues where its delay is visible.
+//! has drained its sockets. Excess load therefore queues where its delay is visible. While the pool
+//! or the thread itself stays behind, new searches are refused before any work is spent on them.
 
 mod codel;
+mod io_backlog;
 mod pool;
 mod throttle;
 
-use std::cell::Cell;
 use std::io;
 use std::time::{Duration, Instant};
-
-use tokio::runtime::Handle;
 
 use self::codel::Codel;
 use self::pool::Pool;
 pub(crate) use self::pool::Shed;
 pub(crate) use self::throttle::Throttle;
 
-/// An I/O thread that has not run out of work for this long has a backlog. A thread that is 70%
-/// busy often works for a few milliseconds without falling behind.
-const MAX_BUSY_PERIOD: Duration = Duration::from_millis(10);
 const CHEAP_QUEUE_CAPACITY: usize = 8192;
 const EXPENSIVE_QUEUE_CAPACITY: usize = 1024;
 /// A read may queue for this long even if it has used up its timeout in the gate.
 const MIN_QUEUE_TIMEOUT: Duration = Duration::from_millis(100);
-
-thread_local! {
-    /// The park count of this thread's runtime, and the time of the first read at that count.
-    static BUSY_PERIOD: Cell<Option<(u64, Instant)>> = const { Cell::new(None) };
-}
-
-/// Returns for how long the calling thread's single-threaded runtime has had work without a pause.
-fn measure_busy_period(now: Instant) -> Duration {
-    let park_count = Handle::current().metrics().worker_park_count(0);
-    match BUSY_PERIOD.get() {
-        Some((count, started_at)) if count == park_count => now - started_at,
-        _ => {
-            BUSY_PERIOD.set(Some((park_count, now)));
-            Duration::ZERO
-        }
-    }
-}
 
 /// Runs reads inline or on worker threads.
 pub(crate) struct Executor {
@@ -78,7 +57,7 @@ impl Executor {
         read: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, Shed> {
         let start = Instant::now();
-        if !is_expensive && measure_busy_period(start) < MAX_BUSY_PERIOD {
+        if !is_expensive && !io_backlog::should_hand_off(start) {
             return Ok(read());
         }
         let pool = if is_expensive {
@@ -100,6 +79,13 @@ impl Executor {
         self.cheap_pool.get_queue_length() + self.expensive_pool.get_queue_length()
     }
 
+    /// Returns whether to shed a new ordinary read at once, because the calling I/O thread or the
+    /// pool is overloaded.
+    pub(crate) fn should_refuse_read(&self) -> bool {
+        let now = Instant::now();
+        io_backlog::should_shed(now) || self.cheap_pool.should_refuse(now)
+    }
+
     /// Returns whether ordinary reads are being shed.
     pub(crate) fn is_overloaded(&self) -> bool {
         self.cheap_pool.is_shedding(Instant::now())
@@ -119,7 +105,7 @@ mod tests {
         let run = || executor.run(false, deadline, || thread::current().id());
         let io_thread = Ok(thread::current().id());
         assert_eq!(run().await, io_thread);
-        thread::sleep(MAX_BUSY_PERIOD);
+        thread::sleep(io_backlog::MAX_BUSY_PERIOD);
         assert_ne!(run().await, io_thread);
         tokio::time::sleep(Duration::from_millis(50)).await;
         assert_eq!(run().await, io_thread);

@@ -102,6 +102,13 @@ impl Pool {
             .is_some_and(|codel| codel.is_shedding(now))
     }
 
+    /// Returns whether a job that arrives at `now` would most likely be shed.
+    pub(super) fn should_refuse(&self, now: Instant) -> bool {
+        let Queue { jobs, codel, .. } = &*self.shared.queue.lock();
+        (codel.as_ref().zip(jobs.front()))
+            .is_some_and(|(codel, oldest)| codel.should_refuse(now, now - oldest.enqueued_at))
+    }
+
     fn enqueue(&self, job: Job) -> Result<(), Shed> {
         let mut queue = self.shared.queue.lock();
         if queue.jobs.len() >= self.capacity {

@@ -3,6 +3,7 @@
 //! Each request is polled once where it is decoded. A cheap search finishes there, with no task and
 //! no thread switch. All responses that are ready leave in one frame. A stream holds its I/O thread
 //! for at most [`TIME_SLICE`]. When the thread is busy, the node moves reads to its worker pool.
+//! Writes start before queued reads, which another replica could answer.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -19,7 +20,7 @@ use http_body::Frame;
 use prost::Message;
 use tidegate_core::limits::MAX_REQUEST_BYTES;
 use tidegate_core::{Error, Result, coalescing};
-use tidegate_proto::{Request, RequestFrame, Response, ResponseFrame, response};
+use tidegate_proto::{Request, RequestFrame, Response, ResponseFrame, request, response};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Sleep;
 
@@ -47,6 +48,32 @@ struct QueuedRequest {
     /// The encoded size. It is computed only within large frames, and is 0 otherwise.
     size: usize,
     reservation: Option<Arc<OwnedSemaphorePermit>>,
+}
+
+/// Yields the writes in arrival order, and then the other requests.
+#[derive(Default)]
+struct RequestQueue {
+    writes: VecDeque<QueuedRequest>,
+    others: VecDeque<QueuedRequest>,
+}
+
+impl RequestQueue {
+    fn extend(&mut self, requests: Vec<QueuedRequest>) {
+        for queued in requests {
+            match queued.request.body {
+                Some(request::Body::Write(_)) => self.writes.push_back(queued),
+                _ => self.others.push_back(queued),
+            }
+        }
+    }
+
+    fn pop_front(&mut self) -> Option<QueuedRequest> {
+        self.writes.pop_front().or_else(|| self.others.pop_front())
+    }
+
+    fn is_empty(&self) -> bool {
+        self.writes.is_empty() && self.others.is_empty()
+    }
 }
 
 /// A request after its first poll.
@@ -93,7 +120,7 @@ pub(super) struct MultiplexStream {
     reader: MessageReader,
     /// A large frame on the compute pool.
     decoding: Option<BoxFuture<'static, Result<Vec<QueuedRequest>>>>,
-    queued: VecDeque<QueuedRequest>,
+    queued: RequestQueue,
     pending: PendingRequests,
     in_flight: InFlight,
     is_state_requested: bool,
@@ -117,7 +144,7 @@ impl MultiplexStream {
             service,
             role,
             decoding: None,
-            queued: VecDeque::new(),
+            queued: RequestQueue::default(),
             pending: PendingRequests::new(),
             in_flight: InFlight::default(),
             is_state_requested: true,
@@ -299,5 +326,31 @@ fn start_request(service: &Arc<Service>, role: Role, queued: QueuedRequest) -> S
     match (&mut future).now_or_never() {
         Some(result) => Started::Complete(complete(result)),
         None => Started::Pending(future.map(complete).boxed()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn writes_start_before_earlier_searches() {
+        let create_request = |id| QueuedRequest {
+            request: Request {
+                id,
+                body: Some(match id % 2 {
+                    0 => request::Body::Search(Default::default()),
+                    _ => request::Body::Write(Default::default()),
+                }),
+            },
+            size: 0,
+            reservation: None,
+        };
+        let mut queue = RequestQueue::default();
+        queue.extend((0..3).map(create_request).collect());
+        queue.extend((3..6).map(create_request).collect());
+        let ids = std::iter::from_fn(|| Some(queue.pop_front()?.request.id));
+        assert_eq!(ids.collect::<Vec<_>>(), [1, 3, 5, 0, 2, 4]);
+        assert!(queue.is_empty());
     }
 }

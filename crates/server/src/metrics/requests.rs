@@ -48,9 +48,19 @@ impl RequestMetrics {
         if let response::Body::Error(error) = response
             && let Some(code) = ErrorCode::from_name(&error.code)
         {
-            let labels = [("operation", kind.get_name()), ("code", code.as_str())];
-            self.errors.get_or_create(&labels).inc();
+            self.count_error(kind, code);
         }
+    }
+
+    /// Records a request that was refused before it started.
+    pub(crate) fn record_refusal(&self, kind: OperationKind, code: ErrorCode) {
+        self.durations_by_kind[kind as usize].observe(0.0);
+        self.count_error(kind, code);
+    }
+
+    fn count_error(&self, kind: OperationKind, code: ErrorCode) {
+        let labels = [("operation", kind.get_name()), ("code", code.as_str())];
+        self.errors.get_or_create(&labels).inc();
     }
 
     pub(super) fn register(&self, registry: &mut Registry) {
