@@ -72,3 +72,14 @@ All processes together use about 58 µs a row, so 32 cores allow 550,000 rows/s.
 
 Not built: planning the next batch during the splits of the last. Planning already hides behind applying, and rows
 planned that early would miss the new lists.
+
+## 30M rows
+
+One replica with 32 threads loaded 30M × 64 rows at 304,000 and 413,000 rows/s. In the slower run, the VM's cores waited
+217 s for the host, against 2.5 s. Memory peaked at its final 481 bytes a row. A row cost 25 to 26 µs
+in the pool, against 15 at 3M rows with 11 threads; we did not separate the effects of size and thread count.
+
+The first run then offered 20,000 searches/s over one connection. The replica shed 22% of them while using only 4.4 cores.
+Over 8 connections it served all, at 201 µs each. The likely cause is that a connection's I/O thread keeps searching inline for 10 ms
+of every busy period, and must also hand the other searches to the pool. It was not profiled, and the two runs also
+differ in the host's load.
