@@ -70,10 +70,76 @@ The latencies mostly show the noise of the hosts. We expected the log to stop wa
 even with idle-class workers; so our own threads are not what it waits for. `SCHED_IDLE` was dropped
 because any other program would starve the workers.
 
+## Plain HTTP, and writes behind searches
+
+These runs used 500,000 rows on one machine whose other cores ran compilers. Two cores passed from
+under 8,000 to 13,000 HTTP searches/s, changing by the minute, so only large differences mean anything. Each figure is the
+on-time rate during 10 s at twice a base rate, as a share of that base rate. "Before" is c6f6e53 or a few commits later, and
+"kept" also has other changes of the same half hour.
+
+### A fifth queue
+
+With HTTP/1.1, each waiting request is a runnable task of an I/O thread. That thread parsed every one and handed it
+to the pool, which then shed it. The pool's queue stayed at 10 ms while the run queue and the client's
+queue for connections grew past the timeout. A probe task now measures the run queue, with the same controlled-delay
+rule, and a search is refused after its body is read and before it is parsed.
+
+One replica on 2 cores, base rate 10,000 searches/s and 2,000 writes/s:
+
+| Variant | Searches | Writes | Runs |
+|---|---|---|---|
+| Before | 25% | 44% | 1 |
+| Probe, refusal at the pool's entrance, no inline read while the pool sheds | 46% | 125% | 1 |
+| Probe and refusal at the pool's entrance | 81%, 50% | 150%, 126% | 2 |
+| Probe, and every read inline | 84%, 109% | 183%, 179% | 2 |
+| Kept: the third, with reads inline while the probe sheds | 149% | 189% | 1 |
+
+We expected that keeping searches off the I/O threads would protect writes. It lost instead: under overload, a
+hand-off takes CPU time that nobody has. Running every read inline would give up the pool for streams.
+
+Later runs, alternating:
+
+| Base rate | Did it pass just before? | Before: searches; writes | Kept: searches; writes |
+|---|---|---|---|
+| 10,000 | Yes, and so did 13,000 | 168%, 168%; 197%, 186% | 106%, 167%; 176%, 196% |
+| 12,000 | Yes, and 14,000 failed | 0%, 0%, 3%; 0%, 1%, 12% | 50%, 50%, 121%; 134%, 127%, 182% |
+| 13,000 | Not measured; 16,000 had under 10% on time | 0%, 0%, 0%; 0%, 0%, 1% | 10%, 8%, 11%; 60%, 38%, 22% |
+
+Only the middle row is at twice the highest passing rate. The collapse is gone there, but searches reached 80% in one run of three.
+Searches and writes together reached 64%, 63% and 131%.
+
+**The roofline.** A refusal still costs about 50 µs, against 130 to 150 for an answer; we had wrongly put that down to parsing.
+The profile is flat, and about half of it is the kernel's TCP path. Answering 0.8 and refusing 1.2 times the
+passing rate therefore needs about 1.2 times the CPU of that rate, before the doubled writes. The target holds only if the
+passing rate leaves that much idle. The same cost makes the decline steep: at a steady 14,000, the kept
+version had 82% and 35% on time, and the earlier one 94% in one run. At a steady 13,000, it passed three of three runs
+and the earlier one two.
+
+### Why writes lose
+
+They are late, not shed. To give three 1-core replicas the write share of twelve, these runs send 0.8 writes for
+each search. In overload, the leader's I/O thread is always runnable and gets 0.4 of its core; the read
+worker is runnable for 0.7 and takes up to 0.2. Writes wait in the stream behind searches, before the log's admission limit can
+see them. The indexer waited only 0.04 s a second and no write was refused, so its backpressure is not the cause.
+
+A stream now starts its writes first. While the pool sheds, a search is refused at once if the oldest queued one
+has waited 5 ms, which halved the workers' wait for a core. Base rate 17,000 searches/s and 13,600 writes/s:
+
+| Variant | Searches | Writes |
+|---|---|---|
+| Before | 79%, 117%, 161%, 186%, 189%, 72% | 162%, 198%, 200%, 194%, 200%, 98% |
+| Writes first, and the probe | 122%, 170%, 80% | 151%, 200%, 179% |
+| With refusal at the pool's entrance too | 108%, 70%, 152% | 190%, 197%, 195% |
+| Kept | 176%, 165%, 175% | 200%, 191%, 199% |
+
+Writes stayed at 190% or more in the last six runs, but the noise is as large as the gain. Keeping reads off the I/O
+threads lost here too: at a base of 16,000, searches fell from 118% to 66%, while writes rose from 128% to 152%.
+
 ## What remains
 
-Plain HTTP does not hold its rate. Refusing a request costs the server about 50 µs of parsing and
-system calls, more than a third of answering it. On the same 2 cores, a step from 8,000 to 28,000
-searches/s left almost no answer on time, and the node recovered within 4 s of its end. Shedding before
-the body is parsed, or limiting connections, has not been tried. TLS handshakes no longer add to the
-collapse; see [lag-handling.md](lag-handling.md).
+- The twelve machines have not run these changes, so the 45% for writes stands until they do.
+- When writes alone saturate the leader's I/O thread, they still queue in the stream and none is refused. At twice
+  24,000 + 19,200, a rate that did not pass, 9% to 14% were on time (0% to 20% before). Shedding writes by their delay in the stream was not tried.
+- Plain HTTP needs a cheaper refusal, or fewer connections. The first one to four seconds of an overload,
+  in which the client opens up to 2,000 connections, have the fewest answers on time. TLS handshakes no longer add to the
+  collapse; see [lag-handling.md](lag-handling.md).
