@@ -5,9 +5,6 @@ use std::thread;
 
 use parking_lot::Mutex;
 
-/// A thread that loads a checkpoint waits for the disk about half of the time.
-const THREADS_PER_CORE: usize = 2;
-
 /// Returns `function` of each input, in the order of `inputs`.
 pub(crate) fn map_in_parallel<T: Send, U: Send>(
     inputs: Vec<T>,
@@ -16,10 +13,7 @@ pub(crate) fn map_in_parallel<T: Send, U: Send>(
     let mut outputs: Vec<Option<U>> = inputs.iter().map(|_| None).collect();
     let thread_count = match inputs.len() {
         ..2 => 1,
-        input_count => {
-            let core_count = thread::available_parallelism().map_or(1, NonZero::get);
-            input_count.min(core_count * THREADS_PER_CORE)
-        }
+        input_count => input_count.min(thread::available_parallelism().map_or(1, NonZero::get)),
     };
     let queue = Mutex::new(inputs.into_iter().zip(&mut outputs));
     let run_worker = || {
