@@ -134,6 +134,12 @@ impl IndexEngine {
         status::get_status(&self.state)
     }
 
+    /// Returns false while searches of a large collection cost several times the usual, because its
+    /// effort has not been calibrated at about its present size.
+    pub fn is_calibrated(&self) -> bool {
+        crate::calibration::is_calibrated(&self.state)
+    }
+
     /// Stops or resumes insertion. During a long log replay, most inserted rows would be
     /// superseded before any search could use them. Expired rows are still reclaimed.
     pub fn set_paused(&self, is_paused: bool) {

@@ -25,6 +25,7 @@ use serde::{Deserialize, Serialize};
 use tidegate_store::TableView;
 
 use self::ladder::{EffortLadder, MAX_EFFORT};
+use crate::collection::CollectionIndexes;
 use crate::engine::EngineState;
 use crate::partial::PartialIndex;
 use crate::pipeline::tracked_index::BATCH_ROWS;
@@ -316,6 +317,23 @@ fn list_due_indexes(engine: &EngineState) -> Vec<(Urgency, Arc<str>, Option<Arc<
     }
     due_indexes.sort_by_key(|(urgency, ..)| *urgency);
     due_indexes
+}
+
+/// Returns whether no large collection awaits a round that lowers its effort severalfold.
+pub(crate) fn is_calibrated(engine: &EngineState) -> bool {
+    let collections = engine.pipeline.load().feed.collections.load_full();
+    engine.store.pin_latest().list_tables().all(|table| {
+        let size = TableSize::classify(table, engine.context.options.exact_scan_bytes);
+        let is_pending = |indexes: &Arc<CollectionIndexes>| {
+            let result = indexes.vectors.structure.calibration.get_result();
+            let calibrated_row_count = result.row_count.max(round::MIN_ROW_COUNT);
+            indexes.has_vectors && table.get_row_count() >= calibrated_row_count * GROWTH_FACTOR
+        };
+        size != TableSize::Large
+            || !collections
+                .get(&table.get_collection().id)
+                .is_some_and(is_pending)
+    })
 }
 
 /// Calibrates the vector indexes until the engine stops.

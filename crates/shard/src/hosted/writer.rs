@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use arc_swap::ArcSwap;
@@ -20,6 +20,9 @@ use crate::encoding::read_records;
 
 /// A copy has caught up once its indexes are this close to its rows.
 const MAX_CAUGHT_UP_LAG: Duration = Duration::from_millis(100);
+/// A new copy waits this long at most for its first calibration. Searches before that would take the
+/// CPU from the calibration that makes them affordable; see `journal/scaling.md`.
+const CALIBRATION_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The responses that form the store's next batch.
 #[derive(Default)]
@@ -38,6 +41,8 @@ pub(super) struct ShardWriter {
     cursor: u64,
     /// The applied timestamp when the current snapshot began.
     snapshot_base: Timestamp,
+    /// When the copy first caught up.
+    caught_up_at: Option<Instant>,
 }
 
 impl ShardWriter {
@@ -80,6 +85,7 @@ impl ShardWriter {
             pending: PendingBatch::default(),
             cursor: 0,
             snapshot_base: Timestamp::ZERO,
+            caught_up_at: None,
         })
     }
 
@@ -143,9 +149,11 @@ impl ShardWriter {
             || self.reader.has_caught_up.load(Ordering::Relaxed))
         {
             let lag = timestamp.saturating_duration_since(self.reader.get_watermark().0);
-            self.reader
-                .has_caught_up
-                .store(lag <= MAX_CAUGHT_UP_LAG, Ordering::Relaxed);
+            let is_ready = lag <= MAX_CAUGHT_UP_LAG
+                && (self.caught_up_at.get_or_insert_with(Instant::now).elapsed()
+                    >= CALIBRATION_TIMEOUT
+                    || self.reader.engine.is_calibrated());
+            self.reader.has_caught_up.store(is_ready, Ordering::Relaxed);
         }
         Ok(())
     }
