@@ -103,15 +103,20 @@ impl LevelSamples {
         if real.weight > 0.0 { real } else { stored }
     }
 
-    /// Returns by how much the recall exceeds the promise. Beside real queries, the stored rows need
+    /// Returns by how much the recall exceeds the promise and `extra_recall`. The latter counts in
+    /// full only for a converged sample: on top of a small sample's wide margin, it would require
+    /// a recall near 1, at several times the effort.
+    ///
+    /// Beside real queries, the stored rows need
     /// no margin. They only keep the effort from falling while the queries happen to be easy.
-    fn get_surplus(self) -> f64 {
-        let lower_bound = self.get_deciding_sample().get_lower_bound();
-        lower_bound.min(self.0[0].get_mean()) - PROMISED_RECALL
+    fn get_surplus(self, extra_recall: f64) -> f64 {
+        let deciding = self.get_deciding_sample();
+        let extra_recall = extra_recall * (deciding.weight / CONVERGED_WEIGHT).min(1.0);
+        deciding.get_lower_bound().min(self.0[0].get_mean()) - PROMISED_RECALL - extra_recall
     }
 
     fn is_passing(self, extra_recall: f64) -> bool {
-        self.get_surplus() >= extra_recall
+        self.get_surplus(extra_recall) >= 0.0
     }
 
     fn get_lowest_mean(self) -> f64 {
@@ -207,7 +212,8 @@ impl EffortLadder {
         let failed = failed.filter(|&(level, _)| level == chosen.0 - 1);
         let lower = failed.map_or(chosen.1, |(_, samples)| samples);
         let fraction = failed.map_or(0.0, |_| {
-            (chosen.1.get_surplus() - extra_recall) / (chosen.1.get_surplus() - lower.get_surplus())
+            let surplus = chosen.1.get_surplus(extra_recall);
+            surplus / (surplus - lower.get_surplus(extra_recall))
         });
         let [mean, lower_mean] =
             [chosen.1, lower].map(|samples| samples.get_deciding_sample().get_mean());
