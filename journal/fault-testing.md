@@ -54,8 +54,13 @@ The damage faults first chose a file uniformly, and mostly hit the many small de
 |---|---|---|---|---|---|
 | All versions during development | 47 | 7,759,955 | 2,842 | 0 | 6, from the defects above |
 | Of these, commit `2fa057b` | 7 | 1,571,333 | 656 | 0 | 0 |
+| With sharding, `1ce314c` to `453fda3` | 20 | 3,521,432 | 1,420 | 0 | 1, the emptied seeds |
+| Commit `362b671`; `docs/benchmarks.md` lists them | 8 | 2,900,226 | 1,687 | 0 | 0 |
+| Commit `3a41a1a`, 120 s each on 5 replicas and on 3 × 2 × 2 | 2 | 180,743 | 103 | 0 | 0 |
 
-The runs had 1 to 12 replicas, 16 to 384 dimensions, and 4,000 to 120,000 rows in each collection. Recall@10 over 638,995 sampled searches was 0.999, and all 228,874 searches by a row's own vector found it. That says little about the indexes: this data is easy, and a small collection is scanned exactly until it is calibrated. The 12-replica runs missed no neighbor at all, so they probably exercised only the exact scan.
+The first 47 runs had 1 to 12 replicas, 16 to 384 dimensions, and 4,000 to 120,000 rows in each collection. Recall@10 over 638,995 sampled searches was 0.999, and all 228,874 searches by a row's own vector found it. That says little about the indexes: this data is easy, and a small collection is scanned exactly until it is calibrated. The 12-replica runs missed no neighbor at all, so they probably exercised only the exact scan.
+
+The runs of `362b671` lasted at most 16 minutes, on one machine: the separate machines were in use for the scaling curve, so the check of 30 minutes there is still to be done. 1,486,330 reads were answered and compared, 0 were skipped as uncertain, and 659,855 failed, as the faults, the short timeouts and `on_lag: fail` allow. The final read-back of `bench` did not complete in either run that had one, because its node refused connections; that of the checker did. Three changes to calibration and checkpoint loading came later, and had only the two short runs. The workload always sets `request_id`, so no history has a write without one.
 
 On 2 cores, `faults_quick` took 103 s and `failure_cases` 50 s.
 
