@@ -121,10 +121,16 @@ impl CollectionIndexes {
         }
     }
 
-    /// Returns the lowest watermark of the serving indexes.
+    /// Returns the newest timestamp that both serving indexes cover, or zero if there is none: one
+    /// index can still be behind the floor of the other.
     pub fn get_watermark(&self, available: Timestamp) -> Timestamp {
-        let watermark = self.attributes.backlog.get_watermark(available);
-        watermark.min(self.vectors.backlog.get_watermark(available))
+        let (attributes, vectors) = (&self.attributes.backlog, &self.vectors.backlog);
+        let watermark = (attributes.get_watermark(available)).min(vectors.get_watermark(available));
+        if watermark >= attributes.get_floor().max(vectors.get_floor()) {
+            watermark
+        } else {
+            Timestamp::ZERO
+        }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &TrackedIndex> {

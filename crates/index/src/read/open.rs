@@ -174,13 +174,11 @@ fn pin_indexes(
         let Some(indexes) = feed.collections.load().get(&id).cloned() else {
             continue;
         };
-        watermark = received;
-        if needs_vectors {
-            watermark = indexes.vectors.backlog.get_watermark(available);
-        }
-        if needs_attributes {
-            watermark = watermark.min(indexes.attributes.backlog.get_watermark(available));
-        }
+        watermark = match (needs_vectors, needs_attributes) {
+            (_, true) => indexes.get_watermark(available),
+            (true, false) => indexes.vectors.backlog.get_watermark(available),
+            (false, false) => received,
+        };
         if watermark < id.0 {
             break;
         }

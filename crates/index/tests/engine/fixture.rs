@@ -156,6 +156,11 @@ impl Fixture {
     /// Stops cleanly, and returns the directory to open again.
     pub fn close(mut self) -> TempDir {
         self.writer.write_checkpoint(Vec::new()).unwrap();
+        self.close_without_row_checkpoint()
+    }
+
+    /// Saves only the indexes, so the store opens empty.
+    pub fn close_without_row_checkpoint(self) -> TempDir {
         self.engine.shutdown();
         self.directory
     }

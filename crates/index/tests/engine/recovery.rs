@@ -2,6 +2,7 @@
 
 use tidegate_core::{IndexKind, Metric, Timestamp};
 use tidegate_filter::Filter;
+use tidegate_index::SearchQuery;
 
 use crate::fixture::*;
 
@@ -76,15 +77,7 @@ fn a_restart_inserts_only_the_changed_rows(kind: IndexKind) {
 fn a_saved_index_is_used_when_the_log_replays_its_rows(kind: IndexKind) {
     let rows = generate_rows(0..5_000);
     let fixture = create_loaded_fixture(kind, &rows);
-    // Without a row checkpoint, the store opens empty.
-    let Fixture {
-        engine,
-        store,
-        writer,
-        directory,
-    } = fixture;
-    drop((engine, store, writer));
-    let mut fixture = Fixture::open(directory);
+    let mut fixture = Fixture::open(fixture.close_without_row_checkpoint());
     fixture.apply_creation(kind, Metric::Cosine);
     assert!(!fixture.engine.is_ready());
     fixture.load(&rows);
@@ -92,6 +85,38 @@ fn a_saved_index_is_used_when_the_log_replays_its_rows(kind: IndexKind) {
     assert_recovery(&fixture, &rows[1..], &rows[0]);
     let inserted_rows = fixture.engine.get_status().inserted_rows;
     assert!(inserted_rows < 1_024, "{inserted_rows} rows were inserted");
+}
+
+/// The restored vector index lacks the versions that expired before its restore, and the attribute
+/// index is still at a timestamp at which they were live.
+#[test]
+fn a_filtered_search_is_not_served_from_before_the_restore_of_the_vector_index() {
+    let kind = IndexKind::default();
+    let rows = generate_rows(0..40_000);
+    let apply_history = |fixture: &mut Fixture| {
+        fixture.load(&rows);
+        fixture.write(&[], &[0])
+    };
+    let mut fixture = Fixture::new(kind, Metric::Cosine);
+    apply_history(&mut fixture);
+    fixture.wait_until_indexed();
+
+    let mut fixture = Fixture::open(fixture.close_without_row_checkpoint());
+    fixture.engine.set_paused(true);
+    fixture.apply_creation(kind, Metric::Cosine);
+    let deletion_timestamp = apply_history(&mut fixture);
+    fixture.engine.set_paused(false);
+    let filter = Filter::parse(r#"{"number": {"$gte": 0}}"#).unwrap();
+    let query = SearchQuery {
+        filter: Some(&filter),
+        ..build_query(&rows[0].vector, 1)
+    };
+    wait_until("a view covers the deletion", || {
+        let view = fixture.engine.open_view(SEARCH, Timestamp::ZERO).ok()?;
+        let is_deleted = view.get_watermark().covers(deletion_timestamp);
+        assert_eq!(search_numbers(&view, &query) != [0], is_deleted);
+        is_deleted.then_some(())
+    });
 }
 
 fn a_damaged_index_file_is_rebuilt(kind: IndexKind) {
