@@ -22,12 +22,12 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
+use tidegate_filter::Filter;
 use tidegate_store::TableView;
 
 use self::ladder::{EffortLadder, MAX_EFFORT};
 use crate::collection::CollectionIndexes;
 use crate::engine::EngineState;
-use crate::partial::PartialIndex;
 use crate::pipeline::tracked_index::BATCH_ROWS;
 
 /// The `k` of the promised recall.
@@ -281,7 +281,7 @@ enum Urgency {
 
 /// Lists the indexes that are due for a round, by collection name, most urgent first. It also drops
 /// unused partial indexes, which needs the same periodic visit.
-fn list_due_indexes(engine: &EngineState) -> Vec<(Urgency, Arc<str>, Option<Arc<PartialIndex>>)> {
+fn list_due_indexes(engine: &EngineState) -> Vec<(Urgency, Arc<str>, Option<Arc<Filter>>)> {
     let mut due_indexes = Vec::new();
     let collections = engine.pipeline.load().feed.collections.load_full();
     for table in engine.store.pin_latest().list_tables() {
@@ -311,8 +311,8 @@ fn list_due_indexes(engine: &EngineState) -> Vec<(Urgency, Arc<str>, Option<Arc<
                 partial.get_change_count(),
                 TableSize::Medium,
             );
-            due_indexes
-                .extend(urgency.map(|urgency| (urgency, Arc::clone(&indexes.name), Some(partial))));
+            let filter = Some(Arc::clone(&partial.filter));
+            due_indexes.extend(urgency.map(|urgency| (urgency, Arc::clone(&indexes.name), filter)));
         }
     }
     due_indexes.sort_by_key(|(urgency, ..)| *urgency);
@@ -340,12 +340,12 @@ pub(crate) fn is_calibrated(engine: &EngineState) -> bool {
 pub(crate) fn run_calibrator(engine: &EngineState) {
     let mut next_round_time = Instant::now();
     while !engine.context.is_stopping() {
-        for (urgency, name, partial) in list_due_indexes(engine) {
+        for (urgency, name, filter) in list_due_indexes(engine) {
             let start_time = Instant::now();
             if urgency == Urgency::Immediate {
-                round::run_round(engine, &name, partial.as_deref());
+                round::run_round(engine, &name, filter.as_deref());
             } else if next_round_time <= start_time {
-                round::run_round(engine, &name, partial.as_deref());
+                round::run_round(engine, &name, filter.as_deref());
                 next_round_time = Instant::now() + start_time.elapsed() * SHORT_IDLE_RATIO;
             }
         }

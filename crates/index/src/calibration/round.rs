@@ -4,6 +4,7 @@ use std::time::Instant;
 
 use rand::prelude::*;
 use tidegate_core::Timestamp;
+use tidegate_filter::Filter;
 use tidegate_kernels::ExactQuery;
 use tidegate_store::TableView;
 
@@ -14,7 +15,6 @@ use super::{
     UNCALIBRATED_EFFORT,
 };
 use crate::engine::EngineState;
-use crate::partial::PartialIndex;
 use crate::read::search::Structure;
 use crate::read::top_hits::{Criteria, TopHits};
 use crate::read::{ReadTarget, ReadView};
@@ -28,15 +28,10 @@ const STORED_SAMPLE_SIZE: usize = 128;
 const QUERIES_PER_STORED_ROW: usize = 4;
 const MIN_STORED_SAMPLE_SIZE: usize = 48;
 
-/// Calibrates `partial`, or else the vector index, of the collection `name`. It does nothing and
-/// returns `None` if the index cannot serve now or holds too few of the rows.
-pub(super) fn run_round(
-    engine: &EngineState,
-    name: &str,
-    partial: Option<&PartialIndex>,
-) -> Option<()> {
+/// Calibrates the partial index of `filter`, or else the vector index, of the collection `name`. It
+/// does nothing and returns `None` if the index cannot serve now or holds too few of the rows.
+pub(super) fn run_round(engine: &EngineState, name: &str, filter: Option<&Filter>) -> Option<()> {
     let start_time = Instant::now();
-    let filter = partial.map(|partial| &*partial.filter);
     let target = ReadTarget::Search {
         collection: name,
         has_filter: filter.is_some(),
@@ -44,7 +39,12 @@ pub(super) fn run_round(
     let view = ReadView::open(engine, target, Timestamp::ZERO).ok()?;
     let (table, indexes) = (view.get_table().ok()?, view.get_indexes()?);
     let managed = &indexes.vectors.structure;
-    let (structure, calibration, change_count) = match partial {
+    // The name may have passed to another collection since the round became due.
+    let partial = match filter {
+        Some(filter) => Some(managed.partial_indexes.find_index(filter)?),
+        None => None,
+    };
+    let (structure, calibration, change_count) = match &partial {
         Some(partial) => (
             Structure::Partial(partial, 1.0),
             &partial.calibration,

@@ -72,7 +72,7 @@ impl<'a> Vectors<'a> {
     /// Reorders `members` into two clusters and returns the index at which the second begins.
     fn bisect(self, members: &mut [usize]) -> usize {
         let count = members.len();
-        let min_side = (count as f32 * MIN_SIDE_FRACTION).ceil() as usize;
+        let min_side = ((count as f32 * MIN_SIDE_FRACTION).ceil() as usize).min(count / 2);
         let mut direction = self.find_principal_direction(members);
         let mut threshold = compute_dot(&direction, &self.compute_mean(members));
         let mut projections = Vec::with_capacity(count);
