@@ -1,12 +1,12 @@
 //! `tidegate demo`: the session guarantees on a real, temporary cluster.
 
 use std::env;
-use std::net::{Ipv4Addr, TcpListener};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use rustix::process::Signal;
 use serde_json::json;
+use tidegate_check::cluster::PortReservation;
 use tidegate_client::proto::{OnLag, ReadOptions, SearchRequest, SearchResponse, Upsert};
 use tidegate_client::{Client, ClientOptions, Metric, Route, Session};
 
@@ -69,10 +69,11 @@ pub async fn run() -> anyhow::Result<()> {
     let directory = tempfile::Builder::new()
         .prefix("tidegate-demo-")
         .tempdir()?;
+    let reservation = PortReservation::new(REPLICA_COUNT)?;
     let planner = NodePlanner {
         directory: directory.path(),
         scheme: "http",
-        log_ports: &find_free_ports()?,
+        log_ports: &Vec::from_iter(reservation.ports.clone().take(REPLICA_COUNT)),
     };
     let settings_variables: Vec<_> = env::vars_os()
         .map(|(name, _)| name)
@@ -90,14 +91,6 @@ pub async fn run() -> anyhow::Result<()> {
     result?;
     println!("\nEvery answer was correct. The cluster is stopped and its files are deleted.");
     Ok(())
-}
-
-fn find_free_ports() -> std::io::Result<Vec<u16>> {
-    let listeners = [(); REPLICA_COUNT].map(|()| TcpListener::bind((Ipv4Addr::LOCALHOST, 0)));
-    listeners
-        .into_iter()
-        .map(|listener| Ok(listener?.local_addr()?.port()))
-        .collect()
 }
 
 async fn run_steps(cluster: &mut LocalCluster) -> anyhow::Result<()> {

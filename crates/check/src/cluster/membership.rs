@@ -29,8 +29,9 @@ impl LocalCluster {
             let suffix = format!(":{port}");
             (self.nodes.iter()).all(|node| !node.description.url.ends_with(&suffix))
         };
-        let ports = self.ports.clone().cycle().skip(offset as usize);
-        (ports.take(self.ports.len()).find(is_unused)).context("the cluster's ports are all in use")
+        let ports = &self.reservation.ports;
+        let candidates = ports.clone().cycle().skip(offset as usize);
+        (candidates.take(ports.len()).find(is_unused)).context("the cluster's ports are all in use")
     }
 
     /// Puts `node` at `index`, and gives the index nodes the present log nodes as seeds.

@@ -2,11 +2,10 @@
 
 mod membership;
 mod node;
+mod ports;
 mod shards;
 
 use std::fs::{self, File};
-use std::net::{Ipv4Addr, TcpListener};
-use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
@@ -16,16 +15,12 @@ use futures::future::{join_all, try_join_all};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 pub use node::{Node, NodeDescription};
+pub use ports::PortReservation;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use crate::transport::{Credentials, Endpoint};
 use crate::wait::wait_until;
-
-/// Ports are taken from below the ephemeral range, so no outgoing connection takes a stopped node's.
-const PORT_RANGE: Range<u16> = 20_000..32_000;
-/// A cluster takes whole blocks, with at least half a block to spare for new nodes.
-const PORTS_PER_BLOCK: u16 = 100;
 
 /// How to start a [`LocalCluster`].
 #[derive(Clone)]
@@ -80,9 +75,7 @@ pub struct LocalCluster {
     /// The number of log nodes.
     pub replica_count: usize,
     launcher: Child,
-    ports: Range<u16>,
-    /// Holding the first port of a block keeps other clusters out of it while nodes are stopped.
-    _port_reservation: TcpListener,
+    reservation: PortReservation,
 }
 
 #[derive(Deserialize)]
@@ -90,32 +83,12 @@ struct ClusterFile {
     nodes: Vec<NodeDescription>,
 }
 
-/// Returns free ports for `node_count` nodes, and a listener that reserves them.
-///
-/// The listener holds the port before them, which is the first of a block. Other clusters probe
-/// their whole block, so they also avoid the further blocks of a large cluster while it runs.
-fn reserve_ports(node_count: usize) -> Result<(Range<u16>, TcpListener)> {
-    let bind_port = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port));
-    let port_count = u16::try_from(node_count)?.saturating_add(PORTS_PER_BLOCK / 2);
-    let port_count = port_count
-        .div_ceil(PORTS_PER_BLOCK)
-        .saturating_mul(PORTS_PER_BLOCK);
-    (PORT_RANGE.start..=PORT_RANGE.end.saturating_sub(port_count))
-        .step_by(PORTS_PER_BLOCK.into())
-        .find_map(|first_port| {
-            let reservation = bind_port(first_port).ok()?;
-            let ports = first_port + 1..first_port + port_count;
-            (ports.clone().all(|port| bind_port(port).is_ok())).then_some((ports, reservation))
-        })
-        .with_context(|| format!("no {port_count} consecutive ports in {PORT_RANGE:?} are free"))
-}
-
 impl LocalCluster {
     /// Starts a cluster in `directory` and waits until every node is ready.
     pub async fn start(options: &ClusterOptions, directory: &Path) -> Result<Self> {
         let (shard_count, copy_count) = options.sharding.unwrap_or_default();
         let node_count = options.replica_count * (1 + shard_count * copy_count);
-        let (ports, port_reservation) = reserve_ports(node_count)?;
+        let reservation = PortReservation::new(node_count)?;
         let sharding_arguments = [
             format!("--shards={shard_count}"),
             format!("--copies={copy_count}"),
@@ -134,7 +107,11 @@ impl LocalCluster {
                     .iter()
                     .filter(|_| options.sharding.is_some()),
             )
-            .args(["--base-port", &ports.start.to_string(), "--data-dir"])
+            .args([
+                "--base-port",
+                &reservation.ports.start.to_string(),
+                "--data-dir",
+            ])
             .arg(directory)
             .args(&options.arguments)
             .envs(options.environment.iter().cloned())
@@ -147,8 +124,7 @@ impl LocalCluster {
             nodes: Vec::new(),
             launcher,
             replica_count: options.replica_count,
-            ports,
-            _port_reservation: port_reservation,
+            reservation,
         };
 
         let text = wait_until("cluster.json", async || {

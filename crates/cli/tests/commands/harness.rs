@@ -1,30 +1,22 @@
 //! Runs the binary and talks to its nodes.
 
 use std::fs;
-use std::net::TcpListener;
 use std::path::Path;
 use std::process::{Child, Command, ExitStatus, Stdio};
-use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process, test_kill_process};
 use serde_json::Value;
+use tidegate_check::cluster::PortReservation;
 use tidegate_client::proto::Upsert;
 use tidegate_client::{Client, ClientOptions, ConnectionOptions, Metric, Route, Session};
 
 const TIMEOUT: Duration = Duration::from_secs(90);
 
-/// Returns the first of `count` free ports, below the range that outgoing connections use.
+/// Returns the first of `count` free ports, which stay reserved until the tests end.
 pub fn find_free_ports(count: u16) -> u16 {
-    static ATTEMPT_COUNT: AtomicU16 = AtomicU16::new(0);
-    loop {
-        let attempt = u32::from(ATTEMPT_COUNT.fetch_add(1, Ordering::Relaxed));
-        let base_port = 5000 + ((std::process::id() * 37 + attempt) % 600 * 8) as u16;
-        if (base_port..base_port + count).all(|port| TcpListener::bind(("127.0.0.1", port)).is_ok())
-        {
-            return base_port;
-        }
-    }
+    let reservation = Box::leak(Box::new(PortReservation::new(count.into()).unwrap()));
+    reservation.ports.start
 }
 
 #[track_caller]
