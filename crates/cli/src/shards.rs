@@ -37,6 +37,7 @@ pub enum ShardsCommand {
     /// Move the shards of an index node to others, and then forget the node
     RemoveNode {
         /// Id of the index node, such as i4
+        #[arg(value_parser = parse_path_segment)]
         node_id: String,
         #[command(flatten)]
         change: ChangeArgs,
@@ -103,6 +104,12 @@ fn parse_count(text: &str) -> Result<Value, String> {
         Err(_) if text == "auto" => Ok(Value::Null),
         Err(_) => Err("expected a number or auto".to_owned()),
     }
+}
+
+/// Refuses characters that would make a URL name another endpoint.
+fn parse_path_segment(text: &str) -> Result<String, &'static str> {
+    let is_valid = !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_alphanumeric());
+    (is_valid.then(|| text.to_owned())).ok_or("expected a node id such as i4")
 }
 
 pub async fn run(command: ShardsCommand) -> anyhow::Result<()> {

@@ -25,11 +25,10 @@ use tonic::Streaming;
 use tonic::metadata::AsciiMetadataValue;
 use tonic::transport::Endpoint;
 
-use crate::endpoint::{ConnectionOptions, build_endpoint, describe_root_cause};
+use crate::endpoint::{CONNECT_TIMEOUT, ConnectionOptions, build_endpoint, describe_root_cause};
 use crate::pacer::Pacer;
 use crate::queue::{Queue, QueuedRequest, Responder};
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const RECONNECT_DELAY: Duration = Duration::from_millis(20);
 
 /// What a connection knows about its node.

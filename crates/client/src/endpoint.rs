@@ -9,6 +9,7 @@ use tidegate_core::{Error, Result};
 use tonic::metadata::AsciiMetadataValue;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
 
+pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A peer that answers no HTTP/2 ping is disconnected after twice this time.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(5);
 const FLOW_CONTROL_WINDOW_BYTES: u32 = 8 << 20;
@@ -100,6 +101,24 @@ impl ConnectionOptions {
 /// Returns a channel to `url` for unary calls. It connects on first use.
 pub fn open_channel(url: &str, options: &ConnectionOptions) -> Result<Channel> {
     Ok(build_endpoint(url, options)?.connect_lazy())
+}
+
+/// Returns a connected channel to `url`.
+///
+/// # Errors
+///
+/// `UNAVAILABLE` if the node refuses the connection or does not accept it within 3 s.
+pub async fn connect_channel(url: &str, options: &ConnectionOptions) -> Result<Channel> {
+    let endpoint = build_endpoint(url, options)?;
+    // Unlike `Endpoint::connect_timeout`, this covers the TLS handshake.
+    let cause = match tokio::time::timeout(CONNECT_TIMEOUT, endpoint.connect()).await {
+        Ok(Ok(channel)) => return Ok(channel),
+        Ok(Err(error)) => describe_root_cause(&error),
+        Err(_) => format!("timeout of {CONNECT_TIMEOUT:?}"),
+    };
+    Err(Error::unavailable(format!(
+        "cannot connect to {url}: {cause}"
+    )))
 }
 
 pub(crate) fn build_endpoint(url: &str, options: &ConnectionOptions) -> Result<Endpoint> {

@@ -40,7 +40,7 @@ mod subset;
 pub use budget::RetryBudget;
 pub use client::{Client, ClientOptions, ClientStatistics, Route};
 pub use connection::{Connection, NodeHealth, PendingResponse};
-pub use endpoint::{ConnectionOptions, CredentialArgs, open_channel};
+pub use endpoint::{ConnectionOptions, CredentialArgs, connect_channel, open_channel};
 pub use hedge::HedgeDelay;
 pub use session::{Session, TokenCell};
 pub use subset::FleetPosition;

@@ -1,6 +1,6 @@
 //! Types shared by all Tidegate crates: timestamps, session tokens, log commands, limits and errors.
 //!
-//! This crate performs no I/O and reads no clock.
+//! It performs no I/O. Only [`coalescing`] reads a clock.
 
 pub mod coalescing;
 mod collection;

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use tidegate_client::ConnectionOptions;
-use tidegate_log::{ClusterSecret, LogConfig, Member, format_node_id};
+use tidegate_log::{ClusterSecret, LogConfig, Member, ReplicaId, format_node_id};
 
 /// What a node holds.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -18,6 +18,16 @@ pub enum NodeRole {
         /// Whether the node joins `member.replica`. If not, the cluster chooses one in its zone.
         has_fixed_replica: bool,
     },
+}
+
+impl NodeRole {
+    /// Returns the id of a node that has this role in `replica`, such as `r0` or `i4`.
+    pub fn format_node_id(&self, replica: ReplicaId) -> String {
+        match self {
+            Self::Log => format_node_id(replica),
+            Self::Index { number, .. } => format!("i{number}"),
+        }
+    }
 }
 
 /// Settings of a [`Node`](crate::Node).
@@ -46,10 +56,7 @@ pub struct NodeConfig {
 impl NodeConfig {
     /// Returns the node's id.
     pub fn format_node_id(&self) -> String {
-        match self.role {
-            NodeRole::Log => format_node_id(self.member.replica),
-            NodeRole::Index { number, .. } => format!("i{number}"),
-        }
+        self.role.format_node_id(self.member.replica)
     }
 
     pub(crate) fn has_fixed_replica(&self) -> bool {

@@ -27,6 +27,11 @@ impl ResponseCharge {
         })
     }
 
+    /// Returns whether unsent responses take more than half of their limit.
+    pub fn is_memory_low() -> bool {
+        UNSENT_BYTES.load(Ordering::Relaxed) > MAX_UNSENT_BYTES / 2
+    }
+
     /// Like [`Self::record`], but returns `OVERLOADED` if that exceeds the limit.
     pub(crate) fn admit(byte_count: usize) -> Result<Option<Self>> {
         let charge = Self::record(byte_count);

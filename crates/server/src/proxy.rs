@@ -5,23 +5,32 @@
 
 use axum::body::Body;
 use axum::extract::Request;
-use axum::http::Version;
 use axum::http::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, TE};
+use axum::http::{Method, Version};
 use axum::response::Response;
-use tidegate_client::open_channel;
-use tidegate_core::{Error, Result};
+use tidegate_client::connect_channel;
+use tidegate_core::{Error, ErrorCode, Result};
 use tidegate_node::IndexNode;
 use tower::ServiceExt;
 
+const DUMP_PATH: &str = "/tidegate.v1.Tidegate/Dump";
+
 /// Returns whether only a log node serves `path`.
 pub(crate) fn needs_log_node(path: &str) -> bool {
-    path.starts_with("/v1/cluster/") || path == "/tidegate.v1.Tidegate/Dump"
+    path.starts_with("/v1/cluster/") || path == DUMP_PATH
 }
 
-/// Returns a log node's response to `request`.
+/// Returns a log node's response to `request`. The error is `OUTCOME_UNKNOWN` only if a change may
+/// have reached the log node.
 pub(crate) async fn pass_request(node: &IndexNode, request: Request) -> Result<Response> {
     let (url, options) = node.find_log_node();
+    let channel = connect_channel(&url, options).await?;
     let (parts, body) = request.into_parts();
+    let error_code = if parts.method == Method::GET || parts.uri.path() == DUMP_PATH {
+        ErrorCode::Unavailable
+    } else {
+        ErrorCode::OutcomeUnknown
+    };
     let mut passed = Request::new(tonic::body::Body::new(body));
     (*passed.method_mut(), *passed.uri_mut()) = (parts.method, parts.uri);
     *passed.version_mut() = Version::HTTP_2;
@@ -30,9 +39,12 @@ pub(crate) async fn pass_request(node: &IndexNode, request: Request) -> Result<R
             passed.headers_mut().insert(name, value.clone());
         }
     }
-    let response = open_channel(&url, options)?.oneshot(passed).await;
+    let response = channel.oneshot(passed).await;
     let response = response.map_err(|error| {
-        Error::outcome_unknown(format!("log node {url} did not answer: {error}"))
+        Error::new(
+            error_code,
+            format!("log node {url} did not answer: {error}"),
+        )
     })?;
     Ok(response.map(Body::new))
 }

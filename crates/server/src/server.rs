@@ -27,6 +27,9 @@ pub struct ServerConfig {
     pub credentials: Credentials,
     /// With these files, clients must use TLS.
     pub tls: Option<TlsFiles>,
+    /// Allows an address beyond loopback without `tls`. Keys and rows then travel in plain text, so
+    /// set it only on a network that encrypts all traffic itself. See `journal/security.md`.
+    pub is_plaintext_allowed: bool,
     /// Adds `PUT /v1/faults`, which can make the node unavailable. Only tests should set it.
     pub is_fault_injection_enabled: bool,
 }
@@ -42,10 +45,11 @@ pub struct Server {
 impl Server {
     /// Starts a node that serves `listener`.
     ///
-    /// Fails if `listener` is reachable beyond loopback and clients or peers need no credentials.
+    /// Fails if `listener` is reachable beyond loopback without credentials or without TLS.
     pub async fn start(listener: TcpListener, mut config: ServerConfig) -> anyhow::Result<Self> {
         let address = listener.local_addr()?;
-        config.credentials.check_listen_address(address)?;
+        let is_encrypted = config.tls.is_some() || config.is_plaintext_allowed;
+        (config.credentials).check_listen_address(address, is_encrypted)?;
         let api_keys = config.credentials.apply_to(&mut config.node)?;
         let tls = config
             .tls

@@ -1,7 +1,7 @@
 //! Receives collections from one node at one watermark.
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use tidegate_client::open_channel;
+use tidegate_client::connect_channel;
 use tidegate_core::limits::MAX_REQUEST_BYTES;
 use tidegate_proto::tidegate_client::TidegateClient;
 use tidegate_proto::{DumpHeader, DumpRequest, DumpResponse, convert_status_to_error};
@@ -119,7 +119,7 @@ async fn start_stream(
     if let Some(value) = cluster.connection_options.get_authorization()? {
         request.metadata_mut().insert("authorization", value);
     }
-    let channel = open_channel(url, &cluster.connection_options)?;
+    let channel = connect_channel(url, &cluster.connection_options).await?;
     let mut client = TidegateClient::new(channel).max_decoding_message_size(MAX_REQUEST_BYTES);
     let mut stream = client
         .dump(request)

@@ -8,9 +8,7 @@ use std::process::ExitStatus;
 
 use anyhow::{Context, anyhow};
 use serde::Serialize;
-use tidegate_log::format_node_id;
-
-use crate::serve::format_index_node_id;
+use tidegate_node::NodeRole;
 
 const ZONES: [&str; 3] = ["a", "b", "c"];
 const LOG_TAIL_LINE_COUNT: usize = 5;
@@ -40,7 +38,7 @@ pub struct NodePlanner<'a> {
 impl NodePlanner<'_> {
     /// Describes the log nodes. Each has seeds, so none founds a cluster itself.
     pub fn plan_log_nodes(&self, arguments: &[OsString]) -> anyhow::Result<Vec<NodeSpec>> {
-        let plan_node = |(replica, &port)| self.plan_node(replica, None, port, arguments);
+        let plan_node = |(replica, &port)| self.plan_node(replica, NodeRole::Log, port, arguments);
         (0..).zip(self.log_ports).map(plan_node).collect()
     }
 
@@ -52,7 +50,11 @@ impl NodePlanner<'_> {
     ) -> anyhow::Result<Vec<NodeSpec>> {
         let count_per_replica = (ports.len() / self.log_ports.len()) as u32;
         let plan_node = |(number, &port): (u32, _)| {
-            self.plan_node(number / count_per_replica, Some(number), port, arguments)
+            let role = NodeRole::Index {
+                number,
+                has_fixed_replica: true,
+            };
+            self.plan_node(number / count_per_replica, role, port, arguments)
         };
         (0..).zip(ports).map(plan_node).collect()
     }
@@ -60,7 +62,7 @@ impl NodePlanner<'_> {
     fn plan_node(
         &self,
         replica: u32,
-        index_node: Option<u32>,
+        role: NodeRole,
         port: u16,
         arguments: &[OsString],
     ) -> anyhow::Result<NodeSpec> {
@@ -68,7 +70,7 @@ impl NodePlanner<'_> {
             .with_context(|| format!("cannot listen on 127.0.0.1:{port}"))?;
         let get_url = |port: &u16| format!("{}://127.0.0.1:{port}", self.scheme);
         let seeds = Vec::from_iter(self.log_ports.iter().map(get_url)).join(",");
-        let id = index_node.map_or(format_node_id(replica), format_index_node_id);
+        let id = role.format_node_id(replica);
         let (url, zone) = (get_url(&port), ZONES[replica as usize % ZONES.len()]);
         let data_dir = self.directory.join(&id);
         let flags: [(&str, OsString); 6] = [
@@ -79,7 +81,12 @@ impl NodePlanner<'_> {
             ("--zone", zone.into()),
             ("--seeds", seeds.into()),
         ];
-        let role_flag = index_node.map(|number| ("--index-node", number.to_string().into()));
+        let (role_name, role_flag) = match role {
+            NodeRole::Log => ("log", None),
+            NodeRole::Index { number, .. } => {
+                ("index", Some(("--index-node", number.to_string().into())))
+            }
+        };
         let flags = flags.into_iter().chain(role_flag);
         let command = [std::env::current_exe()?.into(), "serve".into()]
             .into_iter()
@@ -91,7 +98,7 @@ impl NodePlanner<'_> {
         Ok(NodeSpec {
             log_file: self.directory.join(format!("{id}.log")),
             id,
-            role: index_node.map_or("log", |_| "index"),
+            role: role_name,
             replica,
             zone,
             url,

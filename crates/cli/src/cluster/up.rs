@@ -10,6 +10,7 @@ use anyhow::{Context, ensure};
 use clap::{Args, Parser};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
+use tidegate_store::file::sync_directory;
 
 use super::{LocalCluster, NodePlanner};
 use crate::admin_client::AdminClient;
@@ -185,7 +186,8 @@ fn write_atomically(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
         let mut file = File::create(&temporary_path)?;
         writeln!(file, "{}", serde_json::to_string_pretty(value)?)?;
         file.sync_all()?;
-        fs::rename(&temporary_path, path)
+        fs::rename(&temporary_path, path)?;
+        sync_directory(path.parent().unwrap_or(path))
     };
     write().with_context(|| format!("cannot write {path:?}"))
 }

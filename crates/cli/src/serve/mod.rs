@@ -9,7 +9,7 @@ use std::num::NonZeroUsize;
 use anyhow::{Context, bail, ensure};
 use clap::Args;
 use tidegate_client::ConnectionOptions;
-use tidegate_log::{LogConfig, Member, format_node_id};
+use tidegate_log::{LogConfig, Member};
 use tidegate_node::{NodeConfig, NodeRole};
 use tidegate_server::{Server, ServerConfig};
 use tracing_subscriber::EnvFilter;
@@ -85,15 +85,16 @@ pub async fn run(args: ServeArgs) -> anyhow::Result<()> {
             seed_urls: settings.member.seeds.unwrap_or_default(),
         },
         credentials: settings.credentials,
+        is_plaintext_allowed: settings.shared.allow_plaintext,
         is_fault_injection_enabled: settings.shared.enable_fault_injection,
     };
 
+    let node_id = config.node.format_node_id();
     let mut signals = StopSignals::install()?;
     let server = tokio::select! {
         server = Server::start(listener, config) => server?,
         () = signals.receive() => return Ok(()),
     };
-    let node_id = index_node.map_or(format_node_id(member.replica), format_index_node_id);
     tracing::info!(node_id, url = member.url, zone = member.zone, "listening");
     signals.receive().await;
     tracing::info!("shutting down");
@@ -101,10 +102,6 @@ pub async fn run(args: ServeArgs) -> anyhow::Result<()> {
         () = server.shutdown() => Ok(()),
         () = signals.receive() => bail!("a second signal interrupted the shutdown"),
     }
-}
-
-pub fn format_index_node_id(number: u32) -> String {
-    format!("i{number}")
 }
 
 fn bind_listener(settings: &Settings) -> anyhow::Result<TcpListener> {
@@ -117,15 +114,10 @@ fn bind_listener(settings: &Settings) -> anyhow::Result<TcpListener> {
     let addresses: Vec<_> = addresses
         .with_context(|| format!("--listen {listen:?} is not HOST:PORT"))?
         .collect();
+    // `Server::start` repeats this check, but a refused address should not be bound at all.
+    let is_encrypted = settings.shared.tls_cert.is_some() || settings.shared.allow_plaintext;
     for address in &addresses {
-        settings.credentials.check_listen_address(*address)?;
-        ensure!(
-            address.ip().to_canonical().is_loopback()
-                || settings.shared.tls_cert.is_some()
-                || settings.shared.allow_plaintext,
-            "refusing to listen on {address}, which is not a loopback address, without TLS: set \
-             --tls-cert and --tls-key, or --allow-plaintext if the network encrypts all traffic"
-        );
+        (settings.credentials).check_listen_address(*address, is_encrypted)?;
     }
     let listener =
         TcpListener::bind(&*addresses).with_context(|| format!("cannot listen on {listen}"))?;

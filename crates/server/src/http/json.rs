@@ -21,6 +21,8 @@ use utoipa::ToSchema;
 /// Bytes on each side of a syntax error that its message repeats.
 const EXCERPT_RADIUS: usize = 16;
 const MAX_MESSAGE_BYTES: usize = 400;
+/// No field accepts a longer string than a filter does.
+const MAX_STRING_BYTES: usize = tidegate_filter::MAX_FILTER_BYTES;
 const RESPONSE_CAPACITY: usize = 2048;
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
@@ -32,10 +34,20 @@ pub(super) fn parse_body<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
             "request body is empty, expected a JSON object",
         ));
     }
-    let description = match serde_json::from_slice(body) {
-        Ok(Object(value)) => return Ok(value),
-        Err(error) if error.classify() == Category::Data => shorten(&error),
-        Err(error) => format!("{error}, near {}", quote(&get_excerpt(body, &error))),
+    let (body, description) = match find_overlong_string(body) {
+        // Parsing ends at the opening quote, which leaves the path of the string's field.
+        Some(offset) => (
+            &body[..=offset],
+            format!("a string must have at most the limit of {MAX_STRING_BYTES} bytes"),
+        ),
+        None => match serde_json::from_slice(body) {
+            Ok(Object(value)) => return Ok(value),
+            Err(error) if error.classify() == Category::Data => (body, shorten(&error)),
+            Err(error) => {
+                let excerpt = quote(&get_excerpt(body, &error));
+                (body, format!("{error}, near {excerpt}"))
+            }
+        },
     };
     // Tracking the path slows parsing, so only a body that failed is parsed with it.
     let mut deserializer = serde_json::Deserializer::from_slice(body);
@@ -48,6 +60,29 @@ pub(super) fn parse_body<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
         field => field,
     };
     Err(Error::invalid_argument(format!("{field}: {description}")))
+}
+
+/// Returns the offset of the first string in `body` that exceeds [`MAX_STRING_BYTES`].
+///
+/// serde escapes the whole of a string of the wrong type into its error, which can take seconds.
+fn find_overlong_string(body: &[u8]) -> Option<usize> {
+    if body.len() <= MAX_STRING_BYTES {
+        return None;
+    }
+    let is_delimiter = |&offset: &usize| {
+        let backslashes = body[..offset]
+            .iter()
+            .rev()
+            .take_while(|&&byte| byte == b'\\');
+        backslashes.count() % 2 == 0
+    };
+    let mut delimiters = memchr::memchr_iter(b'"', body).filter(is_delimiter);
+    loop {
+        let start = delimiters.next()?;
+        if delimiters.next()? - (start + 1) > MAX_STRING_BYTES {
+            return Some(start);
+        }
+    }
 }
 
 /// Formats the start of `value`, which may repeat megabytes of the request.

@@ -17,6 +17,7 @@ use hyper_util::server::conn::auto::Builder;
 use rustix::process::{Resource, getrlimit};
 use tidegate_core::Error;
 use tidegate_log::PEER_PREAMBLE;
+use tidegate_node::ResponseCharge;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
@@ -26,7 +27,7 @@ use tokio_util::task::TaskTracker;
 use super::executor::InlineExecutor;
 use super::linger::LingeringBody;
 use super::socket::MigratingSocket;
-use super::unsent::ChargedBody;
+use super::unsent::{ChargedBody, UnsentFrames};
 use crate::router::{Router, is_grpc_request};
 use crate::service::Service;
 
@@ -137,6 +138,7 @@ impl Acceptor {
         S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
     {
         let has_request = AtomicBool::new(false);
+        let unsent_frames = Arc::<UnsentFrames>::default();
         let handler = service_fn(|request: Request<Incoming>| {
             has_request.store(true, Ordering::Relaxed);
             let request = if is_grpc_request(&request) {
@@ -145,7 +147,9 @@ impl Acceptor {
                 request.map(|body| Body::new(LingeringBody::new(body)))
             };
             let response = self.router.route(request, refusal.clone());
-            response.map(|response| Ok::<_, Infallible>(response.map(ChargedBody::new)))
+            let frames = unsent_frames.clone();
+            let charge_body = |body| ChargedBody::new(body, frames);
+            response.map(|response| Ok::<_, Infallible>(response.map(charge_body)))
         });
         let executor = InlineExecutor::default();
         let builder = create_builder(executor.clone());
@@ -163,6 +167,9 @@ impl Acceptor {
                 biased;
                 result = &mut connection => return result,
                 () = never_used => return Ok(()),
+                timeout = unsent_frames.wait_for_stall(ResponseCharge::is_memory_low) => {
+                    return Err(format!("the client left a response unread for {timeout:?}").into());
+                }
                 () = shutdown.cancelled() => {}
             }
             connection.as_mut().graceful_shutdown();

@@ -111,6 +111,7 @@ pub fn create_config(listener: &TcpListener, directory: &TempDir) -> ServerConfi
         },
         credentials: Default::default(),
         tls: None,
+        is_plaintext_allowed: false,
         is_fault_injection_enabled: false,
     }
 }

@@ -179,45 +179,12 @@ async fn stalled_large_bodies_are_bounded_and_leave_small_requests_alone() {
 }
 
 #[tokio::test]
-async fn a_burst_of_cancelled_requests_leaves_the_http2_connection_open() {
-    const HEADERS: u8 = 1;
-    const RST_STREAM: u8 = 3;
-    const SETTINGS: u8 = 4;
-    const GOAWAY: u8 = 7;
-    const END_STREAM_AND_HEADERS: u8 = 5;
-    const CANCEL: [u8; 4] = 8_u32.to_be_bytes();
-    /// `GET http://localhost/` in HPACK.
-    const REQUEST: &[u8] = b"\x82\x86\x84\x01\x09localhost";
-    const LAST_STREAM_ID: u32 = 401;
-
-    // The frames arrive together, as those of a client that timed out do after a pause of the node.
-    let mut bytes = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec();
-    let mut append_frame = |kind, flags, stream_id: u32, payload: &[u8]| {
-        bytes.extend([0, 0, payload.len() as u8, kind, flags]);
-        bytes.extend(stream_id.to_be_bytes());
-        bytes.extend(payload);
-    };
-    append_frame(SETTINGS, 0, 0, &[]);
-    for stream_id in (1..LAST_STREAM_ID).step_by(2) {
-        append_frame(HEADERS, END_STREAM_AND_HEADERS, stream_id, REQUEST);
-        append_frame(RST_STREAM, 0, stream_id, &CANCEL);
-    }
-    append_frame(HEADERS, END_STREAM_AND_HEADERS, LAST_STREAM_ID, REQUEST);
-
+async fn overlong_string_is_refused_without_being_parsed() {
     let node = TestNode::start().await;
-    let address = node.url.trim_start_matches("http://");
-    let mut stream = TcpStream::connect(address).await.unwrap();
-    stream.write_all(&bytes).await.unwrap();
-    loop {
-        let [length @ .., kind] = stream.read_u32().await.unwrap().to_be_bytes();
-        let _flags = stream.read_u8().await.unwrap();
-        let stream_id = stream.read_u32().await.unwrap();
-        assert_ne!(kind, GOAWAY);
-        if (kind, stream_id) == (HEADERS, LAST_STREAM_ID) {
-            break;
-        }
-        let length = u32::from_be_bytes([0, length[0], length[1], length[2]]);
-        let mut payload = vec![0; length as usize];
-        stream.read_exact(&mut payload).await.unwrap();
+    let text = "\u{7f}".repeat(31 << 20);
+    for field in ["k", "exact", "score_threshold", "vector"] {
+        let body = format!(r#"{{"token": "\"\\", "{field}": "{text}"}}"#);
+        let expected = format!("{field}: a string must have at most the limit of 4194304 bytes");
+        node.post(SEARCH, body).await.expect_invalid(&[&expected]);
     }
 }

@@ -2,8 +2,10 @@
 
 mod grpc;
 mod harness;
+mod http2;
 mod http_errors;
 mod http_operations;
 mod limits;
+mod proxy;
 mod security;
 mod sharding;

@@ -29,6 +29,10 @@ fn set_keys(config: &mut ServerConfig) {
     };
 }
 
+fn set_cluster_secret(config: &mut ServerConfig) {
+    config.credentials.cluster_secret = Some("cluster-secret-for-the-tests".parse().unwrap());
+}
+
 async fn start_node_with_keys() -> TestNode {
     let node = TestNode::start_with(|config| {
         set_keys(config);
@@ -48,7 +52,7 @@ async fn every_documented_operation_requires_its_role() {
 async fn an_index_node_does_not_lend_its_own_key_to_a_caller() {
     let set_credentials = |config: &mut ServerConfig| {
         set_keys(config);
-        config.credentials.cluster_secret = Some("cluster-secret-for-the-tests".parse().unwrap());
+        set_cluster_secret(config);
     };
     let log_node = TestNode::start_with(set_credentials).await;
     log_node.wait_until_ready().await;
@@ -227,13 +231,26 @@ async fn web_pages_of_other_origins_cannot_write() {
     Reply::receive(curl_default).await.expect_success();
 }
 
+async fn expect_start_error(address: &str, configure: fn(&mut ServerConfig), fragment: &str) {
+    let directory = tempfile::tempdir().unwrap();
+    let listener = TcpListener::bind(address).unwrap();
+    let mut config = create_config(&listener, &directory);
+    configure(&mut config);
+    let error = Server::start(listener, config).await.err().unwrap();
+    assert_contains(&error.to_string(), &[fragment]);
+}
+
 #[tokio::test]
 async fn incomplete_credentials_stop_the_start() {
-    let directory = tempfile::tempdir().unwrap();
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let mut config = create_config(&listener, &directory);
-    set_keys(&mut config);
-    config.node.seed_urls = vec![config.node.member.url.clone()];
-    let error = Server::start(listener, config).await.err().unwrap();
-    assert_contains(&error.to_string(), &["TIDEGATE_CLUSTER_SECRET"]);
+    let set_keys_and_seeds = |config: &mut ServerConfig| {
+        set_keys(config);
+        config.node.seed_urls = vec![config.node.member.url.clone()];
+    };
+    expect_start_error("127.0.0.1:0", set_keys_and_seeds, "TIDEGATE_CLUSTER_SECRET").await;
+    expect_start_error("127.0.0.1:0", set_cluster_secret, "TIDEGATE_ADMIN_KEY").await;
+}
+
+#[tokio::test]
+async fn an_embedded_server_needs_tls_beyond_loopback() {
+    expect_start_error("0.0.0.0:0", set_keys, "without TLS").await;
 }

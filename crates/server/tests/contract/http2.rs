@@ -1,0 +1,102 @@
+//! Clients that misbehave at the level of HTTP/2 frames.
+
+use std::io;
+
+use serde_json::json;
+use tidegate_node::ResponseCharge;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use crate::harness::*;
+
+pub const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
+const DATA: u8 = 0;
+pub const HEADERS: u8 = 1;
+const RST_STREAM: u8 = 3;
+const SETTINGS: u8 = 4;
+const PING: u8 = 6;
+const GOAWAY: u8 = 7;
+const END_STREAM: u8 = 1;
+const END_HEADERS: u8 = 4;
+
+fn encode_frame(kind: u8, flags: u8, stream_id: u32, payload: &[u8]) -> Vec<u8> {
+    let header = [0, 0, payload.len() as u8, kind, flags];
+    [&header[..], &stream_id.to_be_bytes(), payload].concat()
+}
+
+/// Returns the type and the stream id of the next frame.
+pub async fn read_frame(stream: &mut TcpStream) -> io::Result<(u8, u32)> {
+    let length_and_kind = stream.read_u32().await?;
+    let _flags = stream.read_u8().await?;
+    let stream_id = stream.read_u32().await?;
+    let mut payload = vec![0; (length_and_kind >> 8) as usize];
+    stream.read_exact(&mut payload).await?;
+    Ok((length_and_kind as u8, stream_id))
+}
+
+/// Opens a connection and sends `frames` in one write.
+async fn send_frames(node: &TestNode, frames: &[Vec<u8>]) -> TcpStream {
+    let address = node.url.trim_start_matches("http://");
+    let mut stream = TcpStream::connect(address).await.unwrap();
+    let bytes = [
+        PREFACE,
+        &encode_frame(SETTINGS, 0, 0, &[]),
+        &frames.concat(),
+    ]
+    .concat();
+    stream.write_all(&bytes).await.unwrap();
+    stream
+}
+
+#[tokio::test]
+async fn a_burst_of_cancelled_requests_leaves_the_connection_open() {
+    const CANCEL: [u8; 4] = 8_u32.to_be_bytes();
+    /// `GET http://localhost/` in HPACK.
+    const REQUEST: &[u8] = b"\x82\x86\x84\x01\x09localhost";
+    const LAST_STREAM_ID: u32 = 401;
+
+    // The frames arrive together, as those of a client that timed out do after a pause of the node.
+    let encode_request =
+        |stream_id| encode_frame(HEADERS, END_STREAM | END_HEADERS, stream_id, REQUEST);
+    let mut frames = Vec::new();
+    for stream_id in (1..LAST_STREAM_ID).step_by(2) {
+        frames.push(encode_request(stream_id));
+        frames.push(encode_frame(RST_STREAM, 0, stream_id, &CANCEL));
+    }
+    frames.push(encode_request(LAST_STREAM_ID));
+
+    let node = TestNode::start().await;
+    let mut stream = send_frames(&node, &frames).await;
+    loop {
+        let frame = read_frame(&mut stream).await.unwrap();
+        assert_ne!(frame.0, GOAWAY);
+        if frame == (HEADERS, LAST_STREAM_ID) {
+            break;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_client_that_withholds_window_is_disconnected_when_memory_is_low() {
+    let node = TestNode::start().await;
+    let create_row =
+        |id| json!({"id": id, "vector": [1, 0], "attributes": {"a": "x".repeat(60_000)}});
+    let write = json!({"upserts": (["a", "b", "c"].map(create_row))});
+    node.post(WRITE, write).await.expect_success();
+    // Other responses take just over half of the limit, which leaves concurrent tests enough.
+    let _charge = ResponseCharge::record(513 << 20);
+
+    // `POST http://localhost` and the path in HPACK.
+    let prefix = b"\x83\x86\x01\x09localhost\x04";
+    let request = [&prefix[..], &[GET.len() as u8], GET.as_bytes()].concat();
+    let body = br#"{"ids": ["a", "b", "c"], "consistency": "strong", "timeout_ms": 60000}"#;
+    let frames = [
+        encode_frame(HEADERS, END_HEADERS, 1, &request),
+        encode_frame(DATA, END_STREAM, 1, body),
+    ];
+    let mut stream = send_frames(&node, &frames).await;
+    // The keep-alive timeout would also close the connection, but only after a ping.
+    while let Ok((kind, _)) = read_frame(&mut stream).await {
+        assert_ne!(kind, PING);
+    }
+}
