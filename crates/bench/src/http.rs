@@ -6,7 +6,8 @@
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use reqwest::header::{AUTHORIZATION, CONTENT_TYPE, HeaderMap, HeaderValue};
+use anyhow::Context;
+use reqwest::header::{CONTENT_TYPE, HeaderMap, HeaderValue};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::value::RawValue;
@@ -107,21 +108,14 @@ impl HttpBalancer {
     ) -> anyhow::Result<Self> {
         let mut headers = HeaderMap::new();
         headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
-        if let Some(value) = options.get_authorization()? {
-            headers.insert(AUTHORIZATION, HeaderValue::from_bytes(value.as_bytes())?);
-        }
-        let mut builder = reqwest::Client::builder()
-            .default_headers(headers)
-            .no_proxy();
-        if let Some(pem) = &options.ca_certificate_pem {
-            builder = builder.add_root_certificate(reqwest::Certificate::from_pem(pem)?);
-        }
+        let first_url = urls.first().context("the cluster lists no node")?;
+        let builder = options.create_http_builder(first_url)?;
         let nodes = urls.iter().map(|url| Node {
             collection_url: format!("{url}/v1/collections/{collection}"),
             connections: Semaphore::new(MAX_CONNECTIONS_PER_NODE),
         });
         Ok(Self {
-            client: builder.build()?,
+            client: builder.default_headers(headers).build()?,
             nodes: nodes.collect(),
             next_index: AtomicUsize::new(0),
         })

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
 use clap::Args;
-use reqwest::{Certificate, Method, RequestBuilder};
+use reqwest::{Method, RequestBuilder};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use tidegate_client::CredentialArgs;
@@ -39,35 +39,14 @@ impl NodeArgs {
 pub struct AdminClient {
     http: reqwest::Client,
     url: String,
-    api_key: Option<String>,
 }
 
 impl AdminClient {
     pub fn new(url: &str, credentials: &CredentialArgs) -> anyhow::Result<Self> {
-        #[expect(
-            deprecated,
-            reason = "ring is small and builds everywhere; it lacks post-quantum key exchange"
-        )]
-        let provider = rustls::crypto::ring::default_provider();
-        // An error means that an earlier call has installed it.
-        provider.install_default().ok();
-        let options = credentials.load_options()?;
-        let builder = reqwest::Client::builder()
-            .no_proxy()
-            .connect_timeout(CONNECT_TIMEOUT);
-        let builder = match (url.split_once("://"), options.ca_certificate_pem) {
-            // Plain HTTP must work on a machine without a trust store.
-            (Some(("http", _)), _) => builder.tls_certs_only([]),
-            (Some(("https", _)), None) => builder,
-            (Some(("https", _)), Some(pem)) => {
-                builder.tls_certs_only(Certificate::from_pem_bundle(&pem)?)
-            }
-            _ => bail!("a URL must start with http:// or https://, got {url:?}"),
-        };
+        let builder = credentials.load_options()?.create_http_builder(url)?;
         Ok(Self {
-            http: builder.build()?,
+            http: builder.connect_timeout(CONNECT_TIMEOUT).build()?,
             url: url.trim_end_matches('/').to_owned(),
-            api_key: options.api_key,
         })
     }
 
@@ -92,11 +71,7 @@ impl AdminClient {
     }
 
     fn create_request(&self, method: Method, path: &str) -> RequestBuilder {
-        let request = self.http.request(method, format!("{}{path}", self.url));
-        match &self.api_key {
-            Some(api_key) => request.bearer_auth(api_key),
-            None => request,
-        }
+        self.http.request(method, format!("{}{path}", self.url))
     }
 
     async fn send<T: DeserializeOwned>(&self, request: RequestBuilder) -> anyhow::Result<T> {

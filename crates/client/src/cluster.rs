@@ -9,11 +9,9 @@ use std::time::{Duration, Instant};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use smallvec::SmallVec;
-use tidegate_core::{Result, Timestamp};
+use tidegate_core::{HedgeDelay, Result, RetryBudget, Timestamp};
 use tidegate_proto::MemberStatus;
 
-use crate::budget::RetryBudget;
-use crate::hedge::HedgeDelay;
 use crate::router::{Report, Router};
 use crate::{ClientOptions, ClientStatistics, Connection, NodeHealth, Route};
 

@@ -19,8 +19,8 @@ use tidegate_proto::{
     NodeState, Operation, Request, RequestFrame, ResponseFrame, convert_status_to_error, response,
 };
 use tokio::sync::{Notify, mpsc, oneshot};
-use tokio::task::AbortHandle;
 use tokio_stream::wrappers::ReceiverStream;
+use tokio_util::task::AbortOnDropHandle;
 use tonic::Streaming;
 use tonic::metadata::AsciiMetadataValue;
 use tonic::transport::Endpoint;
@@ -56,19 +56,11 @@ impl Shared {
     }
 }
 
-struct AbortOnDrop(AbortHandle);
-
-impl Drop for AbortOnDrop {
-    fn drop(&mut self) {
-        self.0.abort();
-    }
-}
-
 /// A multiplexed stream to one node. Clones share the stream, which closes with the last clone.
 #[derive(Clone)]
 pub struct Connection {
     shared: Arc<Shared>,
-    _driver: Arc<AbortOnDrop>,
+    _driver: Arc<AbortOnDropHandle<()>>,
 }
 
 impl Connection {
@@ -94,7 +86,7 @@ impl Connection {
         };
         Ok(Self {
             shared,
-            _driver: Arc::new(AbortOnDrop(tokio::spawn(driver.run()).abort_handle())),
+            _driver: Arc::new(AbortOnDropHandle::new(tokio::spawn(driver.run()))),
         })
     }
 

@@ -24,24 +24,22 @@
 //! # }
 //! ```
 
-mod budget;
 mod call;
 mod client;
 mod cluster;
 mod connection;
 mod endpoint;
-mod hedge;
+#[cfg(feature = "http")]
+mod http;
 mod pacer;
 mod queue;
 mod router;
 mod session;
 mod subset;
 
-pub use budget::RetryBudget;
 pub use client::{Client, ClientOptions, ClientStatistics, Route};
 pub use connection::{Connection, NodeHealth, PendingResponse};
 pub use endpoint::{ConnectionOptions, CredentialArgs, connect_channel, open_channel};
-pub use hedge::HedgeDelay;
 pub use session::{Session, TokenCell};
 pub use subset::FleetPosition;
 pub use tidegate_core::{Error, ErrorCode, Metric, Result};

@@ -38,6 +38,13 @@ impl Timestamp {
         Self(self.0.saturating_add(1))
     }
 
+    /// Moves the physical part back by the whole milliseconds of `duration`, stopping at zero.
+    #[must_use]
+    pub const fn saturating_sub(self, duration: Duration) -> Self {
+        let distance = Self::from_unix_millis(duration.as_millis() as u64);
+        Self(self.0.saturating_sub(distance.0))
+    }
+
     /// Returns the difference of the physical parts, or zero if `earlier` is the later timestamp.
     pub const fn saturating_duration_since(self, earlier: Self) -> Duration {
         Duration::from_millis(

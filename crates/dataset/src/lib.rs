@@ -1,9 +1,10 @@
-//! Vectors for benchmarks and tests: a synthetic generator, `.npy` files and exact ground truth.
+//! Vectors for benchmarks and tests: a synthetic generator, `.npy` files and recall.
 
 mod generator;
-mod ground_truth;
-mod matrix;
+mod npy;
+mod recall;
 
 pub use generator::Generator;
-pub use ground_truth::{GroundTruth, Neighbor, compute_recall};
-pub use matrix::{Matrix, read_npy};
+pub use npy::read_npy;
+pub use recall::compute_recall;
+pub use tidegate_kernels::{GroundTruth, Matrix, Neighbor};

@@ -15,7 +15,9 @@ mod centroid_table;
 mod code_format;
 mod entry_layout;
 mod float;
+mod ground_truth;
 mod int8;
+mod matrix;
 mod memory;
 mod refinement;
 mod residual;
@@ -28,7 +30,9 @@ pub use centroid_table::{CentroidCode, CentroidScan, CentroidTable};
 pub use code_format::{CodeFormat, CodeWidth};
 pub use entry_layout::EntryLayout;
 pub use float::{ExactQuery, compute_dot, compute_dot_matrix, compute_squared_l2, normalize};
+pub use ground_truth::{GroundTruth, Neighbor};
 pub use int8::{QuantizedQuery, QuantizedRows};
+pub use matrix::Matrix;
 pub use memory::{
     AlignedBuffer, AtomicLine, CACHE_LINE_BYTES, HybridAllocator, SegmentedArray, prefetch,
     prefetch_address,

@@ -13,12 +13,7 @@ pub(super) struct ClientTransport {
 }
 
 impl ClientTransport {
-    pub(super) fn new(url: &str, api_key: Option<&str>, authority: Option<&[u8]>) -> Result<Self> {
-        let connection = ConnectionOptions {
-            api_key: api_key.map(str::to_owned),
-            ca_certificate_pem: authority.map(<[u8]>::to_vec),
-            ..ConnectionOptions::default()
-        };
+    pub(super) fn new(url: &str, connection: ConnectionOptions) -> Result<Self> {
         let options = ClientOptions {
             connection,
             ..ClientOptions::default()

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use reqwest::{Certificate, Client, Method, RequestBuilder, header};
+use reqwest::{Client, Method, RequestBuilder, header};
 use serde_json::{Value, json};
+use tidegate_client::ConnectionOptions;
 
 use super::{Reply, Request, RequestBody, get_index_name};
 use crate::history::{Failure, Mutation, Query, ReadOptions, Search, SearchTarget};
@@ -16,16 +17,8 @@ pub(super) struct HttpTransport {
 }
 
 impl HttpTransport {
-    pub(super) fn new(url: &str, api_key: Option<&str>, authority: Option<&[u8]>) -> Result<Self> {
-        let mut builder = Client::builder().no_proxy().http1_only();
-        if let Some(api_key) = api_key {
-            let value = format!("Bearer {api_key}").parse()?;
-            builder =
-                builder.default_headers([(header::AUTHORIZATION, value)].into_iter().collect());
-        }
-        if let Some(authority) = authority {
-            builder = builder.add_root_certificate(Certificate::from_pem(authority)?);
-        }
+    pub(super) fn new(url: &str, options: &ConnectionOptions) -> Result<Self> {
+        let builder = options.create_http_builder(url)?.http1_only();
         Ok(Self {
             url: url.to_owned(),
             client: builder.build()?,

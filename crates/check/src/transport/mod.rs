@@ -16,6 +16,7 @@ use anyhow::{Context, Result, bail};
 pub use reqwest::Method;
 pub use response::{Reply, decode_answer, decode_commit, parse_timestamp};
 use serde_json::Value;
+use tidegate_client::ConnectionOptions;
 
 use crate::history::{Failure, Mutation, Query, ReadOptions, RowChanges};
 use crate::rows::{Version, generate_vector};
@@ -110,10 +111,15 @@ impl Endpoint {
             None => None,
         };
         let api_key = credentials.api_key.as_deref();
+        let options = ConnectionOptions {
+            api_key: credentials.api_key.clone(),
+            ca_certificate_pem: authority.clone(),
+            ..ConnectionOptions::default()
+        };
         Ok(Self {
-            http: http::HttpTransport::new(&url, api_key, authority.as_deref())?,
+            http: http::HttpTransport::new(&url, &options)?,
             grpc: grpc::GrpcTransport::new(&url, api_key, authority.as_deref())?,
-            client: client::ClientTransport::new(&url, api_key, authority.as_deref())?,
+            client: client::ClientTransport::new(&url, options)?,
             url,
         })
     }

@@ -31,8 +31,10 @@ use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
 use parking_lot::{Mutex, RwLock};
-use tidegate_client::{HedgeDelay, RetryBudget};
-use tidegate_core::{ClusterIdentity, Error, ErrorCode, Result, RowKey, Timestamp, Watermark};
+use tidegate_core::{
+    ClusterIdentity, Error, ErrorCode, HedgeDelay, Result, RetryBudget, RowKey, Timestamp,
+    Watermark,
+};
 use tidegate_index::SearchQuery;
 use tidegate_proto::Hit;
 use tokio::time::Instant;

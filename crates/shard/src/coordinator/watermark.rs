@@ -52,7 +52,7 @@ impl WatermarkChooser {
 
     /// Returns the watermark that a node has reached unless it lags.
     pub fn get_usual_watermark(&self, now: Instant) -> Timestamp {
-        subtract_duration(self.newest, self.get_margin(now))
+        self.newest.saturating_sub(self.get_margin(now))
     }
 
     fn get_margin(&self, now: Instant) -> Duration {
@@ -74,15 +74,10 @@ impl WatermarkChooser {
             return reported;
         }
         // The copy's history starts after `refused`.
-        Some(subtract_duration(reported, MARGIN))
+        Some(reported.saturating_sub(MARGIN))
             .filter(|&later| later > refused)
             .unwrap_or(reported)
     }
-}
-
-fn subtract_duration(timestamp: Timestamp, duration: Duration) -> Timestamp {
-    let distance = Timestamp::from_unix_millis(duration.as_millis() as u64);
-    Timestamp(timestamp.0.saturating_sub(distance.0))
 }
 
 #[cfg(test)]

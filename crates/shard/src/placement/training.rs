@@ -6,9 +6,8 @@ use std::sync::OnceLock;
 use rayon::prelude::*;
 use smallvec::SmallVec;
 use tidegate_core::{CollectionSettings, Metric};
-use tidegate_dataset::{GroundTruth, Matrix};
 use tidegate_index::partition::clustering::Vectors;
-use tidegate_kernels::{CentroidCode, CentroidTable};
+use tidegate_kernels::{CentroidCode, CentroidTable, GroundTruth, Matrix};
 
 use super::neighborhoods::{Cell, CellSearch, Neighborhoods, Projection, compute_norm};
 use super::packing::{Item, pack_items};

@@ -1,31 +1,11 @@
-//! Vectors in one row-major array.
+//! Reads vectors from NumPy files.
 
 use std::fs::File;
 use std::io::{self, BufReader};
 use std::path::Path;
 
 use npyz::{NpyFile, Order};
-
-/// Float32 vectors of one dimension, stored row after row.
-#[derive(Clone, Debug, PartialEq)]
-pub struct Matrix {
-    /// The number of values in a row; never zero.
-    pub dimension: usize,
-    /// The values of all rows.
-    pub values: Vec<f32>,
-}
-
-impl Matrix {
-    /// Returns the number of rows.
-    pub fn get_row_count(&self) -> usize {
-        self.values.len() / self.dimension
-    }
-
-    /// Returns row `index`. Panics if it is out of range.
-    pub fn get_row(&self, index: usize) -> &[f32] {
-        &self.values[index * self.dimension..][..self.dimension]
-    }
-}
+use tidegate_kernels::Matrix;
 
 /// Reads a two-dimensional, row-major float32 or float64 array. Errors name `path`.
 pub fn read_npy(path: impl AsRef<Path>) -> io::Result<Matrix> {

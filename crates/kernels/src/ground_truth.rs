@@ -1,10 +1,9 @@
-//! Exact nearest neighbors and tie-aware recall.
+//! Exact nearest neighbors of many queries, from matrix products.
 
 use rayon::prelude::*;
 use tidegate_core::Metric;
-use tidegate_kernels::{ExactQuery, compute_dot, compute_dot_matrix};
 
-use crate::Matrix;
+use crate::{ExactQuery, Matrix, compute_dot, compute_dot_matrix};
 
 /// Rows in one matrix product, which keeps its output in the L2 cache.
 const BLOCK_ROW_COUNT: usize = 256;
@@ -118,33 +117,21 @@ fn bound_distance(metric: Metric, dot: f32, query_norm: f32, row_norm: f32) -> f
     }
 }
 
-/// Returns the fraction of `expected` that was found, given the exact distances of distinct results.
-///
-/// Any result as near as the last expected row counts, so the choice among ties does not matter.
-pub fn compute_recall(expected: &[Neighbor], distances: impl IntoIterator<Item = f32>) -> f64 {
-    let Some(last) = expected.last() else {
-        return 1.0;
-    };
-    let limit = last.distance + 1e-6 * last.distance.abs();
-    let found_count = distances
-        .into_iter()
-        .filter(|&distance| distance <= limit)
-        .count();
-    found_count.min(expected.len()) as f64 / expected.len() as f64
-}
-
 #[cfg(test)]
 mod tests {
+    use rand::prelude::*;
+
     use super::*;
-    use crate::Generator;
 
     #[test]
     fn matches_sorting_all_distances() {
-        let generator = Generator::new(20, 3);
-        let (mut rows, queries) = (
-            generator.generate_rows(0, 1000),
-            generator.generate_rows(1000, 130),
-        );
+        let mut rng = SmallRng::seed_from_u64(3);
+        let [mut rows, queries] = [1000, 130].map(|row_count| Matrix {
+            dimension: 20,
+            values: (0..row_count * 20)
+                .map(|_| rng.random_range(-1.0..1.0))
+                .collect(),
+        });
         for (index, value) in rows.values.iter_mut().enumerate() {
             *value *= 1.0 + (index / 20 % 7) as f32;
         }
@@ -164,21 +151,5 @@ mod tests {
                 assert_eq!(truth.get_neighbors(index), &expected[..5]);
             }
         }
-    }
-
-    #[test]
-    fn recall_counts_ties_and_rejects_farther_rows() {
-        let expected = [
-            Neighbor {
-                row: 1,
-                distance: -0.9,
-            },
-            Neighbor {
-                row: 2,
-                distance: -0.8,
-            },
-        ];
-        assert_eq!(compute_recall(&expected, [-0.9, -0.8]), 1.0);
-        assert_eq!(compute_recall(&expected, [-0.8, -0.79]), 0.5);
     }
 }
