@@ -47,7 +47,7 @@ pub struct ClusterIdentity {
 
 /// The 64-bit hash of a row id. Tokens name rows by it because ids are too long.
 ///
-/// A collision only adds a candidate to a search, which is then scored like any other row.
+/// The hash has no secret, so ids with one key are easy to construct. A key stands for all of them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RowKey(pub u64);
 

@@ -6,6 +6,7 @@
 //!
 //! The attribute index is not saved: rebuilding it takes about as long as reading it would.
 
+use std::collections::HashSet;
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -210,12 +211,18 @@ pub(crate) fn load(
             )
         });
     }
-    // Two ids can share a key, and then both map to one slot.
-    let mut mapped_slots = SlotSet::default();
-    for slot in slot_map.iter_mut().filter(|slot| **slot != REMOVED_SLOT) {
-        if !mapped_slots.insert(*slot) {
-            *slot = REMOVED_SLOT;
+    // Ids that share a key map to one slot. Which of them it holds is unknown, so it is indexed again.
+    let (mut mapped_slots, mut ambiguous_slots) = (SlotSet::default(), HashSet::new());
+    for &slot in slot_map.iter().filter(|&&slot| slot != REMOVED_SLOT) {
+        if !mapped_slots.insert(slot) {
+            ambiguous_slots.insert(slot);
         }
+    }
+    for slot in slot_map
+        .iter_mut()
+        .filter(|slot| ambiguous_slots.contains(slot))
+    {
+        *slot = REMOVED_SLOT;
     }
 
     let index = create_index(header.kind, header.settings);

@@ -168,6 +168,17 @@ impl<'a> TableView<'a> {
             })
     }
 
+    /// Passes the visible slot of every row whose id has `key` to `visit`, at least once.
+    pub fn visit_by_key(self, key: RowKey, mut visit: impl FnMut(u32)) {
+        self.table
+            .find_visible(Tag::from_key(key), self.pin, |slot, id| {
+                if RowKey::from_id(id) == key {
+                    visit(slot);
+                }
+                false
+            });
+    }
+
     /// Returns the visible slots in ascending order.
     pub fn scan_slots(self) -> impl Iterator<Item = u32> + 'a {
         (0..self.get_slot_count()).filter(move |&slot| self.is_visible(slot))

@@ -121,10 +121,10 @@ impl<'a> TopHits<'a> {
     pub fn submit_rows(&mut self, keys: &[RowKey]) {
         let table = self.criteria.table;
         keys.iter().for_each(|&key| table.prefetch_key(key));
-        let slots: SmallVec<[u32; MAX_OWN_ROWS]> = keys
-            .iter()
-            .filter_map(|&key| table.find_by_key(key))
-            .collect();
+        let mut slots = SmallVec::<[u32; MAX_OWN_ROWS]>::new();
+        for &key in keys {
+            table.visit_by_key(key, |slot| slots.push(slot));
+        }
         self.rerank(&slots);
     }
 

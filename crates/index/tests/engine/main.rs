@@ -20,6 +20,7 @@ macro_rules! test_each_kind {
     )*};
 }
 
+mod collisions;
 mod concurrency;
 mod filters;
 mod fixture;

@@ -26,7 +26,7 @@ const COPIED_BUCKETS_PER_INSERTION: usize = 16;
 const VACANT: u64 = 0;
 
 /// 32 bits of a row's key. It selects the bucket, so growth reads no rows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Tag(u32);
 
 impl Tag {

@@ -123,7 +123,7 @@ impl Table {
     /// Returns the visible rows of a short range of keys from `first_key` on, in key order, and the
     /// first key after that range, if there is one.
     pub fn list_range(&self, first_key: RowKey, pin: &Pin) -> (Vec<(RowKey, u32)>, Option<RowKey>) {
-        let (entries, end_key) = self.id_index.list_range(first_key);
+        let (mut entries, end_key) = self.id_index.list_range(first_key);
         entries
             .iter()
             .for_each(|&(_, slot)| self.slots.prefetch_version(slot));
@@ -131,6 +131,9 @@ impl Table {
             .iter()
             .for_each(|&(_, slot)| self.slots.prefetch_text(slot));
         let mut rows = Vec::with_capacity(entries.len());
+        // One lookup finds all rows with a tag, so colliding ids must not repeat it.
+        entries.sort_unstable();
+        entries.dedup_by_key(|&mut (tag, _)| tag);
         for (tag, _) in entries {
             self.find_visible(tag, pin, |slot, id| {
                 let key = RowKey::from_id(id);
