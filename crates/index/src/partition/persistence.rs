@@ -160,7 +160,7 @@ impl Writer<'_> {
                 let images: Vec<ListImage> = images.into_iter().flatten().collect();
                 for (list, image) in self.add_lists(0, &images).into_iter().zip(&images) {
                     if image.members.len() < self.tree.layers[0].get_min_size() {
-                        self.mark_due(0, list);
+                        self.state.layers[0].mark_small(list);
                     }
                 }
             }

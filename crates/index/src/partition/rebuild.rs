@@ -123,35 +123,17 @@ impl Writer<'_> {
             .map(|pool| pool.current_num_threads());
         let max_count = thread_count.map_or(8, |count| 32 * count);
         for level in 0..LEVEL_COUNT {
-            let min_size = self.tree.layers[level].get_min_size();
-            let state = &mut self.state.layers[level];
-            let (mut stale_lists, mut small_lists) = (Vec::new(), Vec::new());
-            for list in state
-                .due_lists
-                .drain(..max_count.min(state.due_lists.len()))
-            {
-                let list_state = &mut state.lists[list as usize];
-                if !std::mem::take(&mut list_state.is_due) || !state.live_lists.contains(list) {
-                    continue;
-                }
-                // The last list of a layer has no neighbor to merge into.
-                if list_state.size == 0 || list_state.size < min_size.min(state.entry_count) {
-                    small_lists.push(list);
-                } else if list_state.new_entry_count >= min_size / 2 {
-                    stale_lists.push(list);
-                }
-            }
+            let stale_lists = self.state.layers[level].take_stale_lists(max_count);
             let rebuilds = stale_lists
                 .into_iter()
                 .map(|list| self.create_rebuild(level, list, Vec::new()));
-            // Rebuilds come first, because a merge can split and so replace a stale list.
             self.rebuild_lists(level, &rebuilds.collect::<Vec<_>>());
+            let min_size = self.tree.layers[level].get_min_size();
+            let small_lists = self.state.layers[level].take_small_lists(max_count, min_size);
             self.merge_lists(level, &small_lists);
         }
-        self.state
-            .layers
-            .iter()
-            .any(|state| !state.due_lists.is_empty())
+        (self.state.layers.iter())
+            .any(|state| !state.small_lists.is_empty() || state.rebuild_credit > 0.0)
     }
 
     /// Stops using `list` for entries. Searches still see it, until [`Self::retire_list`].

@@ -4,6 +4,7 @@
 //! steps that write the plan into the tree. For new rows the two overlap.
 
 use std::collections::VecDeque;
+use std::mem::take;
 use std::sync::atomic::Ordering;
 use std::sync::mpsc::sync_channel;
 
@@ -48,7 +49,9 @@ pub(super) struct ListState {
     pub size: usize,
     /// Entries of new items since the centroid was computed.
     pub new_entry_count: usize,
-    pub is_due: bool,
+    /// Whether the list is in [`LayerState::small_lists`] and in [`LayerState::stale_lists`].
+    pub is_small: bool,
+    pub is_stale: bool,
 }
 
 #[derive(Default)]
@@ -57,8 +60,13 @@ pub(super) struct LayerState {
     /// The lists that accept entries, as opposed to being replaced or unused.
     pub live_lists: SlotSet,
     pub unused_lists: Vec<u32>,
-    /// Lists to rebuild or merge.
-    pub due_lists: VecDeque<u32>,
+    /// Lists to merge.
+    pub small_lists: VecDeque<u32>,
+    /// Lists that wait for a new centroid.
+    pub stale_lists: VecDeque<u32>,
+    /// The new entries that have not yet paid for a new centroid. Lists of the same age go stale
+    /// together, and would otherwise double the cost of an insert in waves.
+    pub rebuild_credit: f32,
     /// The current entries of each item, in no order. They are in different lists.
     locations: Vec<[Location; 2]>,
     pub entry_count: usize,
@@ -82,6 +90,42 @@ impl LayerState {
             "item {item} lacks the location to replace"
         );
         locations[copy] = new;
+    }
+
+    /// Takes up to `max_count` of the stale lists that new entries have paid for.
+    pub fn take_stale_lists(&mut self, max_count: usize) -> Vec<u32> {
+        let mut lists = Vec::new();
+        while lists.len() < max_count && self.rebuild_credit > 0.0 {
+            let Some(list) = self.stale_lists.pop_front() else {
+                self.rebuild_credit = 0.0;
+                break;
+            };
+            let state = &mut self.lists[list as usize];
+            if take(&mut state.is_stale) && self.live_lists.contains(list) && !state.is_small {
+                self.rebuild_credit -= STALE_FRACTION * state.size as f32;
+                lists.push(list);
+            }
+        }
+        lists
+    }
+
+    pub fn mark_small(&mut self, list: u32) {
+        if !std::mem::replace(&mut self.lists[list as usize].is_small, true) {
+            self.small_lists.push_back(list);
+        }
+    }
+
+    /// Takes up to `max_count` of the lists that still have fewer than `min_size` entries.
+    pub fn take_small_lists(&mut self, max_count: usize, min_size: usize) -> Vec<u32> {
+        let lists = (self.small_lists).drain(..max_count.min(self.small_lists.len()));
+        let lists = lists.filter(|&list| {
+            let state = &mut self.lists[list as usize];
+            // The last list of a layer has no neighbor to merge into.
+            take(&mut state.is_small)
+                && self.live_lists.contains(list)
+                && (state.size == 0 || state.size < min_size.min(self.entry_count))
+        });
+        lists.collect()
     }
 
     pub fn is_current(&self, location: Location) -> bool {
@@ -287,18 +331,17 @@ impl Writer<'_> {
 
     /// Makes `list` due for a new centroid once enough of its entries postdate the current one.
     pub fn count_new_entry(&mut self, level: usize, list: u32) {
-        let list_state = &mut self.state.layers[level].lists[list as usize];
+        let state = &mut self.state.layers[level];
+        let list_state = &mut state.lists[list as usize];
         list_state.new_entry_count += 1;
         let size = list_state.size.max(self.tree.layers[level].get_min_size());
-        if list_state.new_entry_count as f32 > STALE_FRACTION * size as f32 {
-            self.mark_due(level, list);
+        if list_state.new_entry_count as f32 > STALE_FRACTION * size as f32
+            && !std::mem::replace(&mut list_state.is_stale, true)
+        {
+            state.stale_lists.push_back(list);
         }
-    }
-
-    pub fn mark_due(&mut self, level: usize, list: u32) {
-        let state = &mut self.state.layers[level];
-        if !std::mem::replace(&mut state.lists[list as usize].is_due, true) {
-            state.due_lists.push_back(list);
+        if !state.stale_lists.is_empty() {
+            state.rebuild_credit += 1.0;
         }
     }
 
@@ -312,7 +355,7 @@ impl Writer<'_> {
         list_state.size -= 1;
         state.entry_count -= 1;
         if list_state.size < min_size {
-            self.mark_due(level, location.get_list());
+            state.mark_small(location.get_list());
         }
     }
 
