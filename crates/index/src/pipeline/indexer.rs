@@ -76,11 +76,15 @@ fn run_step(
         let Some(table) = snapshot.get_table(id) else {
             continue;
         };
-        // Long batches keep the thread pool busier, but would delay other collections.
-        let is_bulk_load = indexes.vectors.get_backlog_row_count() >= MIN_BULK_LOAD_ROWS
-            && collections.iter().all(|(&other_id, other)| {
-                other_id == id || other.vectors.get_backlog_row_count() < BATCH_ROWS
-            });
+        // Long batches, with both indexes at once, keep the thread pool busier. They would delay
+        // the batches of other collections, unless those have none or nothing is served yet.
+        let backlog_row_count = (indexes.vectors.get_backlog_row_count())
+            .max(indexes.attributes.get_backlog_row_count());
+        let is_bulk_load = backlog_row_count >= MIN_BULK_LOAD_ROWS
+            && (!pipeline.is_ready()
+                || collections.iter().all(|(&other_id, other)| {
+                    other_id == id || other.vectors.get_backlog_row_count() < BATCH_ROWS
+                }));
         let step = Step {
             table,
             available_timestamp,
@@ -91,12 +95,9 @@ fn run_step(
             },
             thread_pool,
         };
-        let is_concurrent = is_bulk_load
-            || (!pipeline.is_ready()
-                && indexes.attributes.get_backlog_row_count() >= MIN_BULK_LOAD_ROWS);
         let advance_attributes = || indexes.attributes.advance(step).0;
         let advance_vectors = || indexes.vectors.advance(step);
-        let (attribute_workload, (vector_workload, row_count)) = if is_concurrent {
+        let (attribute_workload, (vector_workload, row_count)) = if is_bulk_load {
             repeat_during(thread_pool, advance_attributes, advance_vectors)
         } else {
             (advance_attributes(), advance_vectors())
