@@ -234,7 +234,7 @@ pub(crate) fn load(
     if reader.read(&mut [0])? != 0 {
         return Err(create_corruption_error(path, "data follows the index"));
     }
-    managed.calibration.set_result(header.calibration);
+    managed.calibration.restore_result(header.calibration);
     Ok((index, slots))
 }
 

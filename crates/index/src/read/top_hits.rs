@@ -99,11 +99,6 @@ impl<'a> TopHits<'a> {
         self.rejected_count <= max_count
     }
 
-    /// Returns a number that grows by one for each row that becomes a hit.
-    pub fn count_seen_slots(&self) -> usize {
-        self.seen_slots.len()
-    }
-
     /// Scores one row, if it is visible.
     #[inline]
     pub fn submit(&mut self, slot: u32) {

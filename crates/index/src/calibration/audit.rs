@@ -1,0 +1,241 @@
+//! Estimates the share of the true neighbors that reference searches miss.
+//!
+//! An exact answer costs as much as 60 searches on 3M rows, so a *reference search* with much more
+//! effort stands in for it. Each step of the audit compares one block of rows with the recent
+//! references, and counts the rows that they should have returned. That corrects the recall without
+//! bias, even for rows that the index has lost.
+
+use tidegate_core::{Metric, Timestamp};
+use tidegate_filter::Filter;
+use tidegate_kernels::{ExactQuery, compute_dot, compute_dot_matrix, normalize};
+use tidegate_store::TableView;
+
+use super::PROMISED_K;
+use crate::read::top_hits::is_match;
+
+/// The vectors that one step reads.
+const BLOCK_BYTES: usize = 128 << 10;
+/// One reference is kept for this many bytes of vectors, so each meets a quarter of the rows, or
+/// fewer beyond the maximum count.
+const TABLE_BYTES_PER_REFERENCE: usize = 4 * BLOCK_BYTES;
+const MAX_REFERENCE_COUNT: usize = 512;
+/// Old comparisons fade, so that they weigh at most this many exact answers.
+const MAX_EXPOSURE: f64 = 256.0;
+/// Bounds the rounding error of an estimate, relative to the squared norms of the two vectors.
+const RELATIVE_ERROR: f32 = 1e-5;
+/// The golden ratio's fraction. Stepping by it spreads any run of blocks evenly over the table.
+const POSITION_STEP: f64 = 0.618_033_988_749_895;
+
+/// The result of a reference search.
+pub(super) struct Reference {
+    pub query: ExactQuery,
+    /// The timestamp of the view that it searched.
+    pub timestamp: Timestamp,
+    /// The distance of the last hit.
+    pub distance_bound: f32,
+    /// The hits, and the row that was left out.
+    pub known_slots: Vec<u32>,
+}
+
+/// An estimate of the share of the true neighbors that references lack.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct MissRate {
+    pub mean: f64,
+    pub variance: f64,
+}
+
+#[derive(Default)]
+pub(super) struct Audit {
+    references: Vec<Reference>,
+    /// The result of [`Self::prepare_vector`] for each reference.
+    vectors: Vec<f32>,
+    squared_norms: Vec<f32>,
+    /// Far from the origin, the expansion of a Euclidean distance into dot products loses precision.
+    center: Vec<f32>,
+    added_count: usize,
+    /// Where the last block began, as a share of the slots.
+    position: f64,
+    /// The compared pairs of a reference and a row, in units of one exact answer.
+    exposure: f64,
+    miss_count: f64,
+}
+
+impl Audit {
+    pub fn get_exposure(&self) -> f64 {
+        self.exposure
+    }
+
+    /// Returns the estimate. The exposure must not be zero.
+    pub fn get_miss_rate(&self) -> MissRate {
+        let neighbor_count = self.exposure * PROMISED_K as f64;
+        MissRate {
+            mean: self.miss_count / neighbor_count,
+            variance: self.miss_count / neighbor_count.powi(2),
+        }
+    }
+
+    /// Multiplies the weight of all comparisons so far by `factor`.
+    pub fn scale_weight(&mut self, factor: f64) {
+        self.exposure *= factor;
+        self.miss_count *= factor;
+    }
+
+    /// Adds `reference`, in place of an old one if there are enough for the size of `table`.
+    pub fn add_reference(&mut self, table: TableView<'_>, reference: Reference) {
+        let mut vector = reference.query.get_vector().to_vec();
+        if self.center.is_empty() {
+            self.center.clone_from(&vector);
+        }
+        let squared_norm = self.prepare_vector(table, &mut vector);
+        let table_bytes = table.get_slot_count() as usize * size_of_val(&vector[..]);
+        let max_count = (table_bytes / TABLE_BYTES_PER_REFERENCE).clamp(1, MAX_REFERENCE_COUNT);
+        if self.references.len() < max_count {
+            self.references.push(reference);
+            self.vectors.extend(vector);
+            self.squared_norms.push(squared_norm);
+        } else {
+            let index = self.added_count % self.references.len();
+            self.references[index] = reference;
+            self.vectors[index * vector.len()..][..vector.len()].copy_from_slice(&vector);
+            self.squared_norms[index] = squared_norm;
+        }
+        self.added_count += 1;
+    }
+
+    /// Normalizes or centers `vector` for the matrix product, and returns its squared norm.
+    fn prepare_vector(&self, table: TableView<'_>, vector: &mut [f32]) -> f32 {
+        match table.get_collection().settings.metric {
+            Metric::Cosine => normalize(vector),
+            Metric::L2 => {
+                (vector.iter_mut().zip(&self.center)).for_each(|(value, offset)| *value -= offset)
+            }
+            Metric::Dot => {}
+        }
+        compute_dot(vector, vector)
+    }
+
+    /// Compares the references with the rows of the next block that pass `filter`.
+    pub fn audit_block(&mut self, table: TableView<'_>, filter: Option<&Filter>) {
+        let settings = table.get_collection().settings;
+        let slot_count = table.get_slot_count() as usize;
+        let length = (BLOCK_BYTES / size_of::<f32>() / settings.dimension).min(slot_count);
+        self.position = (self.position + POSITION_STEP).fract();
+        let start = (self.position * slot_count as f64) as usize;
+        let slots = (start..start + length).map(|slot| (slot % slot_count) as u32);
+
+        let (mut rows, mut vectors, mut timestamps) = (Vec::new(), Vec::new(), Vec::new());
+        for slot in slots {
+            let Some((vector, lifetime)) = table.get_vector(slot).zip(table.get_lifetime(slot))
+            else {
+                continue;
+            };
+            timestamps.push(lifetime.commit_timestamp);
+            if filter.is_none_or(|filter| is_match(table, slot, filter)) {
+                let start = vectors.len();
+                vectors.extend_from_slice(vector);
+                let squared_norm = self.prepare_vector(table, &mut vectors[start..]);
+                rows.push((slot, vector, lifetime.commit_timestamp, squared_norm));
+            }
+        }
+        let mut dots = vec![0.0; self.references.len() * rows.len()];
+        compute_dot_matrix(settings.dimension, &self.vectors, &vectors, &mut dots);
+
+        // A lower bound of the distance is norm_weight * (|query|² + |row|²) - dot_weight * dot.
+        let (norm_weight, dot_weight) = match settings.metric {
+            Metric::L2 => (1.0 - RELATIVE_ERROR, 2.0),
+            Metric::Cosine | Metric::Dot => (-RELATIVE_ERROR, 1.0),
+        };
+        let row_terms: Vec<f32> = rows.iter().map(|row| norm_weight * row.3).collect();
+        timestamps.sort_unstable();
+        for (index, reference) in self.references.iter().enumerate() {
+            // A reference cannot have missed a later row.
+            let compared_count = timestamps.partition_point(|&other| other <= reference.timestamp);
+            self.exposure += compared_count as f64 / table.get_row_count().max(1) as f64;
+            let limit = reference.distance_bound - norm_weight * self.squared_norms[index];
+            let may_beat_bound = (dots[index * rows.len()..].iter().zip(&row_terms))
+                .map(|(dot, row_term)| row_term - dot_weight * dot < limit);
+            if may_beat_bound.clone().fold(false, |any, next| any | next) {
+                let misses = rows.iter().zip(may_beat_bound).filter(|pair| {
+                    let (&(slot, vector, timestamp, _), may_beat_bound) = *pair;
+                    may_beat_bound
+                        && timestamp <= reference.timestamp
+                        && !reference.known_slots.contains(&slot)
+                        && reference.query.compute_distance(vector) < reference.distance_bound
+                });
+                self.miss_count += misses.take(PROMISED_K).count() as f64;
+            }
+        }
+        self.scale_weight((MAX_EXPOSURE / self.exposure).min(1.0));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidegate_core::command::{Operation, Upsert, Write};
+    use tidegate_core::{CollectionSettings, Command};
+    use tidegate_dataset::Generator;
+    use tidegate_store::Store;
+
+    use super::*;
+    use crate::read::top_hits::{Criteria, TopHits};
+    use crate::vector_index::Reranker;
+
+    #[test]
+    fn an_audit_measures_the_neighbors_that_an_index_has_lost() {
+        let (dimension, metric, generator) = (32, Metric::L2, Generator::new(32, 1));
+        let (store, mut writer) = Store::open_in_memory();
+        let mut apply = |millis: u64, operation: Operation<'_>| {
+            let command = Command {
+                request_id: None,
+                collection: "rows",
+                operation,
+            };
+            let timestamp = Timestamp::from_unix_millis(millis);
+            let results = writer.apply_batch(timestamp, &[command.encode()]);
+            assert!(results.iter().all(Result::is_ok), "{results:?}");
+            store.pin_latest()
+        };
+        let settings = CollectionSettings { dimension, metric };
+        apply(1, Operation::CreateCollection(settings));
+        let rows = generator.generate_rows(0, 10_000);
+        let ids: Vec<String> = (0..10_000).map(|row| row.to_string()).collect();
+        let [searched, audited] = [(2, 0..9_000), (3, 9_000..10_000)].map(|(millis, range)| {
+            let upserts = range.map(|row| Upsert::new(&ids[row], rows.get_row(row), "{}"));
+            let write = Write {
+                upserts: upserts.collect(),
+                deletes: Default::default(),
+            };
+            apply(millis, Operation::Write(write))
+        });
+        let table = searched.find_table("rows").unwrap();
+
+        let queries = generator.generate_rows(1 << 30, 400);
+        // A lost row counts if it beats the last hit, which is farther than the true last neighbor.
+        for (lost_period, expected) in [(u32::MAX, 0.0..=0.0), (10, 0.08..=0.14)] {
+            let slots = table.scan_slots();
+            let indexed: Vec<u32> = slots.filter(|slot| (slot + 1) % lost_period != 0).collect();
+            let mut audit = Audit::default();
+            for vector in queries.values.chunks(dimension) {
+                let query = ExactQuery::new(metric, vector);
+                let mut hits = TopHits::new(Criteria {
+                    table,
+                    query: &query,
+                    k: PROMISED_K,
+                    filter: None,
+                    excluded_slot: None,
+                });
+                hits.rerank(&indexed);
+                let reference = Reference {
+                    timestamp: table.get_timestamp(),
+                    distance_bound: hits.get_distance_bound(),
+                    known_slots: hits.into_neighbors().iter().map(|hit| hit.slot).collect(),
+                    query,
+                };
+                audit.add_reference(table, reference);
+                (0..3).for_each(|_| audit.audit_block(audited.find_table("rows").unwrap(), None));
+            }
+            let mean = audit.get_miss_rate().mean;
+            assert!(expected.contains(&mean), "the miss rate is {mean}");
+        }
+    }
+}

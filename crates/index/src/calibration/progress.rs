@@ -1,0 +1,280 @@
+//! What the calibrator knows of one index: which step comes next, how urgent it is, and when the
+//! samples support a new result.
+
+use std::time::Instant;
+
+use rand::prelude::*;
+
+use super::alarm::RecallAlarm;
+use super::audit::Audit;
+use super::curve::MAX_EFFORT;
+use super::ladder::{CONVERGED_WEIGHT, EffortLadder};
+use super::queries::MAX_QUEUED_QUERIES;
+use super::sampler::Sampler;
+use super::{Calibration, CalibrationResult, TableSize};
+use crate::pipeline::tracked_index::BATCH_ROWS;
+
+/// An index needs more rows than this for a meaningful sample.
+pub(super) const MIN_ROW_COUNT: usize = 256;
+/// One stored row is sampled for this many real queries.
+const QUERIES_PER_STORED_ROW: usize = 4;
+/// Without real queries, this many stored rows are sampled while all rows are inserted or removed.
+const STORED_ROWS_PER_TURNOVER: u64 = 512;
+/// Up to this weight of real queries, samples of a large collection are taken at the full rate.
+const FULL_RATE_WEIGHT: f64 = 512.0;
+/// Each time an index grows by this factor, its samples fade by the power below of the growth.
+const GROWTH_STEP: f64 = 1.03;
+const FADING_EXPONENT: i32 = 6;
+
+/// The effort of a reference search over the calibrated one, and the factor that raises it when
+/// references miss more than the maximum. Otherwise their misses could keep every effort from passing.
+const REFERENCE_EFFORT_RATIO: f32 = 8.0;
+const REFERENCE_BOOST: f32 = 4.0;
+const MAX_MISS_RATE: f64 = 0.015;
+/// A result needs an audit that is worth this many exact answers. Until then, each sample is followed
+/// by several steps of the audit instead of one.
+const MIN_EXPOSURE: f64 = 32.0;
+const INITIAL_AUDIT_STEP_COUNT: usize = 7;
+/// After an alarm, the effort is raised by this factor until there are enough new samples.
+const ALARM_EFFORT_RATIO: f32 = 2.0;
+
+/// How much CPU the next step of an index deserves.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Urgency {
+    /// The effort is unknown, and searches cost several times the usual.
+    Uncalibrated,
+    /// A bulk load will soon outdate the samples.
+    Loading,
+    /// Searches pay a margin that more samples narrow. The value is a share of the highest rate.
+    Imprecise(f64),
+    Routine,
+}
+
+/// Where the result in use comes from.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Source {
+    /// There is none, or it is known to be outdated.
+    #[default]
+    None,
+    /// A checkpoint, which is more precise than the first new samples.
+    Checkpoint,
+    Samples,
+}
+
+/// The state that only the calibrator thread uses.
+#[derive(Default)]
+pub(super) struct Progress {
+    pub last_step_time: Option<Instant>,
+    source: Source,
+    ladder: EffortLadder,
+    audit: Audit,
+    alarm: RecallAlarm,
+    sample_count: usize,
+    remaining_audit_steps: usize,
+    /// The reference effort has been multiplied by [`REFERENCE_BOOST`] this many times.
+    boost_count: i32,
+    /// The least row count since samples last faded.
+    base_row_count: usize,
+    polled_row_count: usize,
+    is_loading: bool,
+    /// The index's change count at the last sample of a stored row.
+    sampled_change_count: u64,
+}
+
+impl Progress {
+    /// Notes that the result in use was restored for an index of `row_count` rows.
+    pub fn adopt_checkpoint(&mut self, row_count: usize) {
+        (self.source, self.base_row_count) = (Source::Checkpoint, row_count);
+    }
+
+    /// Notes the `row_count` of the index, once in each poll.
+    pub fn record_poll(&mut self, row_count: usize) {
+        let previous_count = std::mem::replace(&mut self.polled_row_count, row_count);
+        self.is_loading = row_count > previous_count + previous_count / 500 + BATCH_ROWS;
+    }
+
+    /// Returns how urgent a step is for an index of `row_count` rows after `change_count` changes,
+    /// or `None` if there is nothing to sample.
+    pub fn find_urgency(
+        &mut self,
+        calibration: &Calibration,
+        row_count: usize,
+        change_count: u64,
+        size: TableSize,
+    ) -> Option<Urgency> {
+        let is_large = size == TableSize::Large;
+        let is_started = self.sample_count > 0 || self.source == Source::Checkpoint;
+        // Until a small index has been searched often, its searches cost less than the samples.
+        if row_count <= MIN_ROW_COUNT
+            || !(is_large || is_started || calibration.queries.is_request_filled())
+        {
+            return None;
+        }
+        self.fade_samples(calibration, row_count);
+        let weight = self.ladder.real.weight;
+        let query_urgency = match self.source {
+            _ if self.alarm.is_suspicious() => Urgency::Imprecise(1.0),
+            Source::Checkpoint => Urgency::Routine,
+            _ if !is_large && weight >= MAX_QUEUED_QUERIES as f64 => Urgency::Routine,
+            _ => Urgency::Imprecise((FULL_RATE_WEIGHT / weight).powi(2).min(1.0)),
+        };
+        let has_query = calibration.queries.request_queries();
+        let unsampled_change_count = change_count.saturating_sub(self.sampled_change_count);
+        if self.source != Source::Checkpoint && !self.has_enough_evidence() {
+            Some(if self.is_loading && !has_query {
+                Urgency::Loading
+            } else if !self.is_loading && calibration.get_result().is_outgrown(row_count) {
+                Urgency::Uncalibrated
+            } else {
+                Urgency::Imprecise(1.0)
+            })
+        } else if has_query {
+            Some(query_urgency)
+        } else {
+            (unsampled_change_count * STORED_ROWS_PER_TURNOVER > row_count as u64)
+                .then_some(Urgency::Routine)
+        }
+    }
+
+    fn has_enough_evidence(&self) -> bool {
+        self.ladder.has_enough_samples() && self.audit.get_exposure() >= MIN_EXPOSURE
+    }
+
+    /// Lowers the weight of the samples if the index has grown.
+    fn fade_samples(&mut self, calibration: &Calibration, row_count: usize) {
+        self.base_row_count = self.base_row_count.min(row_count);
+        let growth = row_count as f64 / self.base_row_count as f64;
+        if growth >= GROWTH_STEP {
+            let factor = growth.powi(-FADING_EXPONENT);
+            let had_real_queries = self.ladder.has_real_queries();
+            self.ladder.scale_weight(factor);
+            if had_real_queries && !self.ladder.has_real_queries() {
+                calibration.queries.clear();
+            }
+            self.audit.scale_weight(factor);
+            self.base_row_count = row_count;
+            if self.source == Source::Checkpoint {
+                self.source = Source::None;
+            }
+        }
+    }
+
+    fn discard_samples(&mut self, calibration: &Calibration) {
+        (self.ladder, self.audit, self.alarm) = Default::default();
+        self.source = Source::None;
+        calibration.queries.clear();
+    }
+
+    fn get_reference_effort(&self, result: CalibrationResult) -> f32 {
+        let ratio = REFERENCE_EFFORT_RATIO * REFERENCE_BOOST.powi(self.boost_count);
+        (ratio * result.effort.max(1.0)).min(MAX_EFFORT)
+    }
+
+    /// Samples one query or audits one block, and updates the result.
+    pub fn run_step(
+        &mut self,
+        calibration: &Calibration,
+        sampler: Sampler<'_>,
+        change_count: u64,
+        extra_recall: f64,
+    ) {
+        if self.remaining_audit_steps > 0 {
+            self.remaining_audit_steps -= 1;
+            self.audit.audit_block(sampler.table, sampler.filter);
+        } else {
+            self.sample_query(calibration, sampler, change_count);
+            self.remaining_audit_steps = if self.audit.get_exposure() < MIN_EXPOSURE {
+                INITIAL_AUDIT_STEP_COUNT
+            } else {
+                1
+            };
+        }
+        let is_turned_over = change_count > sampler.row_count as u64;
+        if self.has_enough_evidence()
+            && (self.source != Source::Checkpoint
+                || self.ladder.real.weight >= CONVERGED_WEIGHT
+                || is_turned_over)
+        {
+            self.update_result(calibration, extra_recall);
+        }
+    }
+
+    fn sample_query(&mut self, calibration: &Calibration, sampler: Sampler<'_>, change_count: u64) {
+        self.sample_count += 1;
+        let is_stored_row_due = self.sample_count.is_multiple_of(QUERIES_PER_STORED_ROW + 1);
+        let real_query = (!is_stored_row_due).then(|| calibration.queries.take_query());
+        let real_query = real_query.flatten();
+        let (vector, excluded_slot) = match &real_query {
+            Some(vector) => (&**vector, None),
+            None => {
+                self.sampled_change_count = change_count;
+                let rng = &mut SmallRng::seed_from_u64(self.sample_count as u64);
+                let Some((vector, slot)) = sampler.draw_row(rng) else {
+                    return;
+                };
+                (vector, Some(slot))
+            }
+        };
+        let result = calibration.get_result();
+        let reference_effort = self.get_reference_effort(result);
+        let (reference, curve) = sampler.measure_query(vector, excluded_slot, reference_effort);
+        self.audit.add_reference(sampler.table, reference);
+        self.ladder
+            .add_curve(real_query.is_some(), &curve, sampler.row_count);
+        if real_query.is_some()
+            && self.source != Source::None
+            && let Some(effort) = calibration.get_effort(sampler.row_count, false)
+        {
+            self.alarm.add_recall(curve.interpolate(effort));
+            if self.alarm.is_raised() {
+                let collection = &sampler.table.get_collection().name;
+                tracing::info!(%collection, effort, "recall fell: recalibrating the search effort");
+                calibration.set_result(CalibrationResult {
+                    effort: (result.effort * ALARM_EFFORT_RATIO).min(MAX_EFFORT),
+                    ..result
+                });
+                self.discard_samples(calibration);
+            }
+        }
+    }
+
+    fn update_result(&mut self, calibration: &Calibration, extra_recall: f64) {
+        let miss_rate = self.audit.get_miss_rate();
+        let choice = self.ladder.choose_effort(miss_rate, extra_recall);
+        if (miss_rate.mean > MAX_MISS_RATE || choice.effort.is_infinite())
+            && self.get_reference_effort(calibration.get_result()) < MAX_EFFORT
+        {
+            self.boost_count += 1;
+            return self.discard_samples(calibration);
+        }
+        if miss_rate.mean < MAX_MISS_RATE / 16.0 && self.audit.get_exposure() > 6.0 * MIN_EXPOSURE {
+            self.boost_count = 0;
+        }
+        self.source = Source::Samples;
+        self.alarm.recall_deviation = choice.recall_deviation;
+        calibration.set_result(CalibrationResult {
+            effort: choice.effort,
+            recall: choice.recall as f32,
+            row_count: choice.row_count,
+            has_real_queries: self.ladder.has_real_queries(),
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_large_or_often_searched_index_is_sampled() {
+        let find_urgency = |size: TableSize, search_count: usize| {
+            let calibration = Calibration::default();
+            (0..search_count).for_each(|_| calibration.offer_query(&[1.0]));
+            Progress::default().find_urgency(&calibration, 100_000, 0, size)
+        };
+        let expected = Some(Urgency::Uncalibrated);
+        assert_eq!(find_urgency(TableSize::Large, 0), expected);
+        assert_eq!(find_urgency(TableSize::Medium, 100), None);
+        assert_eq!(find_urgency(TableSize::Medium, 1_000), expected);
+    }
+}
