@@ -3,6 +3,7 @@
 //!
 //! `cargo run --release -p tidegate-index --example engine_bench -- filters hit-counts`
 
+mod calibration;
 mod database;
 mod filters;
 mod reads;
@@ -36,6 +37,8 @@ enum Workload {
     DeleteByFilter,
     /// Restarts after a short and after a long backlog.
     CatchUp,
+    /// The search effort over time, as the queries become harder twice.
+    Calibration,
 }
 
 #[derive(Clone, Parser)]
@@ -72,6 +75,7 @@ fn main() {
             Workload::RepeatedFilters => filters::measure_repeated_filters(&database, 0),
             Workload::MovingFilters => filters::measure_repeated_filters(&database, 1_000),
             Workload::HelpDesk => filters::measure_help_desk(&database),
+            Workload::Calibration => calibration::measure_calibration(&database),
             Workload::HitCounts => reads::measure_hit_counts(&database),
             Workload::Rows => reads::measure_row_reads(&database),
             Workload::Churn => writes::measure_churn(&mut database),

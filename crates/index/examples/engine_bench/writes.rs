@@ -27,7 +27,7 @@ fn generate_overwrites(database: &Database, series: u64, count: u64) -> Vec<Vec<
 }
 
 /// Returns the CPU seconds of the threads of this process by name, without a numeric suffix.
-fn read_thread_seconds() -> BTreeMap<String, f64> {
+pub fn read_thread_seconds() -> BTreeMap<String, f64> {
     let mut seconds = BTreeMap::new();
     for task in std::fs::read_dir("/proc/self/task")
         .expect("thread times need Linux")

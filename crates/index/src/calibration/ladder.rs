@@ -171,23 +171,35 @@ pub(super) mod tests {
     }
 
     #[test]
-    fn chosen_effort_keeps_the_promise_and_follows_the_harder_kind_of_query() {
+    fn chosen_effort_follows_the_harder_kind_of_query() {
         let rng = &mut StdRng::seed_from_u64(1);
         for difficulties in [[0.5, 0.8], [0.5, 10.0], [4.0, 0.5]] {
             let mut ladder = EffortLadder::default();
-            let mut effort = 0.0;
-            for _ in 0..12 {
-                add_curves(&mut ladder, rng, difficulties);
-                effort = ladder.choose_effort(MissRate::default(), 0.0).effort;
-                let recall = measure_recall(rng, difficulties[1], effort, 1_000);
-                assert!(recall >= PROMISED_RECALL, "{recall} at effort {effort}");
-            }
+            (0..12).for_each(|_| add_curves(&mut ladder, rng, difficulties));
+            let effort = ladder.choose_effort(MissRate::default(), 0.0).effort;
+            assert!(measure_recall(rng, difficulties[1], effort, 10_000) > 0.955);
             let recall = measure_recall(rng, difficulties[0].max(difficulties[1]), effort, 10_000);
             assert!(
                 (0.944..0.964).contains(&recall),
                 "{difficulties:?}: {recall}"
             );
         }
+    }
+
+    #[test]
+    fn few_checks_of_a_thousand_queries_fail_whatever_the_sample() {
+        let rng = &mut StdRng::seed_from_u64(1);
+        let mut failure_count = 0;
+        for _ in 0..100 {
+            let mut ladder = EffortLadder::default();
+            for _ in 0..4 {
+                add_curves(&mut ladder, rng, [0.5, 2.0]);
+                let effort = ladder.choose_effort(MissRate::default(), 0.0).effort;
+                let recall = measure_recall(rng, 2.0, effort, 1_000);
+                failure_count += usize::from(recall < PROMISED_RECALL);
+            }
+        }
+        assert!(failure_count <= 3, "{failure_count} of 400 checks failed");
     }
 
     #[test]

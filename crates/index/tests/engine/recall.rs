@@ -167,3 +167,16 @@ fn calibration_adapts_to_queries_from_another_distribution(kind: IndexKind) {
         (recalls.sum::<f64>() >= 0.95 * queries.len() as f64).then_some(())
     });
 }
+
+#[test]
+fn a_large_collection_is_calibrated_only_once_its_rows_have_been_sampled() {
+    let mut fixture = Fixture::new(IndexKind::default(), Metric::Cosine);
+    fixture.engine.set_paused(true);
+    fixture.load(&generate_rows(0..2_000));
+    assert!(!fixture.engine.is_calibrated());
+    fixture.engine.set_paused(false);
+    wait_until("the engine is calibrated", || {
+        fixture.engine.is_calibrated().then_some(())
+    });
+    assert!(fixture.engine.get_status().indexes[0].sampled_recall >= Some(0.95));
+}

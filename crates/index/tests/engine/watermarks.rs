@@ -123,7 +123,7 @@ fn a_long_backlog_indexes_only_the_last_version_of_each_row() {
 
 #[test]
 fn expired_slots_are_reused_under_churn() {
-    // A calibration round holds a view, which retains later expiries for as long as it runs. By
+    // A descheduled calibrator holds a view, which retains later expiries meanwhile. By
     // default, a collection of this size is not calibrated before it is searched.
     let options = EngineOptions {
         exact_scan_bytes: EngineOptions::default().exact_scan_bytes,
@@ -146,11 +146,11 @@ fn expired_slots_are_reused_under_churn() {
 }
 
 #[test]
-fn slot_reuse_resumes_after_a_calibration_round() {
+fn slot_reuse_resumes_after_calibration() {
     let mut fixture = Fixture::new(IndexKind::default(), Metric::Cosine);
     let rows = generate_rows(0..500);
     fixture.load(&rows);
-    wait_until("a calibration round has ended", || {
+    wait_until("the effort is calibrated", || {
         let indexes = fixture.engine.get_status().indexes;
         indexes.iter().find_map(|index| index.sampled_recall)
     });
