@@ -1,37 +1,85 @@
 //! Detects within a few samples that the recall has fallen below the promise.
 //!
-//! It is a cumulative sum (CUSUM) test. The ladder's mean would take thousands of samples.
+//! Both tests are cumulative sums (CUSUM). The ladder's mean would take thousands of samples. The test
+//! of the recall decides. That of the distances responds sooner, but only raises the sampling rate.
 
 use super::ladder::PROMISED_RECALL;
 
-/// The sum grows while the mean recall is below this.
-const REFERENCE_RECALL: f64 = PROMISED_RECALL - 0.005;
-/// The sums, in standard deviations of one query's recall, from which samples are taken faster, and
-/// at which the alarm is raised. A false alarm takes over 100,000 samples on average.
-const SUSPICIOUS_DEVIATIONS: f64 = 15.0;
-const ALARM_DEVIATIONS: f64 = 55.0;
+/// The deficit grows while the mean recall is below this.
+const REFERENCE_RECALL: f64 = PROMISED_RECALL + 0.001;
+/// The deficits, in standard deviations of one query's recall, at which samples are taken at the full
+/// rate and at which the alarm is raised. A false alarm takes over 100,000 samples on average.
+const FULL_RATE_DEFICIT: f64 = 35.0;
+const ALARM_DEFICIT: f64 = 60.0;
 const MIN_DEVIATION: f64 = 0.09;
+
+/// Distances have shifted when their standard scores, less the slack for each, sum to the threshold.
+const SHIFT_SLACK: f64 = 0.25;
+const SHIFT_THRESHOLD: f64 = 16.0;
+const MAX_STANDARD_SCORE: f64 = 3.0;
+/// This many samples after a shift are taken at the full rate. The next shift can come only after
+/// some more, which bounds the CPU for queries that keep shifting.
+const FULL_RATE_SAMPLE_COUNT: f64 = 800.0;
+const BASELINE_SAMPLE_COUNT: f64 = 900.0;
 
 #[derive(Default)]
 pub(super) struct RecallAlarm {
     /// The standard deviation of one query's recall at the effort in use.
     pub recall_deviation: f64,
-    deficit_sum: f64,
+    deficit: f64,
+    distances: DistanceBaseline,
+    has_shifted: bool,
+}
+
+/// The distances of the last hits since they last shifted.
+#[derive(Default)]
+struct DistanceBaseline {
+    count: f64,
+    mean: f64,
+    squared_deviation_sum: f64,
+    /// The cumulative sums for a shift up and for a shift down.
+    shift_sums: [f64; 2],
+}
+
+impl DistanceBaseline {
+    /// Adds `distance`, and returns whether the distances have shifted.
+    fn add_distance(&mut self, distance: f64) -> bool {
+        let deviation = distance - self.mean;
+        if self.count >= BASELINE_SAMPLE_COUNT {
+            let variance = (self.squared_deviation_sum / self.count).max(f64::MIN_POSITIVE);
+            let score =
+                (deviation / variance.sqrt()).clamp(-MAX_STANDARD_SCORE, MAX_STANDARD_SCORE);
+            for (sum, score) in self.shift_sums.iter_mut().zip([score, -score]) {
+                *sum = (*sum + score - SHIFT_SLACK).max(0.0);
+            }
+        }
+        self.count += 1.0;
+        self.mean += deviation / self.count;
+        self.squared_deviation_sum += deviation * (distance - self.mean);
+        self.shift_sums.iter().any(|&sum| sum >= SHIFT_THRESHOLD)
+    }
 }
 
 impl RecallAlarm {
-    /// Adds the `recall` of one real query at the effort in use.
-    pub fn add_recall(&mut self, recall: f64) {
+    /// Adds the `recall` of one real query at the effort in use, and the `distance` of its last hit.
+    pub fn add_query(&mut self, recall: f64, distance: f32) {
         let deficit = (REFERENCE_RECALL - recall) / self.recall_deviation.max(MIN_DEVIATION);
-        self.deficit_sum = (self.deficit_sum + deficit).max(0.0);
+        self.deficit = (self.deficit + deficit).max(0.0);
+        if distance.is_finite() && self.distances.add_distance(distance.into()) {
+            (self.distances, self.has_shifted) = (DistanceBaseline::default(), true);
+        }
     }
 
-    pub fn is_suspicious(&self) -> bool {
-        self.deficit_sum >= SUSPICIOUS_DEVIATIONS
+    /// Returns the share of the full sampling rate that the evidence so far calls for.
+    pub fn get_sampling_rate(&self) -> f64 {
+        if self.has_shifted && self.distances.count < FULL_RATE_SAMPLE_COUNT {
+            return 1.0;
+        }
+        (self.deficit / FULL_RATE_DEFICIT).powi(2).min(1.0)
     }
 
     pub fn is_raised(&self) -> bool {
-        self.deficit_sum >= ALARM_DEVIATIONS
+        self.deficit >= ALARM_DEFICIT
     }
 }
 
@@ -48,12 +96,23 @@ mod tests {
         let mut alarm = RecallAlarm::default();
         let mut count_samples = |difficulty: f32| {
             (1..50_000).find(|_| {
-                alarm.add_recall(draw_curve(rng, difficulty).interpolate(1.0));
+                alarm.add_query(draw_curve(rng, difficulty).interpolate(1.0), 1.0);
                 alarm.is_raised()
             })
         };
         assert_eq!(count_samples(1.0), None);
         let sample_count = count_samples(4.0).unwrap();
-        assert!(sample_count < 100, "{sample_count} samples");
+        assert!(sample_count < 150, "{sample_count} samples");
+    }
+
+    #[test]
+    fn shifted_distances_raise_the_sampling_rate_for_a_while() {
+        let rng = &mut StdRng::seed_from_u64(1);
+        let mut alarm = RecallAlarm::default();
+        for (offset, count, expected) in [(0.0, 2_000, 0.0), (-0.3, 50, 1.0), (-0.3, 900, 0.0)] {
+            (0..count).for_each(|_| alarm.add_query(1.0, offset + rng.random::<f32>()));
+            assert_eq!(alarm.get_sampling_rate(), expected, "{offset}, {count}");
+        }
+        assert!(!alarm.is_raised());
     }
 }

@@ -23,9 +23,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The share of a core for the routine steps of all indexes together.
 const ROUTINE_CPU_SHARE: f64 = 0.015;
 const LOADING_CPU_SHARE: f64 = 0.05;
-/// The share while an effort is imprecise: this much for each core, up to a maximum.
-const IMPRECISE_CPU_SHARE_PER_CORE: f64 = 0.08;
-const MAX_IMPRECISE_CPU_SHARE: f64 = 0.4;
+/// The share at the full sampling rate: this much for each core, up to a maximum.
+const FULL_RATE_CPU_SHARE_PER_CORE: f64 = 0.08;
+const MAX_FULL_RATE_CPU_SHARE: f64 = 0.4;
 
 /// The vector index of a collection, or one of its partial indexes.
 struct Target {
@@ -63,14 +63,13 @@ impl Target {
         let (calibration, (row_count, change_count)) =
             (self.get_calibration(), self.get_counts(table));
         let mut progress = calibration.progress.lock();
-        let max_share = (IMPRECISE_CPU_SHARE_PER_CORE * options.thread_count as f64)
-            .min(MAX_IMPRECISE_CPU_SHARE);
+        let max_share = (FULL_RATE_CPU_SHARE_PER_CORE * options.thread_count as f64)
+            .min(MAX_FULL_RATE_CPU_SHARE);
         let urgency = progress.find_urgency(calibration, row_count, change_count, size)?;
         Some(match urgency {
             Urgency::Uncalibrated => 1.0,
             Urgency::Loading => LOADING_CPU_SHARE,
-            Urgency::Imprecise(rate) => (rate * max_share).max(ROUTINE_CPU_SHARE),
-            Urgency::Routine => ROUTINE_CPU_SHARE,
+            Urgency::Rate(rate) => (rate * max_share).max(ROUTINE_CPU_SHARE),
         })
     }
 

@@ -45,9 +45,9 @@ pub(super) enum Urgency {
     Uncalibrated,
     /// A bulk load will soon outdate the samples.
     Loading,
-    /// Searches pay a margin that more samples narrow. The value is a share of the highest rate.
-    Imprecise(f64),
-    Routine,
+    /// A share of the full rate, which is for a wide margin or a suspected fall in recall. Zero is
+    /// the routine rate.
+    Rate(f64),
 }
 
 /// Where the result in use comes from.
@@ -112,11 +112,12 @@ impl Progress {
         }
         self.fade_samples(calibration, row_count);
         let weight = self.ladder.real.weight;
-        let query_urgency = match self.source {
-            _ if self.alarm.is_suspicious() => Urgency::Imprecise(1.0),
-            Source::Checkpoint => Urgency::Routine,
-            _ if !is_large && weight >= MAX_QUEUED_QUERIES as f64 => Urgency::Routine,
-            _ => Urgency::Imprecise((FULL_RATE_WEIGHT / weight).powi(2).min(1.0)),
+        let is_precise =
+            self.source == Source::Checkpoint || !is_large && weight >= MAX_QUEUED_QUERIES as f64;
+        let rate = if is_precise {
+            0.0
+        } else {
+            (FULL_RATE_WEIGHT / weight).powi(2).min(1.0)
         };
         let has_query = calibration.queries.request_queries();
         let unsampled_change_count = change_count.saturating_sub(self.sampled_change_count);
@@ -126,13 +127,13 @@ impl Progress {
             } else if !self.is_loading && calibration.get_result().is_outgrown(row_count) {
                 Urgency::Uncalibrated
             } else {
-                Urgency::Imprecise(1.0)
+                Urgency::Rate(1.0)
             })
         } else if has_query {
-            Some(query_urgency)
+            Some(Urgency::Rate(rate.max(self.alarm.get_sampling_rate())))
         } else {
             (unsampled_change_count * STORED_ROWS_PER_TURNOVER > row_count as u64)
-                .then_some(Urgency::Routine)
+                .then_some(Urgency::Rate(0.0))
         }
     }
 
@@ -218,6 +219,7 @@ impl Progress {
         let result = calibration.get_result();
         let reference_effort = self.get_reference_effort(result);
         let (reference, curve) = sampler.measure_query(vector, excluded_slot, reference_effort);
+        let distance = reference.distance_bound;
         self.audit.add_reference(sampler.table, reference);
         self.ladder
             .add_curve(real_query.is_some(), &curve, sampler.row_count);
@@ -225,7 +227,7 @@ impl Progress {
             && self.source != Source::None
             && let Some(effort) = calibration.get_effort(sampler.row_count, false)
         {
-            self.alarm.add_recall(curve.interpolate(effort));
+            self.alarm.add_query(curve.interpolate(effort), distance);
             if self.alarm.is_raised() {
                 let collection = &sampler.table.get_collection().name;
                 tracing::info!(%collection, effort, "recall fell: recalibrating the search effort");
