@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use tidegate_core::{ClusterIdentity, Error, Result, Timestamp};
+use tidegate_core::command::Operation;
+use tidegate_core::{ClusterIdentity, Command, Error, Result, Timestamp};
 use tidegate_store::StoreWriter;
 
 use crate::config::{LogConfig, Member, ReplicaId};
@@ -64,7 +65,8 @@ impl ReplicatedLog {
         command: Bytes,
         deadline: Instant,
     ) -> impl Future<Output = Result<Timestamp>> + Send + use<> {
-        let receiver = if self.context.gossip.are_most_indexes_behind() {
+        let is_throttled = self.context.gossip.are_most_indexes_behind() && !is_metadata(&command);
+        let receiver = if is_throttled {
             Err(Error::overloaded(
                 "the indexes of most replicas are behind the log",
                 100,
@@ -221,4 +223,10 @@ impl ReplicatedLog {
             .run(membership::request_change(context, change))
             .await
     }
+}
+
+/// Metadata adds no work for the indexes, and a change of the shard map can be what relieves them.
+fn is_metadata(command: &[u8]) -> bool {
+    Command::decode(command)
+        .is_ok_and(|command| matches!(command.operation, Operation::SetMetadata(_)))
 }

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use futures::future::join_all;
-use tidegate_core::{ErrorCode, Timestamp, Watermark};
+use tidegate_core::command::{MetadataUpdate, Operation};
+use tidegate_core::{Command, ErrorCode, Timestamp, Watermark};
 use tidegate_log::{LogFaults, NodeReport};
 use tidegate_store::{ChangeBatch, ChangeListener};
 
@@ -263,6 +264,17 @@ async fn reports_reach_followers_and_a_lagging_majority_refuses_writes() {
         observer.try_upsert("b").await.unwrap_err().code,
         ErrorCode::Overloaded
     );
+    let set_metadata = Command {
+        request_id: None,
+        collection: "",
+        operation: Operation::SetMetadata(MetadataUpdate {
+            key: "map",
+            expected_timestamp: Timestamp::ZERO,
+            value: Some(b"1"),
+        }),
+    };
+    let result = log.propose(set_metadata.encode().into(), Instant::now() + TIMEOUT);
+    result.await.expect("metadata is never throttled");
 }
 
 #[tokio::test]
