@@ -172,11 +172,11 @@ impl Round<'_> {
         })
     }
 
-    /// Each further shard adds probes to a search, and each further copy repeats the indexing. The
-    /// sum is lowest near the square root chosen here (journal/shard-map.md).
+    /// Each further shard adds probes and streams to every node. Each further copy repeats the
+    /// indexing and the log node's change stream. The sum is lowest with about as many copies as
+    /// shards (journal/shard-map.md).
     fn choose_shard_count(&self, node_count: u32) -> u32 {
-        let copy_count = (self.map.settings.copy_count)
-            .unwrap_or((f64::from(node_count).sqrt() / 3.0).round().max(1.0) as u32);
+        let copy_count = self.map.settings.copy_count.unwrap_or(node_count.isqrt());
         let limits = self.observation.nodes.values();
         let limits = limits.map(|node| node.report.memory_limit_bytes);
         // A copy leaves room for one of the next layout.

@@ -262,7 +262,9 @@ fn a_thousand_nodes_join_in_a_few_maps_and_get_replicas_in_their_zones() {
     assert_eq!(cluster.built_copy_count, 1008);
     assert_eq!(cluster.list_node_sizes(), [1].into());
     for replica in 0..12 {
-        assert_eq!(cluster.count_copies(replica), [3; 28]);
+        let counts = cluster.count_copies(replica);
+        assert_eq!(counts.len(), 9);
+        assert!(counts.iter().all(|count| (9..=10).contains(count)));
     }
     let is_in_zone = |node: &IndexNode| node.zone == format!("z{}", node.replica % 3);
     assert!(cluster.map.nodes.iter().all(is_in_zone));
@@ -360,7 +362,7 @@ fn new_nodes_take_copies_from_crowded_ones() {
 #[test]
 fn the_shard_count_follows_the_nodes_and_the_operator() {
     let mut cluster = Cluster::new(3, None, None);
-    for (added_count, expected_shard_count) in [(6, 2), (6, 4), (3, 4), (9, 8)] {
+    for (added_count, expected_shard_count) in [(6, 2), (6, 2), (3, 2), (9, 4)] {
         cluster.add_nodes(added_count);
         cluster.wait_until_settled();
         assert_eq!(cluster.get_active().shard_count, expected_shard_count);
