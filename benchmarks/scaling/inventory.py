@@ -1,11 +1,13 @@
 """The machines of a run, and the files that they publish to each other over HTTP."""
 
+import http.client
+import json
 import time
 import urllib.request
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 T = TypeVar("T")
 
@@ -30,12 +32,24 @@ class Machine:
         return ZONES[self.replica % len(ZONES)]
 
     def fetch_file(self, name: str) -> bytes | None:
-        """Return a file of the machine's output directory, or None if it is not available."""
+        """Return a file of the machine's public directory, or None if it is not available."""
         try:
-            with OPENER.open(f"http://{self.host}:{self.port + 1}/{name}", timeout=10) as response:
+            with OPENER.open(f"http://{self.host}:{self.port + 1}/{name}", timeout=5) as response:
                 return bytes(response.read())
-        except OSError:
+        except (OSError, http.client.HTTPException):
             return None
+
+    def wait_for_file(
+        self, name: str, timeout_seconds: float = 600, interval_seconds: float = 0.2
+    ) -> bytes:
+        return wait_until(lambda: self.fetch_file(name), timeout_seconds, interval_seconds)
+
+
+def publish_file(path: Path, value: Any) -> None:
+    """Write `value` as JSON, so that no reader sees a part of it."""
+    temporary_path = path.with_suffix(".tmp")
+    temporary_path.write_text(json.dumps(value))
+    temporary_path.replace(path)
 
 
 def read_inventory(path: Path) -> list[Machine]:
@@ -58,11 +72,13 @@ def join_urls(machines: list[Machine]) -> str:
     return ",".join(machine.get_url() for machine in machines)
 
 
-def wait_until(attempt: Callable[[], T | None], timeout_seconds: float) -> T:
+def wait_until(
+    attempt: Callable[[], T | None], timeout_seconds: float, interval_seconds: float = 0.2
+) -> T:
     """Return the first true result of `attempt`."""
     deadline = time.monotonic() + timeout_seconds
     while not (result := attempt()):
         if time.monotonic() > deadline:
             raise TimeoutError(f"no result within {timeout_seconds} s")
-        time.sleep(0.25)
+        time.sleep(interval_seconds)
     return result

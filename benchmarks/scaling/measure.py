@@ -1,23 +1,41 @@
-"""One measurement from all load machines. The first of them sets the time and merges the records."""
+"""One measurement from several load machines.
+
+The first load machine publishes the rates. Each machine reads its rows and reports that it is ready,
+the first publishes the start time, and afterwards it merges the records.
+"""
 
 import argparse
+import dataclasses
+import itertools
 import json
-import statistics
+import os
 import subprocess
-import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any
 
-from inventory import Machine, join_urls, select_role, wait_until
-from monitor import SAMPLES_FILE_NAME, compute_use
-
-Json = dict[str, Any]
+from inventory import Machine, join_urls, publish_file, select_role
+from summary import Json, collect_use
 
 # The reference workload has 40,000 sessions at 150,000 searches/s.
 SESSIONS_PER_SEARCH_RATE = 40_000 / 150_000
-MAX_SAMPLED_MACHINES = 60
+# A client searches through at least this many index nodes.
+INDEX_NODES_PER_CLIENT = 9
+WARMUP_SECONDS = 4
+START_DELAY_SECONDS = 1.5
+READY_TIMEOUT_SECONDS = 45
+# `bench` retries its final reads for 90 s.
+RECORD_TIMEOUT_SECONDS = 100
+
+
+@dataclasses.dataclass(frozen=True)
+class Measurement:
+    number: int
+    search_rate: int
+    write_rate: int
+    duration_seconds: int
+    # The load machines that take part.
+    load_ranks: list[int]
 
 
 def create_bench_command(arguments: argparse.Namespace, machines: list[Machine]) -> list[str]:
@@ -28,122 +46,100 @@ def create_bench_command(arguments: argparse.Namespace, machines: list[Machine])
     ]
 
 
-def measure_rates(arguments: argparse.Namespace, machines: list[Machine], own: Machine) -> None:
-    """Measure each of `arguments.search_rates`, until one is far from passing."""
-    load_machines = select_role(machines, "load")
-    is_overloaded = False
-    for search_rate in arguments.search_rates:
-        write_rate = search_rate // 5 if arguments.write_rate is None else arguments.write_rate
-        name = f"{arguments.name}-{search_rate}-{write_rate}"
-        if own.rank == 0:
-            start_time = arguments.start_at or time.time() + arguments.start_delay
-            start_file = arguments.directory / f"{name}.start"
-            write_atomically(start_file, None if is_overloaded else start_time)
-        start_time = json.loads(fetch_when_present(load_machines[0], f"{name}.start"))
-        if start_time is None:
-            return
-        record_path = arguments.directory / f"{name}.partial"
-        # If bench fails, the merge refuses this content instead of waiting for the record.
-        record_path.write_text("incomplete")
-        command = [
-            *create_bench_command(arguments, machines),
-            *(f"--search-rate={search_rate}", f"--write-rate={write_rate}"),
-            f"--sessions={max(40_000, int(search_rate * SESSIONS_PER_SEARCH_RATE))}",
-            *(f"--warmup={arguments.warmup}", f"--duration={arguments.duration}"),
-            *(f"--part={own.rank}/{len(load_machines)}", f"--start-at={start_time}"),
-            *(f"--record={record_path}", *arguments.bench_flags.split()),
-        ]
-        result = subprocess.run(command, check=False, capture_output=True, text=True)
-        if not result.stdout or "incomplete" in result.stderr:
-            print(result.stderr[-300:], file=sys.stderr)
-        record_path.replace(record_path.with_suffix(".record"))
-        if own.rank == 0:
-            report = merge_records(arguments, load_machines, name)
-            start_time += arguments.warmup
-            report["use"] = collect_use(machines, start_time, start_time + arguments.duration)
-            report["shards"] = fetch_active_layout(arguments, machines)
-            write_atomically(arguments.reports / f"{name}.json", report)
-            print(format_report(name, report), flush=True)
-            is_overloaded = report["on_time_searches_per_second"] < 0.8 * search_rate
+def run_parts(arguments: argparse.Namespace, machines: list[Machine], own: Machine) -> None:
+    """Run this machine's part of each measurement, until the first load machine ends the series."""
+    first = select_role(machines, "load")[0]
+    with ThreadPoolExecutor() as pool:
+        for number in itertools.count():
+            fields = json.loads(first.wait_for_file(f"{number}.rates"))
+            if fields is None:
+                return
+            if own.rank in fields["load_ranks"]:
+                pool.submit(run_part, arguments, machines, own, Measurement(**fields))
 
 
-def write_atomically(path: Path, value: Any) -> None:
-    temporary_path = path.with_suffix(".tmp")
-    temporary_path.write_text(json.dumps(value))
-    temporary_path.replace(path)
-
-
-def fetch_when_present(machine: Machine, name: str) -> bytes:
-    return wait_until(lambda: machine.fetch_file(name), 300)
-
-
-def merge_records(arguments: argparse.Namespace, load_machines: list[Machine], name: str) -> Json:
-    def download_record(machine: Machine) -> Path:
-        path: Path = arguments.directory / f"part-{machine.rank}"
-        path.write_bytes(fetch_when_present(machine, f"{name}.record"))
-        return path
-
-    with ThreadPoolExecutor(8) as pool:
-        paths = list(pool.map(download_record, load_machines))
-    command = [arguments.binary, "bench", "--json", "--merge", *map(str, paths)]
-    report: Json = json.loads(subprocess.run(command, check=False, stdout=subprocess.PIPE).stdout)
-    for window in report["windows"]:
-        del window["served_by"]
-    return report
-
-
-def fetch_active_layout(arguments: argparse.Namespace, machines: list[Machine]) -> Json:
-    url = select_role(machines, "log")[-1].get_url()
-    command = [arguments.binary, "shards", "status", "--json", f"--url={url}"]
-    status = json.loads(subprocess.run(command, check=False, stdout=subprocess.PIPE).stdout or "{}")
-    return {"activity": status.get("activity"), **(status.get("active") or {})}
-
-
-def collect_use(machines: list[Machine], start: float, end: float) -> dict[str, list[Json]]:
-    """Return the resource use of a sample of the machines of each role, the busiest first."""
-
-    def fetch_use(machine: Machine) -> dict[str, float]:
-        lines = (machine.fetch_file(SAMPLES_FILE_NAME) or b"").splitlines()
-        return compute_use([json.loads(line) for line in lines], start, end)
-
-    use = {}
-    with ThreadPoolExecutor(32) as pool:
-        for role in ("log", "index", "load"):
-            members = select_role(machines, role)
-            # An odd stride that is no multiple of 3 reaches every replica.
-            stride = next(s for s in (1, 5, 7, 11, 17) if len(members) <= s * MAX_SAMPLED_MACHINES)
-            results = filter(None, pool.map(fetch_use, members[::stride]))
-            use[role] = sorted(results, key=lambda result: -result["machine_cores"])
-    return use
-
-
-def format_report(name: str, report: Json) -> str:
-    lines = [
-        (
-            f"{name}: passed={report['passed']} violations={report['promise_violations']} "
-            f"searches={report['searches_per_second']:.0f} writes={report['writes_per_second']:.0f} "
-            f"p50={report['search_p50_ms']:.1f}/{report['write_p50_ms']:.1f} "
-            f"p99={report['search_p99_ms']:.1f}/{report['write_p99_ms']:.1f} "
-            f"recall={report['recall_at_10'] or 0:.3f} failures={report['failures']} "
-            f"retries={report['retries']} hedges={report['hedges']} nodes={len(report['served_by'])}"
-        ),
-        "  search p99: " + " ".join(f"{row['search_p99_ms']:.0f}" for row in report["series"]),
-        *report["violation_examples"][:3],
+def run_part(
+    arguments: argparse.Namespace, machines: list[Machine], own: Machine, measurement: Measurement
+) -> None:
+    prefix = arguments.public_directory / str(measurement.number)
+    part_count = len(measurement.load_ranks)
+    client_count = len(select_role(machines, "index")) // INDEX_NODES_PER_CLIENT
+    thread_count = max(1, min(client_count // part_count, (os.cpu_count() or 1) - 2))
+    command = [
+        *create_bench_command(arguments, machines),
+        *(f"--search-rate={measurement.search_rate}", f"--write-rate={measurement.write_rate}"),
+        f"--sessions={max(40_000, int(measurement.search_rate * SESSIONS_PER_SEARCH_RATE))}",
+        *(f"--warmup={WARMUP_SECONDS}", f"--duration={measurement.duration_seconds}"),
+        *(f"--part={measurement.load_ranks.index(own.rank)}/{part_count}", "--start-from-stdin"),
+        *(f"--record={prefix}.record", f"--threads={thread_count}", *arguments.bench_flags.split()),
     ]
-    layout = report["shards"]
-    copy_counts = [shard["serving_copies"] for shard in layout.get("shards", [])]
-    lines.append(
-        f"  copies={copy_counts} neighborhood={layout.get('neighborhood_collections')} "
-        f"activity={layout['activity']}"
-    )
-    for role, results in report["use"].items():
-        figures = []
-        for key, highest in results[0].items() if results else []:
-            mean = statistics.mean(result.get(key, 0) for result in results)
-            if highest > 0.02:
-                digits = 2 if highest < 10 else 0
-                figures.append(
-                    f"{key.removeprefix('thread ')}={mean:.{digits}f}/{highest:.{digits}f}"
-                )
-        lines.append(f"  {role} mean/busiest: {' '.join(figures)}")
-    return "\n".join(lines)
+    pipe = subprocess.PIPE
+    with subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=pipe, text=True) as process:
+        lines = []
+        for line in process.stderr or []:
+            lines.append(line)
+            if line.startswith("waiting for the start time"):
+                break
+        publish_file(prefix.with_suffix(".ready"), True)
+        start_time = select_role(machines, "load")[0].wait_for_file(f"{measurement.number}.start")
+        output, messages = process.communicate(start_time.decode() + "\n")
+    lines += messages.splitlines()
+    outcome = {
+        "search_p99_ms": json.loads(output)["search_p99_ms"] if output else None,
+        "errors": [line for line in lines if line.startswith("error") or "incomplete" in line],
+    }
+    publish_file(prefix.with_suffix(".outcome"), outcome)
+
+
+def run_measurement(
+    arguments: argparse.Namespace,
+    machines: list[Machine],
+    measurement: Measurement,
+    earliest_time: float,
+) -> Json:
+    """Direct the load machines through `measurement`, whose timed part starts at `earliest_time`
+    or later, and return the report. Raises `TimeoutError` or `RuntimeError` if a part fails."""
+    directory, number = arguments.public_directory, measurement.number
+    parts = [select_role(machines, "load")[rank] for rank in measurement.load_ranks]
+
+    def wait_for_files(suffix: str, timeout_seconds: float) -> list[bytes]:
+        name = f"{number}.{suffix}"
+        with ThreadPoolExecutor(len(parts)) as pool:
+            return list(pool.map(lambda part: part.wait_for_file(name, timeout_seconds), parts))
+
+    publish_file(directory / f"{number}.rates", dataclasses.asdict(measurement))
+    # A start time in the past makes the parts exit.
+    warmup_time = 0.0
+    try:
+        wait_for_files("ready", READY_TIMEOUT_SECONDS)
+        warmup_time = max(time.time() + START_DELAY_SECONDS, earliest_time - WARMUP_SECONDS)
+    finally:
+        publish_file(directory / f"{number}.start", warmup_time)
+    start_time = warmup_time + WARMUP_SECONDS
+    end_time = start_time + measurement.duration_seconds
+    time.sleep(max(0, end_time - time.time()))
+    with ThreadPoolExecutor() as pool:
+        use = pool.submit(collect_use, machines, start_time - 1, end_time)
+        outcomes = [json.loads(text) for text in wait_for_files("outcome", RECORD_TIMEOUT_SECONDS)]
+        errors = [error for outcome in outcomes for error in outcome["errors"]]
+        if any(outcome["search_p99_ms"] is None for outcome in outcomes):
+            raise RuntimeError(f"a part of measurement {number} failed: {errors[:3]}")
+        report = merge_records(arguments, wait_for_files("record", RECORD_TIMEOUT_SECONDS))
+    part_p99_ms = [outcome["search_p99_ms"] for outcome in outcomes]
+    report.update(start_time=start_time, part_errors=errors, part_p99_ms=part_p99_ms)
+    return {**report, "use": use.result()}
+
+
+def merge_records(arguments: argparse.Namespace, records: list[bytes]) -> Json:
+    paths: list[Path] = []
+    for index, record in enumerate(records):
+        paths.append(arguments.public_directory / f"part-{index}")
+        paths[-1].write_bytes(record)
+    command = [arguments.binary, "bench", "--json", "--merge", *map(str, paths)]
+    result = subprocess.run(command, check=False, capture_output=True, text=True)
+    if not result.stdout:
+        raise RuntimeError(f"cannot merge the records: {result.stderr}")
+    report: Json = json.loads(result.stdout)
+    for figures in (report, *report["windows"]):
+        figures["serving_node_count"] = len(figures.pop("served_by"))
+    return report

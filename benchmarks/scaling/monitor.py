@@ -28,7 +28,10 @@ def read_counters(directory: Path) -> dict[str, float]:
     tcp = [line.split() for line in Path("/proc/net/snmp").read_text().splitlines()]
     names, values = [fields for fields in tcp if fields[0] == "Tcp:"]
     counters["sent_segments"] = int(values[names.index("OutSegs")])
-    with contextlib.suppress(OSError):
+    interfaces = Path("/proc/net/dev").read_text().splitlines()[2:]
+    # A tunnel's traffic also appears on the interface that carries it.
+    counters["sent_mb"] = max(int(line.split(":")[1].split()[8]) for line in interfaces) / 1e6
+    with contextlib.suppress(OSError, ValueError):
         process = Path("/proc", (directory / "server.pid").read_text())
         for task in (process / "task").iterdir():
             seconds = int((task / "schedstat").read_text().split()[0]) / 1e9

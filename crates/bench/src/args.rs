@@ -82,7 +82,7 @@ impl FromStr for Burst {
     }
 }
 
-fn parse_non_negative(text: &str) -> Result<f64, String> {
+pub(crate) fn parse_non_negative(text: &str) -> Result<f64, String> {
     (text.parse().ok())
         .filter(|value| (0.0..=1e10).contains(value))
         .ok_or_else(|| "expected a number from 0 to 1e10".to_owned())
@@ -172,11 +172,14 @@ pub struct BenchArgs {
     pub credentials: CredentialArgs,
 
     /// This machine's share of a run on several machines, after a run with --load-only.
-    #[arg(long, value_name = "INDEX/COUNT", requires_all = ["start_at", "record"])]
+    #[arg(long, value_name = "INDEX/COUNT", requires_all = ["start", "record"])]
     pub part: Option<Part>,
     /// Unix time in seconds at which the warmup starts.
-    #[arg(long, value_name = "SECONDS", value_parser = parse_non_negative)]
+    #[arg(long, group = "start", value_name = "SECONDS", value_parser = parse_non_negative)]
     pub start_at: Option<f64>,
+    /// Once the rows are ready, say so on standard error and read --start-at from standard input.
+    #[arg(long, group = "start")]
+    pub start_from_stdin: bool,
     /// Save the histograms, writes and sampled responses for --merge.
     #[arg(long, value_name = "FILE")]
     pub record: Option<PathBuf>,

@@ -6,13 +6,13 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use tidegate_client::{Client, ClientOptions, ConnectionOptions, FleetPosition};
 use tidegate_core::SessionToken;
 use tokio::runtime::Runtime;
 use tokio::sync::mpsc;
 
-use crate::args::{BenchArgs, Part, Protocol};
+use crate::args::{BenchArgs, Part, Protocol, parse_non_negative};
 use crate::collection::Collection;
 use crate::dispatcher::dispatch_events;
 use crate::record::{Record, RunSettings};
@@ -179,6 +179,13 @@ async fn prepare_collection(
     Ok(InitialState { rows, token, load })
 }
 
+fn read_start_time() -> Result<f64> {
+    eprintln!("waiting for the start time on standard input");
+    let mut line = String::new();
+    std::io::stdin().read_line(&mut line)?;
+    parse_non_negative(line.trim()).map_err(|error| anyhow!("invalid start time {line:?}: {error}"))
+}
+
 fn convert_start_time(unix_seconds: Option<f64>) -> Result<Instant> {
     let Some(unix_seconds) = unix_seconds else {
         return Ok(Instant::now());
@@ -210,7 +217,7 @@ fn run_workload(
     mut meter: ResourceMeter,
 ) -> Result<Record> {
     let part = args.part.unwrap_or(WHOLE_RUN);
-    let settings = RunSettings {
+    let mut settings = RunSettings {
         data: collection.vectors.settings,
         protocol: args.protocol,
         search_rate: args.search_rate,
@@ -245,6 +252,9 @@ fn run_workload(
         connections.push((runtime, transport));
         clients.push(client);
     }
+    if args.start_from_stdin {
+        settings.start_at = Some(read_start_time()?);
+    }
     let run = Arc::new(Run {
         settings,
         collection: collection.clone(),
@@ -252,7 +262,7 @@ fn run_workload(
         initial_token: state.token,
         worker_count,
         session_count: settings.get_session_count(part),
-        started_at: convert_start_time(args.start_at)?,
+        started_at: convert_start_time(settings.start_at)?,
     });
     let (queues, workers): (Vec<_>, Vec<_>) = (connections.into_iter())
         .map(|connection| {
