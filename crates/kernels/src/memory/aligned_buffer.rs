@@ -36,12 +36,8 @@ impl<T: Zeroable> AlignedBuffer<T> {
             // SAFETY: `get_layout` never returns a zero size.
             (unsafe { alloc::alloc_zeroed(layout) }, None)
         } else {
-            let mut mapping = MmapMut::map_anon(layout.size() + HUGE_PAGE_BYTES)
-                .unwrap_or_else(|_| alloc::handle_alloc_error(layout));
-            let offset = mapping.as_ptr().align_offset(HUGE_PAGE_BYTES);
-            // Huge pages only save TLB misses, so a refusal is ignored.
-            #[cfg(target_os = "linux")]
-            let _ = mapping.advise_range(memmap2::Advice::HugePage, offset, layout.size());
+            let (mut mapping, offset) =
+                map_zeroed(layout.size()).unwrap_or_else(|_| alloc::handle_alloc_error(layout));
             (mapping[offset..].as_mut_ptr(), Some(mapping))
         };
         let pointer =
@@ -52,6 +48,22 @@ impl<T: Zeroable> AlignedBuffer<T> {
             mapping,
         }
     }
+}
+
+/// Returns a mapping with `size_bytes` from the returned offset on.
+///
+/// Linux allows a process 65,530 memory areas by default. It merges adjacent mappings, but advice
+/// splits them, so only a buffer that can hold a huge page gets any.
+fn map_zeroed(size_bytes: usize) -> std::io::Result<(MmapMut, usize)> {
+    if size_bytes < HUGE_PAGE_BYTES {
+        return Ok((MmapMut::map_anon(size_bytes)?, 0));
+    }
+    let mapping = MmapMut::map_anon(size_bytes + HUGE_PAGE_BYTES)?;
+    let offset = mapping.as_ptr().align_offset(HUGE_PAGE_BYTES);
+    // Huge pages only save TLB misses, so a refusal is ignored.
+    #[cfg(target_os = "linux")]
+    let _ = mapping.advise_range(memmap2::Advice::HugePage, offset, size_bytes);
+    Ok((mapping, offset))
 }
 
 impl<T> AlignedBuffer<T> {
@@ -109,5 +121,16 @@ mod tests {
             buffer.fill(1);
             assert_eq!(buffer.iter().sum::<u32>() as usize, length);
         }
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn medium_buffers_share_memory_areas() {
+        let buffers: Vec<_> = (0..2_000)
+            .map(|_| AlignedBuffer::<u8>::new(MIN_MAPPED_BYTES))
+            .collect();
+        let areas = std::fs::read_to_string("/proc/self/maps").unwrap();
+        let area_count = areas.lines().count();
+        assert!(area_count < buffers.len() / 2, "{area_count} memory areas");
     }
 }
