@@ -1,10 +1,14 @@
 //! Rows quantized to one signed byte a dimension, with a scale for each row.
 
+use std::sync::atomic::{AtomicU64, Ordering};
+
 use bytemuck::{Pod, Zeroable};
 use tidegate_core::Metric;
 
 use crate::arch::dispatch;
-use crate::{CACHE_LINE_BYTES, InstructionSet, SegmentedArray, normalize, run_vectorized};
+use crate::{
+    AtomicLine, CACHE_LINE_BYTES, InstructionSet, SegmentedArray, normalize, run_vectorized,
+};
 
 const MAX_CODE: f32 = 127.0;
 
@@ -81,8 +85,9 @@ impl QuantizedQuery {
 pub struct QuantizedRows {
     metric: Metric,
     dimension: usize,
-    codes: SegmentedArray<CodeLine>,
-    factors: SegmentedArray<Factors>,
+    codes: SegmentedArray<AtomicLine>,
+    /// The bits of each row's [`Factors`].
+    factors: SegmentedArray<AtomicU64>,
 }
 
 impl QuantizedRows {
@@ -109,12 +114,15 @@ impl QuantizedRows {
 
     /// Copies the already quantized `query` into row `index`.
     pub fn store_query(&self, index: usize, query: &QuantizedQuery) {
-        // SAFETY: references to rows never leave this type, every bit pattern is a valid code or
-        // factor, and no address or length is derived from one.
-        unsafe {
-            self.codes.write_row(index, &query.lines);
-            self.factors.write_row(index, &[query.factors]);
+        for (line, &codes) in self.codes.get_row(index).iter().zip(&query.lines) {
+            line.store(codes);
         }
+        self.factors.get_row(index)[0].store(bytemuck::cast(query.factors), Ordering::Relaxed);
+    }
+
+    #[inline(always)]
+    fn load_factors(&self, index: usize) -> Factors {
+        bytemuck::cast(self.factors.get_row(index)[0].load(Ordering::Relaxed))
     }
 
     /// Quantizes `vector` into `query`.
@@ -148,20 +156,24 @@ impl QuantizedRows {
 
     /// Copies row `index` into `query`, for distances between rows.
     pub fn load_query(&self, index: usize, query: &mut QuantizedQuery) {
-        self.codes.get_row(index).clone_into(&mut query.lines);
-        query.factors = self.factors.get_row(index)[0];
+        let lines = self.codes.get_row(index).iter();
+        query.lines.clear();
+        query
+            .lines
+            .extend(lines.map(AtomicLine::load_as::<CodeLine>));
+        query.factors = self.load_factors(index);
     }
 
     /// Returns the difference between two adjacent quantized values of row `index`.
     #[inline]
     pub fn get_step(&self, index: usize) -> f32 {
-        self.factors.get_row(index)[0].scale
+        self.load_factors(index).scale
     }
 
     /// Returns the squared norm of the dequantized row `index`.
     #[inline]
     pub fn get_squared_norm(&self, index: usize) -> f32 {
-        self.factors.get_row(index)[0].squared_norm
+        self.load_factors(index).squared_norm
     }
 
     /// Starts loading row `index` into the cache.
@@ -182,7 +194,7 @@ impl QuantizedRows {
             .iter()
             .map(|&index| self.codes.get_row(index as usize));
         let emit = |position: usize, dot| {
-            let factors = self.factors.get_row(indexes[position] as usize)[0];
+            let factors = self.load_factors(indexes[position] as usize);
             distances[position] = self.convert_dot(dot, query.factors, factors);
         };
         dispatch!(
@@ -218,9 +230,11 @@ mod tests {
             let (a, b): (Vec<i8>, Vec<i8>) = pairs.iter().copied().unzip();
             bytemuck::cast_slice_mut(&mut lines).copy_from_slice(&[a, b].concat());
             let expected: i32 = pairs.iter().map(|&(a, b)| i32::from(a) * i32::from(b)).sum();
+            let row: [AtomicLine; 3] = Default::default();
+            row.iter().zip(&lines[3..]).for_each(|(line, &codes)| line.store(codes));
             for set in InstructionSet::list_supported() {
                 let mut dots = Vec::new();
-                let rows = lines[3..].chunks(3);
+                let rows = row.chunks(3);
                 dispatch!(set, compute_int8_dots(&lines[..3], rows, |_, dot| dots.push(dot)));
                 prop_assert_eq!(dots, [expected], "{:?}", set);
             }

@@ -57,12 +57,7 @@ impl<'a> Centroid<'a> {
             .iter()
             .zip(values.as_chunks::<CENTROID_VALUES_PER_LINE>().0)
         {
-            let integers = values.map(|value| round_to_integer(value / scale) as i16);
-            let words: [u32; LANE_COUNT] = bytemuck::cast(integers);
-            words
-                .into_iter()
-                .enumerate()
-                .for_each(|(lane, word)| line.set_word(lane, word));
+            line.store(values.map(|value| round_to_integer(value / scale) as i16));
         }
         Self { lines, scale }
     }

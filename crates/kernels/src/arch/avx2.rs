@@ -30,15 +30,15 @@ with_features! {
 
     pub(crate) fn compute_int8_dots<'a>(
         query: &[CodeLine],
-        rows: impl Iterator<Item = &'a [CodeLine]>,
+        rows: impl Iterator<Item = &'a [AtomicLine]>,
         mut emit: impl FnMut(usize, i32),
     ) {
         let ones = _mm256_set1_epi16(1);
         for (position, row) in rows.enumerate() {
             let mut sums = _mm256_setzero_si256();
-            for (&query_line, &row_line) in query.iter().zip(row) {
+            for (&query_line, row_line) in query.iter().zip(row) {
                 let query_halves: [__m256i; 2] = cast(query_line);
-                let row_halves: [__m256i; 2] = cast(row_line);
+                let row_halves: [__m256i; 2] = row_line.load_as();
                 for (a, b) in query_halves.into_iter().zip(row_halves) {
                     // Codes lie in -127..=127, so a pair of products cannot saturate 16 bits.
                     let pairs = _mm256_maddubs_epi16(_mm256_abs_epi8(a), _mm256_sign_epi8(b, a));

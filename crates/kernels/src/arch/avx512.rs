@@ -31,7 +31,7 @@ with_features! {
 
     pub(crate) fn compute_int8_dots<'a>(
         query: &[CodeLine],
-        rows: impl Iterator<Item = &'a [CodeLine]>,
+        rows: impl Iterator<Item = &'a [AtomicLine]>,
         mut emit: impl FnMut(usize, i32),
     ) {
         // VNNI multiplies unsigned by signed bytes. Flipping the sign bit adds 128 to each row
@@ -43,8 +43,8 @@ with_features! {
         });
         let initial = _mm512_sub_epi32(zero, offset);
         for (position, row) in rows.enumerate() {
-            let sums = query.iter().zip(row).fold(initial, |sums, (&query_line, &row_line)| {
-                let unsigned = _mm512_xor_si512(cast(row_line), sign_bits);
+            let sums = query.iter().zip(row).fold(initial, |sums, (&query_line, row_line)| {
+                let unsigned = _mm512_xor_si512(row_line.load_as(), sign_bits);
                 _mm512_dpbusd_epi32(sums, unsigned, cast(query_line))
             });
             emit(position, _mm512_reduce_add_epi32(sums));

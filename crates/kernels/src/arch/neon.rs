@@ -16,14 +16,14 @@ pub(crate) fn run<R>(body: impl FnOnce() -> R) -> R {
 #[target_feature(enable = "neon")]
 pub(crate) fn compute_int8_dots<'a>(
     query: &[CodeLine],
-    rows: impl Iterator<Item = &'a [CodeLine]>,
+    rows: impl Iterator<Item = &'a [AtomicLine]>,
     mut emit: impl FnMut(usize, i32),
 ) {
     for (position, row) in rows.enumerate() {
         let mut sums = vdupq_n_s32(0);
-        for (&query_line, &row_line) in query.iter().zip(row) {
+        for (&query_line, row_line) in query.iter().zip(row) {
             let query_quarters: [int8x16_t; 4] = cast(query_line);
-            let row_quarters: [int8x16_t; 4] = cast(row_line);
+            let row_quarters: [int8x16_t; 4] = row_line.load_as();
             for (a, b) in query_quarters.into_iter().zip(row_quarters) {
                 // Codes lie in -127..=127, so a pair of products fits in 16 bits.
                 let pairs = vmlal_high_s8(vmull_s8(vget_low_s8(a), vget_low_s8(b)), a, b);

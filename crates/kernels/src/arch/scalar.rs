@@ -16,17 +16,17 @@ pub(crate) fn run<R>(body: impl FnOnce() -> R) -> R {
 #[inline]
 pub(crate) fn compute_int8_dots<'a>(
     query: &[CodeLine],
-    rows: impl Iterator<Item = &'a [CodeLine]>,
+    rows: impl Iterator<Item = &'a [AtomicLine]>,
     mut emit: impl FnMut(usize, i32),
 ) {
     for (position, row) in rows.enumerate() {
         let pairs = query
             .iter()
             .zip(row)
-            .flat_map(|(a, b)| a.0.iter().zip(&b.0));
+            .flat_map(|(a, b)| a.0.into_iter().zip(b.load_as::<CodeLine>().0));
         emit(
             position,
-            pairs.map(|(&a, &b)| i32::from(a) * i32::from(b)).sum(),
+            pairs.map(|(a, b)| i32::from(a) * i32::from(b)).sum(),
         );
     }
 }

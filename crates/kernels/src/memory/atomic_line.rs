@@ -31,6 +31,13 @@ impl AtomicLine {
         self.0[lane].store(word, Ordering::Relaxed);
     }
 
+    /// Replaces all words by those of the 64-byte `value`, one after another.
+    #[inline]
+    pub(crate) fn store<T: Pod>(&self, value: T) {
+        let words: [u32; LANE_COUNT] = bytemuck::cast(value);
+        (0..LANE_COUNT).for_each(|lane| self.set_word(lane, words[lane]));
+    }
+
     /// Returns the first lane that holds `word`.
     #[inline]
     pub fn find_word(&self, word: u32) -> Option<usize> {
