@@ -17,7 +17,7 @@ use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidegate_core::Error;
-use tidegate_store::file::{check_disk_space, create_directory, sync_directory};
+use tidegate_store::file::{check_disk_space, create_directory, sync_directory, sync_file};
 use tidegate_store::{Checkpoint, Store};
 
 use crate::catch_up::{FETCH_TIMEOUT, get_leader_vote};
@@ -235,14 +235,14 @@ impl Download<'_> {
             spawn_blocking(move || {
                 (&*file).write_all(&chunk)?;
                 if size % FLUSH_INTERVAL_BYTES < chunk_bytes {
-                    file.sync_data()?;
+                    sync_file(&file)?;
                 }
                 io::Result::Ok(())
             })
             .await??;
             self.record_chunk(chunk_bytes).await;
         }
-        spawn_blocking(move || file.sync_data()).await?
+        spawn_blocking(move || sync_file(&file)).await?
     }
 
     /// Publishes the progress, and waits as long as the rate limit requires.

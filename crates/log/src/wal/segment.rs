@@ -5,7 +5,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use tidegate_store::file::{evict_cached_pages, sync_directory};
+use tidegate_store::file::{sync_directory, sync_file};
 
 /// An open segment file.
 #[derive(Debug)]
@@ -61,10 +61,8 @@ impl Segment {
         })
     }
 
-    /// Flushes the file. After a failure Linux keeps the unwritten pages readable and marks them
-    /// clean, so they are evicted: recovery must see only what the disk has.
     pub(super) fn sync(&self) -> io::Result<()> {
-        (self.file.sync_data()).inspect_err(|_| evict_cached_pages(&self.file, i64::MAX as u64))
+        sync_file(&self.file)
     }
 
     /// Replaces the contents of `buffer` with `length` bytes at `offset`.

@@ -75,7 +75,7 @@ fn compute_frame_checksum(previous_checksum: u32, payload: &[u8], padding: &[u8]
 }
 
 /// Evicts the clean pages among the first `size_bytes` of `file` from the page cache.
-pub fn evict_cached_pages(file: &File, size_bytes: u64) {
+fn evict_cached_pages(file: &File, size_bytes: u64) {
     // Eviction is only advice, so a refusal is ignored.
     #[cfg(target_os = "linux")]
     let _ = rustix::fs::fadvise(
@@ -111,6 +111,12 @@ pub fn read_file(path: &Path, format: FileFormat) -> io::Result<Vec<u8>> {
     let mut content = Vec::new();
     FileReader::open(path, format)?.read_to_end(&mut content)?;
     Ok(content)
+}
+
+/// Makes the content of `file` durable. After a failure Linux keeps the unwritten pages readable and
+/// marks them clean, so they are evicted: a later verification must see only what the disk has.
+pub fn sync_file(file: &File) -> io::Result<()> {
+    (file.sync_data()).inspect_err(|_| evict_cached_pages(file, i64::MAX as u64))
 }
 
 /// Makes the creations, renames and removals in `directory` durable.
