@@ -18,6 +18,7 @@ import pytest
 import tidegate
 
 REPLICA_COUNT = 3
+MAX_NODE_COUNT = 9
 START_TIMEOUT_SECONDS = 120
 DIMENSION = 8
 
@@ -35,7 +36,7 @@ def find_free_base_port() -> int:
     while True:
         base_port = random.randrange(20_000, 32_000)
         with contextlib.suppress(OSError), contextlib.ExitStack() as sockets:
-            for port in range(base_port, base_port + REPLICA_COUNT):
+            for port in range(base_port, base_port + MAX_NODE_COUNT):
                 sockets.enter_context(socket.socket()).bind(("127.0.0.1", port))
             return base_port
 

@@ -62,6 +62,8 @@ class Call(Generic[T]):
         self._parse_response = parse_response
         self._timeout_ms = options.timeout_ms
         self._is_read = isinstance(options, messages.ReadOptions)
+        is_search = frame.requests[0].WhichOneof("body") in ("search", "batch_search")
+        self._prefers_index_node = is_search and node_id is None
         self._minimum: int | None = None
         self._started_at: float | None = None
         self._deadline = 0.0
@@ -133,7 +135,9 @@ class Call(Generic[T]):
             pending and not self._is_read and not cluster.should_fail_over(pending, now)
         ):
             return None
-        member = cluster.select_member(self._minimum, self._node_id, self._tried_members, now)
+        tried = self._tried_members
+        member = cluster.select_index_node(tried, now) if self._prefers_index_node else None
+        member = member or cluster.select_member(self._minimum, self._node_id, tried, now)
         if member is None and not pending:
             self._tried_members = []
             return cluster.select_member(self._minimum, self._node_id, (), now)
@@ -151,7 +155,7 @@ class Call(Generic[T]):
         try:
             member = self._select_member(context, now)
         except TidegateError as error:
-            # The pinned node has left the cluster, perhaps after it received the write.
+            # The client was closed or the pinned node has left, perhaps after the write was sent.
             raise self._convert_final_error(error, is_node_local=True) from None
         if member is not None:
             id = self._frame.requests[0].id = next(context.cluster.request_ids)

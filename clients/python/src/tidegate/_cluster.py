@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import random
 import threading
 from collections.abc import Collection, Sequence
 
@@ -13,6 +14,8 @@ from tidegate._routing import Member
 
 _DISCOVERY_INTERVAL_SECONDS = 5.0
 _DISCOVERY_RETRY_INTERVAL_SECONDS = 0.25
+_INDEX_NODE_COUNT = 3
+"""Fewer than in the Rust client, because each connection has its own threads."""
 _MIN_PING_INTERVAL_SECONDS = 0.02
 _MAX_PING_INTERVAL_SECONDS = 1.0
 _REQUESTS_PER_PING = 8
@@ -33,6 +36,7 @@ class Cluster:
         if not urls:
             raise create_argument_error("urls must not be empty")
         self.members = [Member(Connection(url, credentials), is_seed=True) for url in urls]
+        self._index_nodes: list[Member] = []
         self.request_ids = itertools.count(1)
         self._credentials = credentials
         self._zone = zone
@@ -51,7 +55,7 @@ class Cluster:
         """Close all connections."""
         with self._lock:
             self._is_closed = True
-        for member in self.members:
+        for member in self.members + self._index_nodes:
             member.connection.close()
 
     def record_request(self) -> None:
@@ -86,6 +90,8 @@ class Cluster:
         self, minimum: int | None, node_id: str | None, excluded: Collection[Member], now: float
     ) -> Member | None:
         """Select the member for a read at `minimum`, or for a write if that is `None`."""
+        if self._is_closed:
+            raise create_argument_error("the client is closed")
         self.maintain_members(now)
         if node_id is not None and self._has_discovered_members:
             node_ids = sorted({member.node_id for member in self.members})
@@ -98,6 +104,11 @@ class Cluster:
             return routing.select_for_read(allowed, minimum, self._zone, now)
         leader = routing.find_leader(self.members, now)
         return leader if leader in allowed else routing.select_fallback(allowed, now)
+
+    def select_index_node(self, excluded: Collection[Member], now: float) -> Member | None:
+        """Select the coordinator of a search, if the cluster is sharded and one is ready."""
+        self.maintain_members(now)
+        return routing.select_index_node([m for m in self._index_nodes if m not in excluded], now)
 
     def should_fail_over(self, pending: Collection[Member], now: float) -> bool:
         """Return whether a write that is pending on some members should also be sent elsewhere."""
@@ -115,7 +126,7 @@ class Cluster:
             self._maintained_at = now
             credit = self._retry_credit + elapsed * _RETRY_CREDIT_PER_SECOND
             self._retry_credit = min(credit, _MAX_RETRY_CREDIT)
-            for member in self.members:
+            for member in self.members + self._index_nodes:
                 self._ping_member_if_due(member, now)
             if now >= self._next_discovery_time and not self._is_closed:
                 self._next_discovery_time = now + _DISCOVERY_RETRY_INTERVAL_SECONDS
@@ -169,8 +180,21 @@ class Cluster:
                 for member in matches:
                     member.node_id, member.zone = status.node_id, status.zone
             self.members, self._has_discovered_members = members, True
-        for removed in others.values():
-            removed.connection.close()
+            removed = [*others.values(), *self._replace_index_nodes(outcome.status)]
+        for member in removed:
+            member.connection.close()
+
+    def _replace_index_nodes(self, status: messages.StatusResponse) -> list[Member]:
+        """Keep the index nodes that are still ready, add random others, and return the rest."""
+        if not self._is_discovering:
+            return []
+        ready_urls = {node.url for node in status.index_nodes if node.is_ready}
+        kept = [m for m in self._index_nodes if m.connection.url in ready_urls]
+        removed = [m for m in self._index_nodes if m not in kept]
+        unused_urls = list(ready_urls - {m.connection.url for m in kept})
+        new_urls = random.sample(unused_urls, min(_INDEX_NODE_COUNT - len(kept), len(unused_urls)))
+        self._index_nodes = kept + list(map(self._create_member, new_urls))
+        return removed
 
     def _create_member(self, url: str) -> Member:
         connection = Connection(url, self._credentials)

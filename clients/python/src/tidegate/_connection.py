@@ -72,10 +72,11 @@ class Connection:
     def send_request(self, id: int, frame: bytes, callback: Callable[[Outcome], None]) -> None:
         """Enqueue an encoded frame with the one request `id`. Any thread may run `callback`."""
         with self._condition:
-            if self._is_closed:
-                raise create_argument_error("the client is closed")
-            self._callbacks[id] = callback
-            self._enqueue_frame(id, frame)
+            if not self._is_closed:
+                self._callbacks[id] = callback
+                self._enqueue_frame(id, frame)
+                return
+        callback(TidegateError(ErrorCode.UNAVAILABLE, f"the connection to {self.url} is closed"))
 
     def send_ping(self) -> None:
         """Ask the node for its state, connecting if necessary."""

@@ -73,14 +73,26 @@ def _convert_mapping(value: object) -> dict[Any, Any]:
     raise TypeError
 
 
+def _contains_infinity(value: object) -> bool:
+    if isinstance(value, Mapping):
+        return any(map(_contains_infinity, value.values()))
+    if isinstance(value, list | tuple):
+        return any(map(_contains_infinity, value))
+    return isinstance(value, float | np.floating | np.ndarray) and bool(np.isinf(value).any())
+
+
 def encode_object(name: str, value: Mapping[str, Any] | None) -> bytes:
     """Return the JSON text of attributes or a filter, which is empty for `None`."""
     if value is None:
         return b""
     try:
-        return orjson.dumps(value, _convert_mapping, orjson.OPT_SERIALIZE_NUMPY)
+        text = orjson.dumps(value, _convert_mapping, orjson.OPT_SERIALIZE_NUMPY)
     except TypeError as error:
         raise create_argument_error(f"{name} cannot be encoded as JSON: {error}") from None
+    # orjson writes an infinity as null, which would remove an attribute or match absent ones.
+    if b"null" in text and _contains_infinity(value):
+        raise create_argument_error(f"{name} contains an infinite number, which JSON cannot hold")
+    return text
 
 
 def convert_rows(

@@ -83,11 +83,7 @@ def select_for_read(
     members: Sequence[Member], minimum: int, zone: str | None, now: float
 ) -> Member:
     """Return the better of two members that can soon answer a read at `minimum`."""
-    serving = {
-        member: state
-        for member in members
-        if (state := member.get_state(now, _READ_SILENCE_LIMIT_SECONDS)) and state.is_ready
-    }
+    serving = _get_serving_states(members, now)
     if not serving:
         return select_fallback(members, now)
 
@@ -114,7 +110,25 @@ def select_for_read(
         if random.random() >= _SPILL_GAIN * excess:
             eligible = local
 
-    first, second = random.choice(eligible), random.choice(eligible)
+    return _select_shorter_queue({member: serving[member] for member in eligible})
+
+
+def select_index_node(members: Sequence[Member], now: float) -> Member | None:
+    """Return the better of two ready index nodes. Each can coordinate a search at any watermark."""
+    serving = _get_serving_states(members, now)
+    return _select_shorter_queue(serving) if serving else None
+
+
+def _get_serving_states(members: Sequence[Member], now: float) -> dict[Member, messages.NodeState]:
+    return {
+        member: state
+        for member in members
+        if (state := member.get_state(now, _READ_SILENCE_LIMIT_SECONDS)) and state.is_ready
+    }
+
+
+def _select_shorter_queue(serving: dict[Member, messages.NodeState]) -> Member:
+    first, second = random.choices(list(serving), k=2)
     first_length, second_length = (
         max(serving[member].pending_reads, member.connection.count_pending_requests())
         for member in (first, second)

@@ -99,11 +99,13 @@ def write(
     request, call = create_write_call(collection, upserts, options)
     request.deletes.extend(encoding.convert_ids("deletes", deletes))
     request.delete_filter = encoding.encode_object("delete_filter", delete_filter)
-    for id, value in (updates or {}).items():
-        request.updates.add(id=str(id), attributes=encoding.encode_object("updates", value))
-    for id, timestamp in (conditions or {}).items():
+    updates, conditions = updates or {}, conditions or {}
+    for id, value in zip(encoding.convert_ids("updates", updates), updates.values(), strict=True):
+        request.updates.add(id=id, attributes=encoding.encode_object("updates", value))
+    condition_ids = encoding.convert_ids("conditions", conditions)
+    for id, timestamp in zip(condition_ids, conditions.values(), strict=True):
         commit_timestamp = encoding.convert_unsigned("conditions", timestamp, 2**64 - 1)
-        request.conditions.add(id=str(id), commit_timestamp=commit_timestamp)
+        request.conditions.add(id=id, commit_timestamp=commit_timestamp)
     return call
 
 
