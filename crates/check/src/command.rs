@@ -7,12 +7,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand, ValueEnum, value_parser};
+use tidegate_client::CredentialArgs;
 
 use crate::cluster::ClusterOptions;
 use crate::faults::{Fault, Schedule, run_faults};
 use crate::history::History;
 use crate::outcome::Outcome;
-use crate::transport::{Credentials, Endpoint};
+use crate::transport::Endpoint;
 use crate::workload::{Workload, WorkloadOptions};
 
 /// Record what clients observe under faults, and check it against the promises
@@ -57,7 +58,7 @@ struct FaultsArgs {
     #[arg(long)]
     default_log_retention: bool,
     #[command(flatten)]
-    credentials: Credentials,
+    credentials: CredentialArgs,
     #[command(flatten)]
     workload: WorkloadOptions,
     /// Further arguments of `cluster up`
@@ -80,7 +81,7 @@ struct RecordArgs {
     #[arg(long, requires = "history")]
     no_verify: bool,
     #[command(flatten)]
-    credentials: Credentials,
+    credentials: CredentialArgs,
     #[command(flatten)]
     workload: WorkloadOptions,
 }
@@ -170,6 +171,9 @@ async fn run_local_faults(mut args: FaultsArgs) -> Result<Outcome> {
 }
 
 async fn record_history(args: RecordArgs) -> Result<Option<Outcome>> {
+    if let Some(path) = &args.history {
+        History::check_destination(path)?;
+    }
     let endpoints = args
         .url
         .iter()

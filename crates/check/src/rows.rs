@@ -87,7 +87,7 @@ pub fn generate_attributes(version: Version) -> Value {
         "group": format!("group-{}", get_group(version)),
         "rank": get_rank(version),
         "tags": get_tags(version),
-    "source": "upsert",
+        "source": "upsert",
     });
     if is_urgent(version) {
         attributes["urgent"] = true.into();

@@ -5,6 +5,8 @@ use std::path::PathBuf;
 use tidegate_client::ConnectionOptions;
 use tidegate_log::{ClusterSecret, LogConfig, Member, ReplicaId, format_node_id};
 
+const LOG_DIRECTORY_NAME: &str = "log";
+
 /// What a node holds.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub enum NodeRole {
@@ -59,6 +61,11 @@ impl NodeConfig {
         self.role.format_node_id(self.member.replica)
     }
 
+    /// Returns whether the node has neither seeds nor a log, and so starts a cluster of its own.
+    pub fn will_found_cluster(&self) -> bool {
+        self.seed_urls.is_empty() && !self.data_directory.join(LOG_DIRECTORY_NAME).exists()
+    }
+
     pub(crate) fn has_fixed_replica(&self) -> bool {
         !matches!(
             self.role,
@@ -81,7 +88,10 @@ impl NodeConfig {
             seed_urls: self.seed_urls.clone(),
             cluster_secret: self.cluster_secret.clone(),
             retention_bytes: self.log_retention_bytes,
-            ..LogConfig::new(self.data_directory.join("log"), self.member.clone())
+            ..LogConfig::new(
+                self.data_directory.join(LOG_DIRECTORY_NAME),
+                self.member.clone(),
+            )
         }
     }
 }

@@ -8,6 +8,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
 use prost::Message;
+use tidegate_core::ErrorCode;
 use tidegate_core::limits::MAX_REQUEST_BYTES;
 use tidegate_core::validation::quote;
 use tidegate_proto::{
@@ -18,7 +19,7 @@ use tidegate_store::file::{FileFormat, FileReader, FileWriter};
 
 use crate::cluster::{Cluster, ClusterArgs};
 use crate::dump::{Dump, DumpValidator, count_rows};
-use crate::formats::check_destination;
+use crate::output::StagedFile;
 use crate::progress::{create_progress_bar, report_progress};
 use crate::upload::Uploader;
 
@@ -102,8 +103,8 @@ fn read_backup(
 /// Writes all collections, at one watermark that covers every acknowledged write, to one file.
 pub fn run_backup(args: BackupArgs) -> Result<()> {
     let start = Instant::now();
-    check_destination(&args.file, args.overwrite)?;
-    let mut writer = FileWriter::create(&args.file, BACKUP_FORMAT)?;
+    let staged = StagedFile::new(&args.file, args.overwrite)?;
+    let mut writer = FileWriter::create(&staged.get_path(), BACKUP_FORMAT)?;
     writer.defer_sync();
     let cluster = Cluster::connect(&args.cluster)?;
     let mut dump = Dump::open(&cluster, "")?;
@@ -121,6 +122,7 @@ pub fn run_backup(args: BackupArgs) -> Result<()> {
         report_progress(&progress, row_count, row_count);
     }
     writer.commit()?;
+    staged.commit()?;
     drop(progress);
     eprintln!(
         "saved {row_count} rows of {} collections at watermark {} to {} in {:.1?}",
@@ -239,12 +241,31 @@ fn create_collections(
             ..CreateCollectionRequest::default()
         })?;
         if !collection.index.is_empty() {
-            cluster.write(RebuildIndexRequest {
-                collection: collection.name.clone(),
-                index: collection.index.clone(),
-                ..RebuildIndexRequest::default()
-            })?;
+            restore_index_kind(cluster, collection)?;
         }
     }
     Ok(())
+}
+
+/// Needs an admin key. A weaker one may already have deleted collections, so the restore continues.
+fn restore_index_kind(
+    cluster: &Cluster,
+    collection: &DumpedCollection,
+) -> tidegate_core::Result<()> {
+    let result = cluster.write(RebuildIndexRequest {
+        collection: collection.name.clone(),
+        index: collection.index.clone(),
+        ..RebuildIndexRequest::default()
+    });
+    match result {
+        Err(error) if error.code == ErrorCode::PermissionDenied => {
+            eprintln!(
+                "collection {} gets the default kind of index; with an admin key, run `tidegate rebuild --index {}` on it",
+                quote(&collection.name),
+                collection.index
+            );
+            Ok(())
+        }
+        result => result.map(drop),
+    }
 }

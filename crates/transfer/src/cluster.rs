@@ -68,10 +68,11 @@ impl Cluster {
         Ok(response.collections)
     }
 
-    pub fn write(&self, request: impl WriteOperation + Clone) -> Result<WriteResponse> {
-        Ok(self
-            .runtime
-            .block_on(write_with_retries(self.client.clone(), request))?)
+    pub fn write(
+        &self,
+        request: impl WriteOperation + Clone,
+    ) -> tidegate_core::Result<WriteResponse> {
+        (self.runtime).block_on(write_with_retries(self.client.clone(), request))
     }
 }
 

@@ -10,6 +10,7 @@ mod dump;
 mod export;
 mod formats;
 mod import;
+mod output;
 mod progress;
 mod upload;
 

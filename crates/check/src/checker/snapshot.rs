@@ -130,10 +130,12 @@ impl<'history> Snapshot<'history> {
 
     /// Returns whether the query searches by the id of a row that is not certainly live.
     fn may_lack_target_row(&self) -> bool {
-        self.query.list_searches().iter().any(|search| {
-        matches!(search.target, SearchTarget::Row(key) if !self.model.is_row_certain(key, self.watermark)
-            || self.model.get_live_version(key, self.watermark).is_none())
-    })
+        let may_be_absent = |key| {
+            !self.model.is_row_certain(key, self.watermark)
+                || self.model.get_live_version(key, self.watermark).is_none()
+        };
+        let mut searches = self.query.list_searches().iter();
+        searches.any(|search| matches!(search.target, SearchTarget::Row(key) if may_be_absent(key)))
     }
 
     fn check_count(

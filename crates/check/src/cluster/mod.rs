@@ -18,8 +18,9 @@ pub use node::{Node, NodeDescription};
 pub use ports::PortReservation;
 use serde::Deserialize;
 use serde_json::{Value, json};
+use tidegate_client::CredentialArgs;
 
-use crate::transport::{Credentials, Endpoint};
+use crate::transport::Endpoint;
 use crate::wait::wait_until;
 
 /// How to start a [`LocalCluster`].
@@ -36,7 +37,7 @@ pub struct ClusterOptions {
     /// Environment variables of every node.
     pub environment: Vec<(String, PathBuf)>,
     /// What clients need if `arguments` turn on TLS or API keys.
-    pub credentials: Credentials,
+    pub credentials: CredentialArgs,
 }
 
 impl ClusterOptions {
@@ -49,7 +50,7 @@ impl ClusterOptions {
             sharding: None,
             arguments,
             environment: Vec::new(),
-            credentials: Credentials::default(),
+            credentials: CredentialArgs::default(),
         }
     }
 

@@ -10,8 +10,9 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde::Deserialize;
 use serde_json::{Map, Value};
+use tidegate_client::CredentialArgs;
 
-use crate::transport::{Credentials, Endpoint, Method};
+use crate::transport::{Endpoint, Method};
 use crate::wait::wait_until;
 
 const LOG_TAIL_LINES: usize = 15;
@@ -70,7 +71,7 @@ pub struct Node {
     injected_faults: Map<String, Value>,
     log_path: PathBuf,
     environment: Vec<(String, PathBuf)>,
-    credentials: Credentials,
+    credentials: CredentialArgs,
 }
 
 impl Node {
@@ -78,7 +79,7 @@ impl Node {
         description: NodeDescription,
         directory: &Path,
         environment: Vec<(String, PathBuf)>,
-        credentials: Credentials,
+        credentials: CredentialArgs,
     ) -> Result<Self> {
         Ok(Self {
             endpoint: Arc::new(Endpoint::new(&description.url, &credentials)?),

@@ -1,6 +1,7 @@
 //! The history file: a header with the format version, the postcard encoding, and its CRC-32.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io::Write;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -10,11 +11,19 @@ use super::History;
 const HEADER: &[u8] = b"tidegate history 1\n";
 
 impl History {
-    /// Writes the history to `path`.
+    /// Fails if `path` cannot be written, so that a long recording is not lost at its end.
+    pub fn check_destination(path: &Path) -> Result<()> {
+        let file = File::options().create(true).append(true).open(path);
+        (file.map(drop)).with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    /// Writes the history to `path` and synchronizes the file.
     pub fn save(&self, path: &Path) -> Result<()> {
         let mut bytes = postcard::to_extend(self, HEADER.to_vec())?;
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
-        fs::write(path, bytes).with_context(|| format!("cannot write {}", path.display()))
+        File::create(path)
+            .and_then(|mut file| file.write_all(&bytes).and_then(|()| file.sync_all()))
+            .with_context(|| format!("cannot write {}", path.display()))
     }
 
     /// Reads a history that [`History::save`] wrote.

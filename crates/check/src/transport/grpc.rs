@@ -2,27 +2,25 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::Result;
 use futures::StreamExt;
 use futures::channel::{mpsc, oneshot};
 use parking_lot::Mutex;
+use tidegate_client::{ConnectionOptions, connect_channel};
 use tidegate_proto::tidegate_client::TidegateClient;
 use tidegate_proto::{self as proto, request, response};
 use tonic::metadata::AsciiMetadataValue;
-use tonic::transport::{self, Certificate, ClientTlsConfig};
 
 use super::Reply;
 use super::grpc_codec::decode_response;
 use crate::history::Failure;
 
-/// Detects a connection whose other end lost power or was cut off.
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_REQUESTS_PER_FRAME: usize = 16;
 
 pub(super) struct GrpcTransport {
-    endpoint: transport::Endpoint,
+    url: String,
+    options: ConnectionOptions,
     authorization: Option<AsciiMetadataValue>,
     stream: Mutex<Option<Stream>>,
 }
@@ -39,21 +37,11 @@ type PendingResponses =
     Arc<Mutex<Option<HashMap<u64, oneshot::Sender<Result<response::Body, Failure>>>>>>;
 
 impl GrpcTransport {
-    pub(super) fn new(url: &str, api_key: Option<&str>, authority: Option<&[u8]>) -> Result<Self> {
-        let mut endpoint = transport::Endpoint::from_shared(url.to_owned())?
-            .connect_timeout(KEEPALIVE_INTERVAL)
-            .http2_keep_alive_interval(KEEPALIVE_INTERVAL)
-            .keep_alive_timeout(KEEPALIVE_INTERVAL);
-        if let Some(authority) = authority {
-            let authority = Certificate::from_pem(authority);
-            endpoint = endpoint.tls_config(ClientTlsConfig::new().ca_certificate(authority))?;
-        }
-        let authorization = api_key
-            .map(|key| format!("Bearer {key}").parse())
-            .transpose()?;
+    pub(super) fn new(url: &str, options: &ConnectionOptions) -> Result<Self> {
         Ok(Self {
-            endpoint,
-            authorization,
+            url: url.to_owned(),
+            options: options.clone(),
+            authorization: options.get_authorization()?,
             stream: Mutex::default(),
         })
     }
@@ -97,10 +85,10 @@ impl GrpcTransport {
             pending: pending.clone(),
             next_id: 0,
         };
-        let endpoint = self.endpoint.clone();
+        let (url, options) = (self.url.clone(), self.options.clone());
         tokio::spawn(async move {
             let mut failure = Failure::NotSent;
-            if let Ok(channel) = endpoint.connect().await {
+            if let Ok(channel) = connect_channel(&url, &options).await {
                 failure = Failure::NoResponse;
                 let mut client = TidegateClient::new(channel).max_decoding_message_size(usize::MAX);
                 if let Ok(frames) = client.multiplex(call).await {

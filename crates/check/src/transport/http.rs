@@ -167,8 +167,14 @@ fn encode_mutation(
                     "attributes": generate_attributes(version),
                 })
             });
-            let updates = changes.updates.iter().map(|&(key, version)| json!({"id": format_id(key), "attributes": generate_attribute_update(version)}));
-            let conditions = changes.conditions.iter().map(|&(key, commit)| json!({"id": format_id(key), "commit_timestamp": commit.to_string()}));
+            let updates = changes.updates.iter().map(|&(key, version)| {
+                let attributes = generate_attribute_update(version);
+                json!({"id": format_id(key), "attributes": attributes})
+            });
+            let conditions = changes.conditions.iter().map(|&(key, commit)| {
+                let commit = commit.to_string();
+                json!({"id": format_id(key), "commit_timestamp": commit})
+            });
             let body = json!({
                 "upserts": upserts.collect::<Value>(),
                 "updates": updates.collect::<Value>(),

@@ -9,31 +9,19 @@ mod grpc_codec;
 mod http;
 mod response;
 
-use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 pub use reqwest::Method;
 pub use response::{Reply, decode_answer, decode_commit, parse_timestamp};
 use serde_json::Value;
-use tidegate_client::ConnectionOptions;
+use tidegate_client::CredentialArgs;
 
 use crate::history::{Failure, Mutation, Query, ReadOptions, RowChanges};
 use crate::rows::{Version, generate_vector};
 
 /// The timeout of requests that only observe or configure a node.
 const CONTROL_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// Credentials for a secured cluster.
-#[derive(Clone, Default, clap::Args)]
-pub struct Credentials {
-    /// API key with the admin role, which rebuilding an index needs
-    #[arg(long, env = "TIDEGATE_API_KEY", hide_env_values = true)]
-    pub api_key: Option<String>,
-    /// PEM file with the certificate authority of https URLs
-    #[arg(long)]
-    pub tls_ca: Option<PathBuf>,
-}
 
 /// The protocol of one request.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -102,23 +90,12 @@ pub struct Endpoint {
 
 impl Endpoint {
     /// Prepares connections to `url`. They are opened on first use, and again after they break.
-    pub fn new(url: &str, credentials: &Credentials) -> Result<Self> {
+    pub fn new(url: &str, credentials: &CredentialArgs) -> Result<Self> {
         let url = url.trim_end_matches('/').to_owned();
-        let authority = match &credentials.tls_ca {
-            Some(path) => {
-                Some(std::fs::read(path).with_context(|| format!("cannot read tls_ca {path:?}"))?)
-            }
-            None => None,
-        };
-        let api_key = credentials.api_key.as_deref();
-        let options = ConnectionOptions {
-            api_key: credentials.api_key.clone(),
-            ca_certificate_pem: authority.clone(),
-            ..ConnectionOptions::default()
-        };
+        let options = credentials.load_options()?;
         Ok(Self {
             http: http::HttpTransport::new(&url, &options)?,
-            grpc: grpc::GrpcTransport::new(&url, api_key, authority.as_deref())?,
+            grpc: grpc::GrpcTransport::new(&url, &options)?,
             client: client::ClientTransport::new(&url, options)?,
             url,
         })

@@ -177,7 +177,9 @@ async fn drive_steps(context: Arc<Context>) {
     let mut due_step_count = 0.0;
     while !context.stop_signal.is_closed() {
         ticks.tick().await;
-        while steps.try_join_next().is_some() {}
+        while let Some(result) = steps.try_join_next() {
+            result.expect("a step that panics leaves its operations unrecorded");
+        }
         due_step_count += f64::from(options.rate) * TICK_INTERVAL.as_secs_f64();
         while due_step_count >= 1.0 {
             due_step_count -= 1.0;

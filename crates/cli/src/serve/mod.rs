@@ -90,6 +90,12 @@ pub async fn run(args: ServeArgs) -> anyhow::Result<()> {
     };
 
     let node_id = config.node.format_node_id();
+    ensure!(
+        member.replica == 0 || !config.node.will_found_cluster(),
+        "--replica {} needs --seeds, because its data directory has no log; without them it would \
+         start a separate database",
+        member.replica
+    );
     let mut signals = StopSignals::install()?;
     let server = tokio::select! {
         server = Server::start(listener, config) => server?,

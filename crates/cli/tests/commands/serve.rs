@@ -82,6 +82,18 @@ fn bad_settings_are_named() {
             "serve --data-dir d --listen 127.0.0.1:0 --tls-cert c.pem --tls-key k.pem",
             "c.pem",
         ),
+        (
+            "serve --data-dir new --listen 127.0.0.1:0 --replica 2",
+            "--replica 2 needs --seeds",
+        ),
+        (
+            "shards remove-node ../members/r1 --url http://127.0.0.1:0",
+            "node id",
+        ),
+        (
+            "check record --url http://127.0.0.1:0 --history absent/file",
+            "cannot write absent/file",
+        ),
         ("serve --config absent.toml", "absent.toml"),
         ("cluster up --data-dir d --replicas 0", "--replicas"),
         ("cluster up --data-dir d --base-port 65535", "--base-port"),

@@ -19,17 +19,22 @@ struct Server<'a> {
 
 impl<'a> Server<'a> {
     fn start(directory: &'a Path) -> Self {
+        let server = Self::spawn(directory, &[]);
+        wait_until_ready(&server.url);
+        server
+    }
+
+    fn spawn(directory: &'a Path, environment: &[(&str, &str)]) -> Self {
         let port = find_free_ports(1);
         let mut serve = create_command(&format!(
             "serve --listen 127.0.0.1:{port} --data-dir data-{port}"
         ));
-        let server = Self {
+        serve.envs(environment.iter().copied());
+        Self {
             _process: Process::spawn(serve.current_dir(directory)),
             url: format!("http://127.0.0.1:{port}"),
             directory,
-        };
-        wait_until_ready(&server.url);
-        server
+        }
     }
 
     fn create_command(&self, arguments: &str) -> Command {
@@ -110,6 +115,24 @@ fn import_stops_at_an_invalid_row_or_skips_it() {
         server.export_lines("notes"),
         [lines[0].clone(), lines[2].clone()].into()
     );
+}
+
+#[test]
+fn write_key_restores_a_collection_with_a_chosen_index() {
+    const KEY: &str = "write-key-for-the-tests";
+    let directory = tempfile::tempdir().unwrap();
+    let target = Server::spawn(directory.path(), &[("TIDEGATE_WRITE_KEY", KEY)]);
+    let source = Server::start(directory.path());
+    fs::write(directory.path().join("input.jsonl"), format_line(1, 1)).unwrap();
+    source.run("import input.jsonl --collection notes");
+    source.run("rebuild notes --index graph");
+    source.run("backup all.backup");
+
+    let mut status = target.create_command(&format!("status --api-key {KEY}"));
+    wait_until(|| status.output().unwrap().status.success());
+    target.run(&format!("restore all.backup --api-key {KEY}"));
+    let lines = target.run(&format!("export - --collection notes --api-key {KEY}"));
+    assert_eq!(lines.trim_end(), format_line(1, 1));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]

@@ -1,9 +1,9 @@
 //! The file formats of `import` and `export`.
 
 mod fields;
+mod infinity;
 mod json_lines;
 mod npy;
-mod output;
 mod parquet;
 #[cfg(test)]
 mod tests;
@@ -12,12 +12,9 @@ use std::fmt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
-use output::Output;
-pub(crate) use output::check_destination;
 use tidegate_proto::{Row, Upsert};
 
-/// Stands for standard input or output.
-const STANDARD_STREAM: &str = "-";
+use crate::output::{Output, STANDARD_STREAM};
 
 /// A source reads about this many bytes at a time.
 const CHUNK_BYTES: usize = 2 << 20;
@@ -75,7 +72,7 @@ pub(crate) struct InputArgs {
     pub metadata: Option<PathBuf>,
 }
 
-/// The place of a row in its file.
+/// The position of a row in its file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Position {
     /// Counted from 1, as editors do.

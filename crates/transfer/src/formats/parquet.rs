@@ -11,7 +11,7 @@ use arrow_array::cast::AsArray;
 use arrow_array::types::Float32Type;
 use arrow_array::{Array, ArrayRef, FixedSizeListArray, Float32Array, RecordBatch, StringArray};
 use arrow_cast::CastOptions;
-use arrow_json::LineDelimitedWriter;
+use arrow_json::writer::{LineDelimited, WriterBuilder};
 use arrow_schema::{DataType, Field, FieldRef, Schema, SchemaRef};
 use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder};
@@ -24,6 +24,7 @@ use tidegate_proto::Row;
 use uuid::Uuid;
 
 use super::fields::Record;
+use super::infinity::InfinityEncoderFactory;
 use super::{InputArgs, InputRow, Output, Position, RowSink, RowSource};
 
 const BATCH_ROWS: usize = 2048;
@@ -142,7 +143,9 @@ impl RowSource for ParquetSource {
         let vectors = arrow_cast::cast(batch.column(self.vector_column), &vector_type)?;
         let vectors = vectors.as_list::<i64>();
         let components = vectors.values().as_primitive::<Float32Type>();
-        let mut writer = LineDelimitedWriter::new(Vec::new());
+        let mut writer = WriterBuilder::new()
+            .with_encoder_factory(Arc::new(InfinityEncoderFactory))
+            .build::<_, LineDelimited>(Vec::new());
         let fields = select_fields(&batch, &self.other_columns, &self.args.id_field);
         writer
             .write(&fields.with_context(describe_position)?)

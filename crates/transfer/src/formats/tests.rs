@@ -320,6 +320,22 @@ fn binary_parquet_ids_are_text_or_uuids() {
 }
 
 #[test]
+fn infinite_parquet_attribute_is_invalid_and_nan_is_absent() {
+    let vectors = ListArray::from_iter_primitive::<Float64Type, _, _>([Some([Some(1.0)]); 3]);
+    let prices = arrow_array::Float32Array::from(vec![0.1, f32::NAN, f32::NEG_INFINITY]);
+    let bytes = encode_parquet([
+        ("id", Arc::new(Int64Array::from(vec![1, 2, 3]))),
+        ("vector", Arc::new(vectors)),
+        ("price", Arc::new(prices)),
+    ]);
+    let rows = read_bytes("rows.parquet", bytes, &[]).unwrap();
+    assert_eq!(rows[0].as_ref().unwrap().attributes, r#"{"price":0.1}"#);
+    assert_eq!(rows[1].as_ref().unwrap().attributes, "{}");
+    let message = rows[2].as_ref().unwrap_err();
+    assert!(message.contains("number out of range"), "{message}");
+}
+
+#[test]
 fn parquet_columns_become_ids_vectors_and_attributes() {
     let vectors = [
         Some(vec![Some(0.5), Some(-2.0)]),
