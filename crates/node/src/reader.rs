@@ -5,13 +5,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
+use futures::FutureExt;
 use prost::Message;
 use tidegate_core::{Error, Result, Watermark};
 use tidegate_proto::NodeState;
 use tidegate_shard::coordinator::Coordinator;
 
 use crate::counters::{Counter, Limiter};
-use crate::executor::{Executor, Throttle};
+use crate::executor::{Executor, Shed, Throttle};
 use crate::forwarding::Forwarder;
 use crate::gate::{Gate, GateSource, WAIT_QUEUE_CAPACITY};
 use crate::sharded::LinkSettings;
@@ -87,22 +88,22 @@ impl<S: GateSource> Reader<S> {
     }
 
     /// Runs `read` on a suitable thread, unless the node is overloaded.
-    pub(crate) async fn execute<Response: Message + 'static>(
+    pub(crate) fn execute<Response: Message + 'static>(
         &self,
         is_expensive: bool,
         deadline: Instant,
         read: impl FnOnce() -> Result<Response> + Send + 'static,
-    ) -> Result<Response> {
+    ) -> impl Future<Output = Result<Response>> {
         let read = move || {
             let response = read()?;
             // The charge covers the response until the caller polls for it, which a stalled stream may never do.
             let charge = ResponseCharge::admit(response.encoded_len())?;
             Ok((response, charge))
         };
-        match self.executor.run(is_expensive, deadline, read).await {
+        (self.executor.run(is_expensive, deadline, read)).map(|output| match output {
             Ok(result) => result.map(|(response, _charge)| response),
-            Err(_) => Err(self.shed_read()),
-        }
+            Err(Shed) => Err(self.shed_read()),
+        })
     }
 
     /// Sheds a read that has not been decoded yet, if the node has no time for it.

@@ -1,163 +1,146 @@
 //! A pool of worker threads behind one bounded queue.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tidegate_core::priority::ThreadPriority;
-use tokio::sync::oneshot;
 
-use super::codel::Codel;
+use super::queue::{Dequeued, Job, JobQueue, run_batch};
 
-/// The job was not run because the pool is overloaded.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Shed;
-
-struct Job {
-    enqueued_at: Instant,
-    timeout: Duration,
-    /// Dropping it unrun tells the submitter that the job was shed.
-    run: Box<dyn FnOnce() + Send>,
-}
-
-#[derive(Default)]
-struct Queue {
-    jobs: VecDeque<Job>,
-    codel: Option<Codel>,
+struct State {
+    jobs: JobQueue,
     /// Workers that have been notified and have not yet taken a job.
     waking_worker_count: usize,
     is_closed: bool,
 }
 
-#[derive(Default)]
 struct Shared {
-    queue: Mutex<Queue>,
+    state: Mutex<State>,
     job_available: Condvar,
+    capacity: usize,
+    /// Whether the queue was shedding when its last job left. It spares each arrival the lock.
+    was_shedding: AtomicBool,
 }
 
 /// Runs jobs in arrival order. The workers exit when the pool is dropped.
-pub(super) struct Pool {
-    shared: Arc<Shared>,
-    capacity: usize,
-}
+pub(super) struct Pool(PoolHandle);
+
+/// Submits jobs to a [`Pool`].
+#[derive(Clone)]
+pub(super) struct PoolHandle(Arc<Shared>);
 
 impl Pool {
-    /// Starts `thread_count` workers. With `codel`, jobs are shed under sustained delay; without,
-    /// only at their timeout or when `capacity` jobs are queued.
+    /// Starts `thread_count` workers that run `jobs` in batches of `time_slice`. Jobs beyond
+    /// `capacity` are shed.
     pub(super) fn start(
         name: &str,
         thread_count: usize,
+        jobs: JobQueue,
         capacity: usize,
-        codel: Option<Codel>,
+        time_slice: Duration,
     ) -> io::Result<Self> {
-        let pool = Self {
-            shared: Arc::default(),
+        let pool = Self(PoolHandle(Arc::new(Shared {
+            state: Mutex::new(State {
+                jobs,
+                waking_worker_count: 0,
+                is_closed: false,
+            }),
+            job_available: Condvar::new(),
             capacity,
-        };
-        pool.shared.queue.lock().codel = codel;
+            was_shedding: AtomicBool::new(false),
+        })));
         for _ in 0..thread_count {
-            let shared = Arc::clone(&pool.shared);
+            let shared = Arc::clone(&pool.get_handle().0);
             thread::Builder::new()
                 .name(name.to_owned())
-                .spawn(move || run_worker(&shared))?;
+                .spawn(move || shared.run_worker(time_slice))?;
         }
         Ok(pool)
     }
 
-    /// Runs `job` on a worker, unless it would start later than `timeout` from now.
-    pub(super) async fn run<T: Send + 'static>(
-        &self,
-        timeout: Duration,
-        job: impl FnOnce() -> T + Send + 'static,
-    ) -> Result<T, Shed> {
-        let (sender, receiver) = oneshot::channel();
-        let run = Box::new(move || {
-            if !sender.is_closed() {
-                // The submitter may still go away while the job runs.
-                let _ = sender.send(job());
-            }
-        });
-        self.enqueue(Job {
-            enqueued_at: Instant::now(),
-            timeout,
-            run,
-        })?;
-        receiver.await.map_err(|_| Shed)
+    pub(super) fn get_handle(&self) -> &PoolHandle {
+        &self.0
     }
 
     /// Returns the number of queued jobs.
     pub(super) fn get_queue_length(&self) -> usize {
-        self.shared.queue.lock().jobs.len()
+        self.get_handle().0.state.lock().jobs.get_length()
     }
 
     /// Returns whether the pool is shedding jobs because of sustained delay.
     pub(super) fn is_shedding(&self, now: Instant) -> bool {
-        self.shared
-            .queue
-            .lock()
-            .codel
-            .as_ref()
-            .is_some_and(|codel| codel.is_shedding(now))
+        self.lock_if_shedding()
+            .is_some_and(|state| state.jobs.is_shedding(now))
     }
 
     /// Returns whether a job that arrives at `now` would most likely be shed.
     pub(super) fn should_refuse(&self, now: Instant) -> bool {
-        let Queue { jobs, codel, .. } = &*self.shared.queue.lock();
-        (codel.as_ref().zip(jobs.front()))
-            .is_some_and(|(codel, oldest)| codel.should_refuse(now, now - oldest.enqueued_at))
+        self.lock_if_shedding()
+            .is_some_and(|state| state.jobs.should_refuse(now))
     }
 
-    fn enqueue(&self, job: Job) -> Result<(), Shed> {
-        let mut queue = self.shared.queue.lock();
-        if queue.jobs.len() >= self.capacity {
-            return Err(Shed);
-        }
-        queue.jobs.push_back(job);
-        wake_worker(&self.shared, &mut queue);
-        Ok(())
+    fn lock_if_shedding(&self) -> Option<MutexGuard<'_, State>> {
+        let shared = &self.get_handle().0;
+        (shared.was_shedding.load(Ordering::Relaxed)).then(|| shared.state.lock())
     }
 }
 
 impl Drop for Pool {
     fn drop(&mut self) {
-        self.shared.queue.lock().is_closed = true;
-        self.shared.job_available.notify_all();
+        let shared = &self.get_handle().0;
+        shared.state.lock().is_closed = true;
+        shared.job_available.notify_all();
     }
 }
 
-/// Wakes one worker at a time: a wake-up costs about as much as a search, and the woken worker
-/// wakes the next one if jobs remain.
-fn wake_worker(shared: &Shared, queue: &mut Queue) {
-    if queue.waking_worker_count == 0 && !queue.jobs.is_empty() && shared.job_available.notify_one()
-    {
-        queue.waking_worker_count += 1;
+impl PoolHandle {
+    /// Queues as many of `jobs` as fit, and sheds the others.
+    pub(super) fn push_jobs(&self, jobs: impl IntoIterator<Item = Job>, now: Instant) {
+        let mut state = self.0.state.lock();
+        let free_count = self.0.capacity - state.jobs.get_length();
+        for job in jobs.into_iter().take(free_count) {
+            state.jobs.push_job(job, now);
+        }
+        self.0.wake_worker(&mut state);
     }
 }
 
-fn run_worker(shared: &Shared) {
-    ThreadPriority::Deferrable.apply_to_current_thread();
-    let mut queue = shared.queue.lock();
-    while !queue.is_closed {
-        let Some(job) = queue.jobs.pop_front() else {
-            shared.job_available.wait(&mut queue);
-            queue.waking_worker_count = queue.waking_worker_count.saturating_sub(1);
-            continue;
-        };
-        let now = Instant::now();
-        let delay = now - job.enqueued_at;
-        let should_shed = queue
-            .codel
-            .as_mut()
-            .is_some_and(|codel| codel.should_shed(now, delay))
-            || delay > job.timeout;
-        wake_worker(shared, &mut queue);
-        MutexGuard::unlocked(&mut queue, move || {
-            if !should_shed {
-                (job.run)();
+impl Shared {
+    /// Wakes one worker at a time: a wake-up costs about as much as a search, and the woken worker
+    /// wakes the next one if jobs remain.
+    fn wake_worker(&self, state: &mut State) {
+        if state.waking_worker_count == 0
+            && state.jobs.get_length() > 0
+            && self.job_available.notify_one()
+        {
+            state.waking_worker_count += 1;
+        }
+    }
+
+    fn pop_job(&self, now: Instant) -> Option<Dequeued> {
+        let mut state = self.state.lock();
+        let job = state.jobs.pop_job(now);
+        (self.was_shedding).store(state.jobs.is_shedding(now), Ordering::Relaxed);
+        self.wake_worker(&mut state);
+        job
+    }
+
+    fn run_worker(&self, time_slice: Duration) {
+        ThreadPriority::Deferrable.apply_to_current_thread();
+        let mut state = self.state.lock();
+        while !state.is_closed {
+            if state.jobs.get_length() == 0 {
+                self.job_available.wait(&mut state);
+                state.waking_worker_count = state.waking_worker_count.saturating_sub(1);
+            } else {
+                MutexGuard::unlocked(&mut state, || {
+                    run_batch(time_slice, |now| self.pop_job(now));
+                });
             }
-        });
+        }
     }
 }
 
@@ -165,42 +148,56 @@ fn run_worker(shared: &Shared) {
 mod tests {
     use std::sync::Barrier;
 
-    use futures::future::join_all;
-    use futures::poll;
+    use futures::future::try_join_all;
+    use tokio::sync::oneshot::Receiver;
 
     use super::*;
 
     const LONG_TIMEOUT: Duration = Duration::from_secs(600);
 
+    fn start_pool(thread_count: usize, capacity: usize) -> Pool {
+        let jobs = JobQueue::default();
+        Pool::start("test", thread_count, jobs, capacity, Duration::ZERO).unwrap()
+    }
+
+    fn submit_job<T: Send + 'static>(
+        pool: &Pool,
+        timeout: Duration,
+        read: impl FnOnce() -> T + Send + 'static,
+    ) -> Receiver<T> {
+        let now = Instant::now();
+        let (job, receiver) = Job::new(now, now + timeout, read);
+        pool.get_handle().push_jobs([job], now);
+        receiver
+    }
+
     #[tokio::test]
     async fn queued_jobs_run_on_all_workers() {
-        let pool = Pool::start("test", 4, 16, None).unwrap();
+        let pool = start_pool(4, 16);
         let barrier = Arc::new(Barrier::new(4));
         let jobs = (0..4).map(|index| {
             let barrier = Arc::clone(&barrier);
-            pool.run(LONG_TIMEOUT, move || {
+            submit_job(&pool, LONG_TIMEOUT, move || {
                 barrier.wait();
                 index
             })
         });
-        assert_eq!(join_all(jobs).await, [Ok(0), Ok(1), Ok(2), Ok(3)]);
+        assert_eq!(try_join_all(jobs).await.unwrap(), [0, 1, 2, 3]);
     }
 
     #[tokio::test]
     async fn a_full_queue_and_an_expired_timeout_shed_the_job() {
-        let pool = Pool::start("test", 1, 1, None).unwrap();
+        let pool = start_pool(1, 1);
         let barrier = Arc::new(Barrier::new(2));
         let worker_barrier = Arc::clone(&barrier);
-        let mut blocking = Box::pin(pool.run(LONG_TIMEOUT, move || {
+        let blocking = submit_job(&pool, LONG_TIMEOUT, move || {
             worker_barrier.wait();
             worker_barrier.wait();
-        }));
-        assert!(poll!(&mut blocking).is_pending());
+        });
         barrier.wait();
-        let mut expired = Box::pin(pool.run(Duration::ZERO, || ()));
-        assert!(poll!(&mut expired).is_pending());
-        assert_eq!(pool.run(LONG_TIMEOUT, || ()).await, Err(Shed));
+        let expired = submit_job(&pool, Duration::ZERO, || ());
+        assert!(submit_job(&pool, LONG_TIMEOUT, || ()).await.is_err());
         barrier.wait();
-        assert_eq!((blocking.await, expired.await), (Ok(()), Err(Shed)));
+        assert!(blocking.await.is_ok() && expired.await.is_err());
     }
 }

@@ -86,8 +86,7 @@ impl<S: GateSource> Reader<S> {
         }
         let deadline = std::time::Instant::now() + Duration::from_millis(query.timeout_ms.into());
         let search = move || search_part(part, &query, filter.as_ref(), &view);
-        // Boxed, so that the future of an ordinary part stays small.
-        Box::pin(self.execute(is_expensive, deadline, search)).await
+        self.execute(is_expensive, deadline, search).await
     }
 }
 
