@@ -13,11 +13,10 @@ mod status;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use mimalloc::MiMalloc;
-use tidegate_kernels::HybridAllocator;
+use tidegate_kernels::{CachedMiMalloc, HybridAllocator};
 
 #[global_allocator]
-static ALLOCATOR: HybridAllocator<MiMalloc> = HybridAllocator(MiMalloc);
+static ALLOCATOR: HybridAllocator<CachedMiMalloc> = HybridAllocator(CachedMiMalloc);
 
 /// A replicated vector database whose searches always cover the caller's own writes.
 #[derive(Parser)]

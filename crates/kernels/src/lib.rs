@@ -34,8 +34,8 @@ pub use ground_truth::{GroundTruth, Neighbor};
 pub use int8::{QuantizedQuery, QuantizedRows};
 pub use matrix::Matrix;
 pub use memory::{
-    AlignedBuffer, AtomicLine, CACHE_LINE_BYTES, HybridAllocator, SegmentedArray, prefetch,
-    prefetch_address,
+    AlignedBuffer, AtomicLine, CACHE_LINE_BYTES, CachedMiMalloc, HybridAllocator, SegmentedArray,
+    prefetch, prefetch_address,
 };
 pub use residual::{Centroid, Residual, ScoreFormula};
 pub use rotation::Rotation;

@@ -58,17 +58,33 @@ unsafe impl<A: GlobalAlloc> GlobalAlloc for HybridAllocator<A> {
             match [layout.size(), new_size].map(|size| SYSTEM_SIZES.contains(&size)) {
                 [true, true] => System.realloc(block, layout, new_size),
                 [false, false] => self.0.realloc(block, layout, new_size),
-                _ => {
-                    let new_block =
-                        self.alloc(Layout::from_size_align_unchecked(new_size, layout.align()));
-                    if !new_block.is_null() {
-                        ptr::copy_nonoverlapping(block, new_block, layout.size().min(new_size));
-                        self.dealloc(block, layout);
-                    }
-                    new_block
-                }
+                _ => move_block(self, block, layout, new_size),
             }
         }
+    }
+}
+
+/// Reallocates `block` by copying it to a new one.
+///
+/// # Safety
+///
+/// As for [`GlobalAlloc::realloc`].
+#[inline]
+pub(super) unsafe fn move_block(
+    allocator: &impl GlobalAlloc,
+    block: *mut u8,
+    layout: Layout,
+    new_size: usize,
+) -> *mut u8 {
+    // SAFETY: guaranteed by the caller.
+    unsafe {
+        let new_block =
+            allocator.alloc(Layout::from_size_align_unchecked(new_size, layout.align()));
+        if !new_block.is_null() {
+            ptr::copy_nonoverlapping(block, new_block, layout.size().min(new_size));
+            allocator.dealloc(block, layout);
+        }
+        new_block
     }
 }
 

@@ -4,11 +4,13 @@ mod aligned_buffer;
 mod allocator;
 mod atomic_line;
 mod segmented_array;
+mod thread_cache;
 
 pub use aligned_buffer::AlignedBuffer;
 pub use allocator::HybridAllocator;
 pub use atomic_line::AtomicLine;
 pub use segmented_array::SegmentedArray;
+pub use thread_cache::CachedMiMalloc;
 
 /// The size of a cache line, and the minimum alignment of an [`AlignedBuffer`].
 pub const CACHE_LINE_BYTES: usize = 64;
