@@ -23,7 +23,6 @@ mod replay;
 mod replica;
 mod response_memory;
 mod sharded;
-mod sharding;
 mod status;
 mod writes;
 

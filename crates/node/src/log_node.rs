@@ -18,8 +18,7 @@ use crate::reader::Reader;
 use crate::reads::{LocalRead, SearchRead};
 use crate::replay::ReplayProgress;
 use crate::replica::Replica;
-use crate::sharded::{LinkSettings, PartServer};
-use crate::sharding::{self, Sharding};
+use crate::sharded::{self, LinkSettings, PartServer, Sharding};
 use crate::writes::{LogWrite, MAX_THROTTLED_WRITES};
 use crate::{NodeConfig, NodeFaults, monitor};
 
@@ -57,7 +56,7 @@ impl LogNode {
         })
         .await??;
         tokio::spawn(monitor::run(Arc::downgrade(&node)));
-        tokio::spawn(sharding::follow_map(Arc::downgrade(&node)));
+        tokio::spawn(sharded::follow_map(Arc::downgrade(&node)));
         Ok(node)
     }
 
