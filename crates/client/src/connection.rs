@@ -81,6 +81,7 @@ impl Connection {
             endpoint: build_endpoint(url, options)?,
             authorization: options.get_authorization()?,
             pacer: Pacer::new(options.linger, Instant::now()),
+            frame_interval: Duration::ZERO,
             in_flight: HashMap::new(),
             next_request_id: 0,
         };
@@ -165,6 +166,8 @@ struct Driver {
     endpoint: Endpoint,
     authorization: Option<AsciiMetadataValue>,
     pacer: Pacer,
+    /// The minimum time between frames, as the node last requested it.
+    frame_interval: Duration,
     /// The responder of each sent request, and whether the request is a search.
     in_flight: HashMap<u64, (Responder, bool)>,
     next_request_id: u64,
@@ -191,7 +194,9 @@ impl Driver {
 
     /// Opens the stream and waits for the node's state. No request is sent before that, so a
     /// failure here certainly had no effect.
-    async fn open_stream(&self) -> Result<(mpsc::Sender<RequestFrame>, Streaming<ResponseFrame>)> {
+    async fn open_stream(
+        &mut self,
+    ) -> Result<(mpsc::Sender<RequestFrame>, Streaming<ResponseFrame>)> {
         let channel = (self.endpoint.connect().await)
             .map_err(|error| self.create_connect_error(&describe_root_cause(&error)))?;
         let (outbound, receiver) = mpsc::channel(1);
@@ -260,7 +265,8 @@ impl Driver {
                     let (frame, is_full) = self.take_frame();
                     let now = Instant::now();
                     let next_time = self.pacer.record_frame(frame.requests.len(), now);
-                    earliest_send_time = coalescing::get_next_tick().max(next_time).filter(|_| !is_full);
+                    let next_time = next_time.max(coalescing::get_next_tick());
+                    earliest_send_time = next_time.max(Some(now + self.frame_interval)).filter(|_| !is_full);
                     shared.health.lock().unanswered_since.get_or_insert(now);
                     permit.send(frame);
                 }
@@ -305,11 +311,12 @@ impl Driver {
         (self.shared.queue.lock()).record_responses(search_count, pending_reads as usize);
     }
 
-    fn record_state(&self, state: Option<NodeState>) {
+    fn record_state(&mut self, state: Option<NodeState>) {
         let state = state.map(Arc::new);
         let mut health = self.shared.health.lock();
         health.unanswered_since = None;
         if let Some(state) = state {
+            self.frame_interval = Duration::from_millis(state.frame_interval_ms.into());
             health.report = Some((state, Instant::now()));
         }
     }

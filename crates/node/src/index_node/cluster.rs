@@ -25,6 +25,8 @@ pub(super) struct Membership {
     pub version: (u32, u64),
     pub map: Arc<ShardMap>,
     pub log_nodes: Vec<LogNode>,
+    /// The last known leader.
+    pub leader_replica: Option<u32>,
 }
 
 pub(super) struct ClusterView {
@@ -44,7 +46,7 @@ pub(super) struct ClusterView {
 
 impl ClusterView {
     pub fn new(seed_urls: &[String], links: Arc<LinkSettings>) -> Self {
-        let create_link = |url: &String| Arc::new(RemoteLink::new("", url, &links));
+        let create_link = |url: &String| links.get_link("", url);
         Self {
             identity: Identity::default(),
             freshness: Freshness::default(),
@@ -145,17 +147,18 @@ impl ClusterView {
         let known = self.membership.borrow().clone();
         let version = (epoch, answer.map_version);
         let has_new_map = version > known.version && !answer.map.is_empty();
+        let leader_replica = answer.leader_replica.or(known.leader_replica);
         // A log node that lags may also have outdated members.
         let has_new_members = answer.applied_timestamp >= self.get_newest_commit().0
             && !answer.log_nodes.is_empty()
-            && answer.log_nodes != known.log_nodes;
+            && (answer.log_nodes != known.log_nodes || leader_replica != known.leader_replica);
         let mut membership = known;
         if has_new_map {
             (membership.version, membership.map) =
                 (version, Arc::new(ShardMap::decode(&answer.map)?));
         }
         if has_new_members {
-            membership.log_nodes = answer.log_nodes;
+            (membership.log_nodes, membership.leader_replica) = (answer.log_nodes, leader_replica);
         }
         if has_new_map || has_new_members {
             self.order_log_nodes(&membership);
@@ -165,14 +168,12 @@ impl ClusterView {
     }
 
     fn order_log_nodes(&self, membership: &Membership) {
-        let location = self.links.location.resolve_replica(&membership.map);
-        let previous = self.log_nodes.load();
-        let get_link = |(id, url): (String, String)| {
-            let known = (previous.iter()).find(|link| link.node_id == id && link.url == url);
-            let create = || Arc::new(RemoteLink::new(&id, &url, &self.links));
-            known.cloned().unwrap_or_else(create)
-        };
-        let sorted = location.sort_log_nodes(&membership.log_nodes);
+        let get_link = |(id, url): (String, String)| self.links.get_link(&id, &url);
+        let sorted = self.links.location.sort_log_nodes(
+            &membership.map,
+            &membership.log_nodes,
+            membership.leader_replica,
+        );
         if !sorted.is_empty() {
             (self.log_nodes).store(Arc::new(sorted.into_iter().map(get_link).collect()));
         }
@@ -185,7 +186,11 @@ impl ChangeSource for ClusterView {
         source_index: usize,
         request: PullChangesRequest,
     ) -> BoxFuture<'static, Result<PullChangesResponse>> {
-        self.get_log_node(source_index).send(request)
+        let log_node = self.get_log_node(source_index);
+        match request.cursor {
+            0 => log_node.send(request),
+            _ => log_node.send_bulk(request),
+        }
     }
 }
 

@@ -212,7 +212,12 @@ pub(super) async fn follow_map(node: Weak<IndexNode>, cluster: Arc<ClusterView>)
             }
         }
         let routes = layout.clone().and_then(|layout| {
-            route_builder.build_routes(&membership.map, layout, &membership.log_nodes)
+            route_builder.build_routes(
+                &membership.map,
+                layout,
+                &membership.log_nodes,
+                membership.leader_replica,
+            )
         });
         let has_routes = routes.is_some();
         node.reader.coordinator.set_routes(routes);
@@ -225,7 +230,7 @@ pub(super) async fn follow_map(node: Weak<IndexNode>, cluster: Arc<ClusterView>)
 }
 
 async fn fetch_layout(cluster: &ClusterView, layout: LayoutId) -> Result<Layout> {
-    let answer = (cluster.get_current_log_node()).send(GetLayoutRequest { layout });
+    let answer = (cluster.get_current_log_node()).send_bulk(GetLayoutRequest { layout });
     let answer = tokio::time::timeout(LAYOUT_TIMEOUT, answer).await;
     let answer = answer.map_err(|_| Error::unavailable(format!("no answer in {LAYOUT_TIMEOUT:?}")));
     Layout::decode(&answer??.layout)

@@ -1,11 +1,13 @@
 //! The ways to the nodes of a sharded cluster, this one included.
 
+use std::collections::HashMap;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
+use parking_lot::Mutex;
 use tidegate_client::{Connection, ConnectionOptions};
 use tidegate_core::{Error, Result, Timestamp, Watermark};
 use tidegate_proto::{
@@ -25,6 +27,8 @@ pub(crate) struct LinkSettings {
     pub(crate) location: Location,
     options: ConnectionOptions,
     blocked_node_ids: ArcSwap<Vec<String>>,
+    /// By node id and URL.
+    links: Mutex<HashMap<(String, String), Weak<RemoteLink>>>,
 }
 
 impl LinkSettings {
@@ -40,7 +44,30 @@ impl LinkSettings {
                 ..config.build_shard_connection_options()
             },
             blocked_node_ids: ArcSwap::default(),
+            links: Mutex::default(),
         }
+    }
+
+    /// Returns the link to a node. All its users get the same one, so their requests share frames.
+    pub(crate) fn get_link(self: &Arc<Self>, node_id: &str, url: &str) -> Arc<RemoteLink> {
+        let key = (node_id.to_owned(), url.to_owned());
+        let mut links = self.links.lock();
+        if let Some(link) = links.get(&key).and_then(Weak::upgrade) {
+            return link;
+        }
+        // Only before the table grows, so that adding a large map's nodes takes linear time.
+        if links.len() == links.capacity() {
+            links.retain(|_, link| link.strong_count() > 0);
+        }
+        let link = Arc::new(RemoteLink {
+            node_id: node_id.to_owned(),
+            url: url.to_owned(),
+            settings: Arc::clone(self),
+            connection: OnceLock::new(),
+            bulk_connection: OnceLock::new(),
+        });
+        links.insert(key, Arc::downgrade(&link));
+        link
     }
 
     pub(crate) fn set_blocked_nodes(&self, node_ids: Vec<String>) {
@@ -55,24 +82,21 @@ pub(crate) struct RemoteLink {
     pub(crate) url: String,
     settings: Arc<LinkSettings>,
     connection: OnceLock<Result<Connection>>,
+    bulk_connection: OnceLock<Result<Connection>>,
 }
 
 impl RemoteLink {
-    pub(crate) fn new(node_id: &str, url: &str, settings: &Arc<LinkSettings>) -> Self {
-        Self {
-            node_id: node_id.to_owned(),
-            url: url.to_owned(),
-            settings: Arc::clone(settings),
-            connection: OnceLock::new(),
-        }
-    }
-
     /// Makes one attempt. The future has no timeout.
     pub(crate) fn send<O: Operation>(&self, request: O) -> BoxFuture<'static, Result<O::Response>> {
-        match self.get_connection() {
-            Ok(connection) => connection.call(request).boxed(),
-            Err(error) => ready(Err(error)).boxed(),
-        }
+        send_request(self.get_connection(), request)
+    }
+
+    /// Like [`send`](Self::send), on a second connection, so that a large response delays no search.
+    pub(crate) fn send_bulk<O: Operation>(
+        &self,
+        request: O,
+    ) -> BoxFuture<'static, Result<O::Response>> {
+        send_request(self.open_connection(&self.bulk_connection), request)
     }
 
     pub(crate) fn is_blocked(&self) -> bool {
@@ -80,13 +104,30 @@ impl RemoteLink {
     }
 
     fn get_connection(&self) -> Result<&Connection> {
+        self.open_connection(&self.connection)
+    }
+
+    fn open_connection<'a>(
+        &self,
+        cell: &'a OnceLock<Result<Connection>>,
+    ) -> Result<&'a Connection> {
         if self.is_blocked() {
             let message = format!("node {} is blocked by an injected fault", self.node_id);
             return Err(Error::unavailable(message));
         }
         let connect = || Connection::new(&self.url, &self.settings.options);
-        let connection = self.connection.get_or_init(connect).as_ref();
+        let connection = cell.get_or_init(connect).as_ref();
         connection.map_err(|error| Error::unavailable(&error.message))
+    }
+}
+
+fn send_request<O: Operation>(
+    connection: Result<&Connection>,
+    request: O,
+) -> BoxFuture<'static, Result<O::Response>> {
+    match connection {
+        Ok(connection) => connection.call(request).boxed(),
+        Err(error) => ready(Err(error)).boxed(),
     }
 }
 
@@ -170,7 +211,7 @@ pub(crate) fn create_route_builder<N: PartServer>(
         if node_id == settings.location.node_id {
             Arc::new(LocalLink(Weak::clone(&node)))
         } else {
-            Arc::new(RemoteLink::new(node_id, url, &settings))
+            settings.get_link(node_id, url)
         }
     })
 }

@@ -2,6 +2,7 @@
 //! heartbeats, scores own rows, and coordinates the searches that it receives.
 
 use std::collections::HashMap;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -20,7 +21,7 @@ use crate::LogNode;
 use crate::node::refuse_role;
 use crate::replica::Replica;
 use crate::sharded::{
-    LinkSettings, PartServer, RemoteLink, build_refusal, create_route_builder, get_part_identity,
+    LinkSettings, PartServer, build_refusal, create_route_builder, get_part_identity,
     get_part_target,
 };
 
@@ -32,6 +33,7 @@ pub(crate) struct Sharding {
     pub(crate) topology: Topology,
     /// Starts with the first layout.
     publisher: OnceLock<Publisher>,
+    frame_interval_ms: AtomicU32,
 }
 
 impl Sharding {
@@ -39,7 +41,7 @@ impl Sharding {
         let own_replica = settings.location.replica;
         let links = Mutex::new(HashMap::new());
         let exchange = move |node: tidegate_proto::LogNode, request| {
-            let create = || RemoteLink::new(&format_node_id(node.replica), &node.url, &settings);
+            let create = || settings.get_link(&format_node_id(node.replica), &node.url);
             let mut links = links.lock();
             let link = links.entry((node.replica, node.url.clone()));
             link.or_insert_with(create).send(request)
@@ -52,7 +54,13 @@ impl Sharding {
                 exchange,
             ),
             publisher: OnceLock::new(),
+            frame_interval_ms: AtomicU32::new(0),
         }
+    }
+
+    /// Returns the time that callers should leave between their frames.
+    pub(crate) fn get_frame_interval_ms(&self) -> u32 {
+        self.frame_interval_ms.load(Ordering::Relaxed)
     }
 
     /// Returns the index nodes of the map, with their last reports.
@@ -177,9 +185,13 @@ impl LogNode {
         if let Some(publisher) = publisher.get() {
             publisher.set_layouts(state.layouts.clone());
         }
+        let log_nodes = self.sharding.topology.list_log_nodes();
+        let frame_interval = state.map.compute_frame_interval(log_nodes.len());
+        (self.sharding.frame_interval_ms)
+            .store(frame_interval.as_millis() as u32, Ordering::Relaxed);
         let routes = state.map.active.as_ref().and_then(|active| {
             let layout = Arc::clone(state.find_layout(active.id)?);
-            route_builder.build_routes(&state.map, layout, &self.sharding.topology.list_log_nodes())
+            route_builder.build_routes(&state.map, layout, &log_nodes, None)
         });
         let is_sharded = routes.is_some();
         self.reader.coordinator.set_routes(routes);

@@ -126,8 +126,17 @@ impl<'a> Call<'a> {
         self.part == Part::OwnRows || self.query.is_throttled
     }
 
+    /// Returns how long a request can wait for its frame.
+    fn get_frame_interval(&self) -> Duration {
+        let interval = self.attempt.batch.coalescing_interval;
+        match self.part {
+            Part::Shard(_) => interval,
+            Part::OwnRows => interval.max(self.attempt.routes.frame_interval),
+        }
+    }
+
     fn is_busy(&self) -> bool {
-        !self.attempt.batch.coalescing_interval.is_zero()
+        !self.get_frame_interval().is_zero()
     }
 
     /// Counts the call, and returns the interval at which to check on its nodes.
@@ -139,7 +148,7 @@ impl<'a> Call<'a> {
             Part::OwnRows => state.metrics.row_requests += 1,
         }
         (state.hedge_delay.get_delay())
-            .max(self.attempt.wait + REFUSAL_TRANSIT_TIME + self.attempt.batch.coalescing_interval)
+            .max(self.attempt.wait + REFUSAL_TRANSIT_TIME + self.get_frame_interval())
     }
 
     /// Sends the query to the best healthy node that has not had it, or else to any such node.

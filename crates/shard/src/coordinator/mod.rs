@@ -199,7 +199,9 @@ impl Coordinator {
             )
         };
         // Coalescing delays the change streams too.
-        let mut wait = INITIAL_WAIT + batch.coalescing_interval;
+        let frame_interval =
+            (self.routes.load().as_ref()).map_or(Duration::ZERO, |routes| routes.frame_interval);
+        let mut wait = INITIAL_WAIT + batch.coalescing_interval.max(frame_interval);
         let mut is_single_round = false;
         let mut attempt_count = 0;
         loop {

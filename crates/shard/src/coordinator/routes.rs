@@ -6,6 +6,7 @@
 use std::collections::HashMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidegate_proto::LogNode;
@@ -18,6 +19,8 @@ use crate::{CopyState, IndexNode, Layout, Prober, ShardMap};
 /// A coordinator balances among the copies in its zone, but among at least and at most this many.
 /// Each one that it compares keeps a connection open.
 const ALTERNATIVE_COUNTS: (usize, usize) = (2, 8);
+/// A single follower that took over the leader's index nodes could become busier than the leader was.
+const MIN_RELIEVING_FOLLOWERS: usize = 2;
 
 /// Where a coordinator is.
 #[derive(Clone, Debug)]
@@ -35,6 +38,8 @@ pub struct Routes {
     pub(super) prober: Arc<Prober>,
     pub(super) shards: Vec<ShardRoute>,
     pub(super) log_nodes: Vec<Arc<Peer>>,
+    /// How long a request to a log node can wait for its frame.
+    pub(super) frame_interval: Duration,
 }
 
 /// The copies of one shard, best first.
@@ -91,11 +96,29 @@ impl Location {
     }
 
     /// Returns the id and URL of each of `log_nodes`, nearest first.
-    pub fn sort_log_nodes(&self, log_nodes: &[LogNode]) -> Vec<(String, String)> {
+    ///
+    /// The leader also sends the log to every follower. So in a large cluster it comes last in its
+    /// zone, if enough followers there can share its index nodes.
+    pub fn sort_log_nodes(
+        &self,
+        map: &ShardMap,
+        log_nodes: &[LogNode],
+        leader_replica: Option<u32>,
+    ) -> Vec<(String, String)> {
+        let location = self.resolve_replica(map);
         let mut nodes: Vec<_> = (log_nodes.iter())
             .map(|node| (tidegate_log::format_node_id(node.replica), node))
             .collect();
-        nodes.sort_by_cached_key(|(id, node)| self.rank_node(id, node.replica, &node.zone));
+        nodes.sort_by_cached_key(|(id, node)| location.rank_node(id, node.replica, &node.zone));
+        let zone_count = nodes
+            .iter()
+            .take_while(|(_, node)| node.zone == self.zone)
+            .count();
+        if zone_count > MIN_RELIEVING_FOLLOWERS
+            && !map.compute_frame_interval(log_nodes.len()).is_zero()
+        {
+            nodes[..zone_count].sort_by_key(|(_, node)| Some(node.replica) == leader_replica);
+        }
         let nodes = nodes.into_iter();
         nodes.map(|(id, node)| (id, node.url.clone())).collect()
     }
@@ -122,6 +145,7 @@ impl RouteBuilder {
         map: &ShardMap,
         layout: Arc<Layout>,
         log_nodes: &[LogNode],
+        leader_replica: Option<u32>,
     ) -> Option<Routes> {
         let summary = (map.active.as_ref()).filter(|active| active.id == layout.get_id())?;
         self.prober
@@ -152,10 +176,12 @@ impl RouteBuilder {
             }
         });
         let shards = shards.collect();
-        let log_nodes = location.sort_log_nodes(log_nodes).into_iter();
+        let frame_interval = map.compute_frame_interval(log_nodes.len());
+        let log_nodes = (location.sort_log_nodes(map, log_nodes, leader_replica)).into_iter();
         Some(Routes {
             prober,
             shards,
+            frame_interval,
             log_nodes: log_nodes.map(|(id, url)| get_peer(&id, &url)).collect(),
         })
     }

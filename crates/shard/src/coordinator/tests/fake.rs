@@ -297,7 +297,7 @@ impl Cluster {
         let log_nodes: Vec<_> = (0..REPLICA_COUNT).map(create_log_node).collect();
         let layout = Arc::new(layout);
         self.state.lock().layout = Arc::clone(&layout);
-        let routes = (self.route_builder.lock()).build_routes(&map, layout, &log_nodes);
+        let routes = (self.route_builder.lock()).build_routes(&map, layout, &log_nodes, None);
         self.coordinator.set_routes(routes);
     }
 

@@ -376,7 +376,7 @@ fn each_coordinator_prefers_its_own_copy_and_all_copies_get_equal_shares() {
         };
         let mut builder = cluster.create_route_builder(location);
         let routes = builder
-            .build_routes(&map, Arc::clone(&layout), &[])
+            .build_routes(&map, Arc::clone(&layout), &[], None)
             .unwrap();
         assert_eq!(
             routes.shards[node.copies[0].key.shard as usize].copies[0].node_id,
