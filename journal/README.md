@@ -65,3 +65,4 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [The history checker](history-checker.md)
 - [Fault testing](fault-testing.md)
 - [Design review, and what the code assumes of its libraries](design-review.md)
+- [Review of the interfaces: commands, transfers, credentials and clients](interface-review.md)

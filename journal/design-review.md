@@ -54,9 +54,6 @@ An index node gave a write without `request_id` one from its own clock, which ex
 
 | Where | Finding | Remedy |
 |---|---|---|
-| `server/src/proxy.rs` | No timeout on connecting. If the log node was paused since the last heartbeat, the request waits for it or for the caller's own timeout. A refused connection is reported as `OUTCOME_UNKNOWN`. | Connect first, within 3 s, and return `UNAVAILABLE` |
-| `server/src/transport/unsent.rs` | A client that answers pings and never reads can hold the 1 GiB of large responses, so other large reads get `OVERLOADED` | End a stream that has had no window for 120 s |
-| `server/src/security/credentials.rs` | A node with the cluster secret and no API keys treats every local caller as an administrator of a cluster that has keys. It listens only on loopback. | Report in heartbeats and gossip whether keys are set, and refuse a mismatch |
 | `docs/indexes.md` | Recall can be below 0.95 for up to two minutes after queries become much harder | Sample sooner when the queries' distances change |
 | `shard/src/placement/training.rs` | Production code takes `Matrix` and `GroundTruth` from `dataset`, the crate of synthetic data | Move both to `kernels` |
 | `shard/src/coordinator/mod.rs` | `shard` depends on `client` only for `HedgeDelay` and `RetryBudget` | Move both to `core` |
