@@ -1,7 +1,7 @@
 //! Detects within a few samples that the recall has fallen below the promise.
 //!
 //! Both tests are cumulative sums (CUSUM). The ladder's mean would take thousands of samples. The test
-//! of the recall decides. That of the distances responds sooner, but only raises the sampling rate.
+//! of the recall decides. That of the distances responds sooner, but proves nothing about the recall.
 
 use super::ladder::PROMISED_RECALL;
 
@@ -15,25 +15,38 @@ const MIN_DEVIATION: f64 = 0.09;
 
 /// Distances have shifted when their standard scores, less the slack for each, sum to the threshold.
 const SHIFT_SLACK: f64 = 0.25;
-const SHIFT_THRESHOLD: f64 = 16.0;
+const SHIFT_THRESHOLD: f64 = 24.0;
 const MAX_STANDARD_SCORE: f64 = 3.0;
-/// This many samples after a shift are taken at the full rate. The next shift can come only after
-/// some more, which bounds the CPU for queries that keep shifting.
-const FULL_RATE_SAMPLE_COUNT: f64 = 800.0;
-const BASELINE_SAMPLE_COUNT: f64 = 900.0;
+/// The test begins after this many distances, which also bounds the CPU for queries that keep shifting.
+const BASELINE_COUNT: f64 = 1_000.0;
 
 #[derive(Default)]
 pub(super) struct RecallAlarm {
     /// The standard deviation of one query's recall at the effort in use.
     pub recall_deviation: f64,
     deficit: f64,
-    distances: DistanceBaseline,
-    has_shifted: bool,
 }
 
-/// The distances of the last hits since they last shifted.
+impl RecallAlarm {
+    /// Adds the `recall` of one real query at the effort in use.
+    pub fn add_recall(&mut self, recall: f64) {
+        let deficit = (REFERENCE_RECALL - recall) / self.recall_deviation.max(MIN_DEVIATION);
+        self.deficit = (self.deficit + deficit).max(0.0);
+    }
+
+    /// Returns the share of the full sampling rate that the deficit calls for.
+    pub fn get_sampling_rate(&self) -> f64 {
+        (self.deficit / FULL_RATE_DEFICIT).powi(2).min(1.0)
+    }
+
+    pub fn is_raised(&self) -> bool {
+        self.deficit >= ALARM_DEFICIT
+    }
+}
+
+/// Follows the distance of the last hit of real queries.
 #[derive(Default)]
-struct DistanceBaseline {
+pub(super) struct ShiftDetector {
     count: f64,
     mean: f64,
     squared_deviation_sum: f64,
@@ -41,11 +54,14 @@ struct DistanceBaseline {
     shift_sums: [f64; 2],
 }
 
-impl DistanceBaseline {
-    /// Adds `distance`, and returns whether the distances have shifted.
-    fn add_distance(&mut self, distance: f64) -> bool {
-        let deviation = distance - self.mean;
-        if self.count >= BASELINE_SAMPLE_COUNT {
+impl ShiftDetector {
+    /// Adds `distance`. If the distances have shifted, it starts again and returns `true`.
+    pub fn add_distance(&mut self, distance: f32) -> bool {
+        if !distance.is_finite() {
+            return false;
+        }
+        let deviation = f64::from(distance) - self.mean;
+        if self.count >= BASELINE_COUNT {
             let variance = (self.squared_deviation_sum / self.count).max(f64::MIN_POSITIVE);
             let score =
                 (deviation / variance.sqrt()).clamp(-MAX_STANDARD_SCORE, MAX_STANDARD_SCORE);
@@ -55,31 +71,12 @@ impl DistanceBaseline {
         }
         self.count += 1.0;
         self.mean += deviation / self.count;
-        self.squared_deviation_sum += deviation * (distance - self.mean);
-        self.shift_sums.iter().any(|&sum| sum >= SHIFT_THRESHOLD)
-    }
-}
-
-impl RecallAlarm {
-    /// Adds the `recall` of one real query at the effort in use, and the `distance` of its last hit.
-    pub fn add_query(&mut self, recall: f64, distance: f32) {
-        let deficit = (REFERENCE_RECALL - recall) / self.recall_deviation.max(MIN_DEVIATION);
-        self.deficit = (self.deficit + deficit).max(0.0);
-        if distance.is_finite() && self.distances.add_distance(distance.into()) {
-            (self.distances, self.has_shifted) = (DistanceBaseline::default(), true);
+        self.squared_deviation_sum += deviation * (f64::from(distance) - self.mean);
+        let has_shifted = self.shift_sums.iter().any(|&sum| sum >= SHIFT_THRESHOLD);
+        if has_shifted {
+            *self = Self::default();
         }
-    }
-
-    /// Returns the share of the full sampling rate that the evidence so far calls for.
-    pub fn get_sampling_rate(&self) -> f64 {
-        if self.has_shifted && self.distances.count < FULL_RATE_SAMPLE_COUNT {
-            return 1.0;
-        }
-        (self.deficit / FULL_RATE_DEFICIT).powi(2).min(1.0)
-    }
-
-    pub fn is_raised(&self) -> bool {
-        self.deficit >= ALARM_DEFICIT
+        has_shifted
     }
 }
 
@@ -96,7 +93,7 @@ mod tests {
         let mut alarm = RecallAlarm::default();
         let mut count_samples = |difficulty: f32| {
             (1..50_000).find(|_| {
-                alarm.add_query(draw_curve(rng, difficulty).interpolate(1.0), 1.0);
+                alarm.add_recall(draw_curve(rng, difficulty).interpolate(1.0));
                 alarm.is_raised()
             })
         };
@@ -106,13 +103,18 @@ mod tests {
     }
 
     #[test]
-    fn shifted_distances_raise_the_sampling_rate_for_a_while() {
+    fn each_shift_of_the_distances_is_reported_once() {
         let rng = &mut StdRng::seed_from_u64(1);
-        let mut alarm = RecallAlarm::default();
-        for (offset, count, expected) in [(0.0, 2_000, 0.0), (-0.3, 50, 1.0), (-0.3, 900, 0.0)] {
-            (0..count).for_each(|_| alarm.add_query(1.0, offset + rng.random::<f32>()));
-            assert_eq!(alarm.get_sampling_rate(), expected, "{offset}, {count}");
+        let mut detector = ShiftDetector::default();
+        let steps = [
+            (0.0, 20_000, 0),
+            (-0.3, 60, 1),
+            (-0.3, 5_000, 0),
+            (0.0, 60, 1),
+        ];
+        for (offset, count, expected) in steps {
+            let shifts = (0..count).filter(|_| detector.add_distance(offset + rng.random::<f32>()));
+            assert_eq!(shifts.count(), expected, "{offset}, {count}");
         }
-        assert!(!alarm.is_raised());
     }
 }

@@ -20,8 +20,10 @@ use crate::read::search::Structure;
 use crate::read::{ReadTarget, ReadView};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// Steps are spaced by their wall time, which is long if the thread was descheduled or paused.
+const MAX_STEP_PERIOD: Duration = Duration::from_secs(1);
 /// The share of a core for the routine steps of all indexes together.
-const ROUTINE_CPU_SHARE: f64 = 0.015;
+const ROUTINE_CPU_SHARE: f64 = 0.02;
 const LOADING_CPU_SHARE: f64 = 0.05;
 /// The share at the full sampling rate: this much for each core, up to a maximum.
 const FULL_RATE_CPU_SHARE_PER_CORE: f64 = 0.08;
@@ -172,7 +174,8 @@ pub(crate) fn run_calibrator(engine: &EngineState) {
             Some(queue) if queue.next_step_time <= start_time => {
                 let (target, share) = queue.targets.pop_front().expect("the queue has a target");
                 let next_share = target.run_step(engine);
-                queue.next_step_time = start_time + start_time.elapsed().div_f64(share);
+                let period = start_time.elapsed().div_f64(share);
+                queue.next_step_time = start_time + period.min(MAX_STEP_PERIOD);
                 if let Some(share) = next_share {
                     enqueue(&mut queues, (target, share));
                 }

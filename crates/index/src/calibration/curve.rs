@@ -22,12 +22,22 @@ pub(super) struct Curve(pub [f64; LEVEL_COUNT]);
 impl Curve {
     /// Returns the recalls of a query whose recall is 1 from `reference_level` on.
     ///
-    /// Recall rises with the effort, so `measure_recall(effort)` is not called for the levels
-    /// between two with the same recall. Most queries need one call.
-    pub fn measure(reference_level: usize, mut measure_recall: impl FnMut(f32) -> f64) -> Self {
+    /// Recall mostly rises with the effort, so `measure_recall(effort)` is not called for the levels
+    /// between two with the same recall. That is slightly optimistic, because a low effort can cause
+    /// a retry that a higher one does not. So the two levels around `current_effort` are always measured.
+    pub fn measure(
+        current_effort: f32,
+        reference_level: usize,
+        mut measure_recall: impl FnMut(f32) -> f64,
+    ) -> Self {
+        let current_level = (get_level(current_effort) as usize).min(reference_level - 1);
+        let mut levels = vec![0, current_level, current_level + 1, reference_level];
+        levels.dedup();
         let mut recalls = [1.0; LEVEL_COUNT];
-        recalls[0] = measure_recall(MIN_EFFORT);
-        let mut ranges = vec![(0, reference_level)];
+        for &level in &levels[..levels.len() - 1] {
+            recalls[level] = measure_recall(get_effort(level as f32));
+        }
+        let mut ranges: Vec<_> = levels.windows(2).map(|pair| (pair[0], pair[1])).collect();
         while let Some((low, high)) = ranges.pop() {
             if recalls[low] == recalls[high] {
                 let recall = recalls[low];
@@ -56,13 +66,13 @@ mod tests {
 
     #[test]
     fn a_rising_recall_is_measured_exactly_with_few_searches() {
-        for (thresholds, max_call_count) in [(&[][..], 1), (&[0.9], 5), (&[0.6, 0.7, 5.0], 12)] {
+        for (thresholds, max_call_count) in [(&[][..], 3), (&[0.9], 6), (&[0.6, 0.7, 5.0], 12)] {
             let get_recall = |effort: f32| {
                 let missed = thresholds.iter().filter(|&&threshold| effort < threshold);
                 1.0 - 0.1 * missed.count() as f64
             };
             let mut call_count = 0;
-            let curve = Curve::measure(get_level(8.0) as usize, |effort| {
+            let curve = Curve::measure(1.1, get_level(8.0) as usize, |effort| {
                 call_count += 1;
                 get_recall(effort)
             });

@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use rand::prelude::*;
 
-use super::alarm::RecallAlarm;
+use super::alarm::{RecallAlarm, ShiftDetector};
 use super::audit::Audit;
 use super::curve::MAX_EFFORT;
 use super::ladder::{CONVERGED_WEIGHT, EffortLadder};
@@ -22,6 +22,8 @@ const QUERIES_PER_STORED_ROW: usize = 4;
 const STORED_ROWS_PER_TURNOVER: u64 = 512;
 /// Up to this weight of real queries, samples of a large collection are taken at the full rate.
 const FULL_RATE_WEIGHT: f64 = 512.0;
+/// The weight that earlier real queries keep when the distances shift.
+const SHIFTED_WEIGHT: f64 = 192.0;
 /// Each time an index grows by this factor, its samples fade by the power below of the growth.
 const GROWTH_STEP: f64 = 1.03;
 const FADING_EXPONENT: i32 = 6;
@@ -69,6 +71,7 @@ pub(super) struct Progress {
     ladder: EffortLadder,
     audit: Audit,
     alarm: RecallAlarm,
+    distances: ShiftDetector,
     sample_count: usize,
     remaining_audit_steps: usize,
     /// The reference effort has been multiplied by [`REFERENCE_BOOST`] this many times.
@@ -79,6 +82,8 @@ pub(super) struct Progress {
     is_loading: bool,
     /// The index's change count at the last sample of a stored row.
     sampled_change_count: u64,
+    /// The same when repeated queries last became new samples.
+    repeat_change_count: u64,
 }
 
 impl Progress {
@@ -111,6 +116,10 @@ impl Progress {
             return None;
         }
         self.fade_samples(calibration, row_count);
+        if change_count > self.repeat_change_count + row_count as u64 / 2 {
+            self.repeat_change_count = change_count;
+            calibration.queries.forget_repeats();
+        }
         let weight = self.ladder.real.weight;
         let is_precise =
             self.source == Source::Checkpoint || !is_large && weight >= MAX_QUEUED_QUERIES as f64;
@@ -161,7 +170,7 @@ impl Progress {
     }
 
     fn discard_samples(&mut self, calibration: &Calibration) {
-        (self.ladder, self.audit, self.alarm) = Default::default();
+        (self.ladder, self.audit, self.alarm, self.distances) = Default::default();
         self.source = Source::None;
         calibration.queries.clear();
     }
@@ -217,8 +226,8 @@ impl Progress {
             }
         };
         let result = calibration.get_result();
-        let reference_effort = self.get_reference_effort(result);
-        let (reference, curve) = sampler.measure_query(vector, excluded_slot, reference_effort);
+        let efforts = [result.effort, self.get_reference_effort(result)];
+        let (reference, curve) = sampler.measure_query(vector, excluded_slot, efforts);
         let distance = reference.distance_bound;
         self.audit.add_reference(sampler.table, reference);
         self.ladder
@@ -227,7 +236,14 @@ impl Progress {
             && self.source != Source::None
             && let Some(effort) = calibration.get_effort(sampler.row_count, false)
         {
-            self.alarm.add_query(curve.interpolate(effort), distance);
+            self.alarm.add_recall(curve.interpolate(effort));
+            if self.distances.add_distance(distance) {
+                // The samples describe other queries. Their lower weight also raises the rate.
+                self.ladder
+                    .scale_weight((SHIFTED_WEIGHT / self.ladder.real.weight).min(1.0));
+                self.audit
+                    .scale_weight((MIN_EXPOSURE / self.audit.get_exposure()).min(1.0));
+            }
             if self.alarm.is_raised() {
                 let collection = &sampler.table.get_collection().name;
                 tracing::info!(%collection, effort, "recall fell: recalibrating the search effort");

@@ -69,6 +69,11 @@ impl QueryQueue {
         self.state.lock().vectors.pop()
     }
 
+    /// Accepts repeats of earlier queries, because many rows have changed since.
+    pub fn forget_repeats(&self) {
+        self.state.lock().hashes.clear();
+    }
+
     /// Drops the waiting queries and accepts repeats of earlier ones, whose samples are outdated.
     pub fn clear(&self) {
         *self.state.lock() = State::default();

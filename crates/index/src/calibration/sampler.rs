@@ -43,7 +43,7 @@ impl Sampler<'_> {
         &self,
         vector: &[f32],
         excluded_slot: Option<u32>,
-        reference_effort: f32,
+        [current_effort, reference_effort]: [f32; 2],
     ) -> (Reference, Curve) {
         let (table, filter) = (self.table, self.filter);
         let mut tail = (self.indexes.vectors.backlog).copy_tail(table.get_timestamp());
@@ -66,7 +66,7 @@ impl Sampler<'_> {
         let distance_bound = (hits.get(PROMISED_K - 1)).map_or(f32::INFINITY, |hit| hit.distance);
         // Rows in the tail are always found, and say nothing about the main structure.
         let miss_weight = 1.0 + tail.len() as f64 / self.row_count as f64;
-        let curve = Curve::measure(reference_level as usize, |effort| {
+        let curve = Curve::measure(current_effort, reference_level as usize, |effort| {
             // A row as near as the last hit counts, whichever of several ties it is.
             let found_count = search(effort).partition_point(|hit| hit.distance <= distance_bound);
             1.0 - miss_weight * hits.len().saturating_sub(found_count) as f64 / PROMISED_K as f64
