@@ -64,6 +64,9 @@ struct Layout {
     copies: Option<u16>,
     base_port: u16,
     scheme: String,
+    /// Whether the last start had API keys. A restart may add them.
+    #[serde(default)]
+    has_api_keys: bool,
 }
 
 pub async fn run(args: UpArgs) -> anyhow::Result<()> {
@@ -84,6 +87,7 @@ pub async fn run(args: UpArgs) -> anyhow::Result<()> {
         copies: args.copies.or((args.shards > 1).then_some(1)),
         base_port: args.base_port,
         scheme: settings.get_scheme().to_owned(),
+        has_api_keys: !api_keys.is_empty(),
     };
     let index_nodes_per_replica = usize::from(args.shards) * layout.copies.map_or(0, usize::from);
     let node_count = usize::from(args.replicas) * (1 + index_nodes_per_replica);
@@ -165,8 +169,14 @@ fn check_existing_layout(directory: &Path, layout: &Layout) -> anyhow::Result<bo
     if !path.exists() {
         return Ok(false);
     }
-    let existing: Layout = serde_json::from_slice(&fs::read(&path)?)
+    let mut existing: Layout = serde_json::from_slice(&fs::read(&path)?)
         .with_context(|| format!("cannot parse {path:?}"))?;
+    ensure!(
+        layout.has_api_keys || !existing.has_api_keys,
+        "{directory:?} holds a cluster with API keys: set TIDEGATE_ADMIN_KEY and \
+         TIDEGATE_CLUSTER_SECRET, or set has_api_keys to false in {LAYOUT_FILE_NAME}"
+    );
+    existing.has_api_keys = layout.has_api_keys;
     ensure!(
         existing == *layout,
         "{directory:?} holds a cluster with --replicas {} --shards {}{} --base-port {} and {}:// URLs; \

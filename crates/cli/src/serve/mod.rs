@@ -2,9 +2,11 @@
 
 mod settings;
 
+use std::fs::{self, Permissions};
 use std::io::{self, IsTerminal};
 use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
 use std::num::NonZeroUsize;
+use std::os::unix::fs::PermissionsExt;
 
 use anyhow::{Context, bail, ensure};
 use clap::Args;
@@ -43,7 +45,13 @@ pub async fn run(args: ServeArgs) -> anyhow::Result<()> {
     start_logging(settings.shared.log_format);
     let data_directory = settings.member.data_dir.as_ref();
     let data_directory = data_directory.context("--data-dir is required")?.clone();
+    let is_new = !data_directory.exists();
     let _lock = lock_directory(&data_directory).await?;
+    if is_new {
+        // The files would give other users the rows without an API key.
+        fs::set_permissions(&data_directory, Permissions::from_mode(0o700))
+            .with_context(|| format!("cannot restrict access to {data_directory:?}"))?;
+    }
 
     let listener = bind_listener(&settings)?;
     let member = Member {

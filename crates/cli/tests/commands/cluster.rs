@@ -1,6 +1,7 @@
 //! `cluster`, `member` and `status`.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use rustix::process::Signal;
@@ -192,6 +193,13 @@ async fn secured_cluster_forwards_reads_and_stores_no_secret() {
 
     expect_failure(&mut kill_node(&nodes[2]), "there is no API key");
     assert!(process.stop(Signal::TERM).success());
+    up.env_remove("TIDEGATE_ADMIN_KEY")
+        .env_remove("TIDEGATE_CLUSTER_SECRET");
+    expect_failure(&mut up, "holds a cluster with API keys");
+    let permissions = fs::metadata(data_directory.join("r0"))
+        .unwrap()
+        .permissions();
+    assert_eq!(permissions.mode() & 0o777, 0o700);
     assert_secret_is_absent(&data_directory, ADMIN_KEY);
     assert_secret_is_absent(&data_directory, CLUSTER_SECRET);
 }
