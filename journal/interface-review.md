@@ -2,8 +2,8 @@
 
 A review by a model that wrote none of the code. It continues [the design review](design-review.md).
 
-Read in full, without tests: `cli`, `check` (except `power_loss.c`), `transfer`, `core`, the Python package, and
-the JSON handlers of `server` except status, monitoring and the OpenAPI document. The commands of the README (except the
+Read in full, without tests: `cli`, `check`, `transfer`, `core`, the Python package, and
+the JSON handlers of `server`. The commands of the README (except the
 test run), the quick start (except the install from a git URL) and the security page were run as written, on other ports, and worked.
 
 ## A node with the cluster secret and no API keys
