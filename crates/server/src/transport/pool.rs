@@ -82,6 +82,9 @@ impl ThreadPool {
         for index in 0..thread_count {
             let mut builder = Builder::new_current_thread();
             builder.on_thread_park(pacer::delay_next_wake);
+            // Commits and pooled reads wake their tasks from other threads. By default such a task
+            // gets one turn in 31, so on a busy thread they queue behind newer requests.
+            builder.global_queue_interval(1);
             io_threads.push(start_runtime(
                 &mut builder,
                 format!("io-{index}"),
