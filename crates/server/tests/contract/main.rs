@@ -6,6 +6,7 @@ mod http2;
 mod http_errors;
 mod http_operations;
 mod limits;
+mod overload;
 mod proxy;
 mod security;
 mod sharding;
