@@ -3,9 +3,12 @@
 use std::io;
 use std::sync::Arc;
 
+use futures::future::Either;
 use parking_lot::Mutex;
+use tidegate_core::Result;
 use tidegate_proto::{
-    GetLayoutRequest, HeartbeatRequest, PullChangesRequest, ScoreRowsRequest, request, response,
+    GetLayoutRequest, HeartbeatRequest, PullChangesRequest, ScoreRowsRequest, SearchRequest,
+    SearchResponse, request, response,
 };
 use tidegate_shard::coordinator::Part;
 use tokio::sync::Semaphore;
@@ -121,12 +124,22 @@ impl LogNode {
         }
     }
 
-    async fn execute_search<R: SearchRead>(&self, request: R) -> response::Body {
+    /// Answers one search. Its future is much smaller than that of [`Node::execute`](crate::Node::execute).
+    pub fn search(&self, request: SearchRequest) -> impl Future<Output = Result<SearchResponse>> {
+        self.route_search(request)
+    }
+
+    fn route_search<R: SearchRead>(&self, request: R) -> impl Future<Output = Result<R::Response>> {
         if self.reader.coordinator.has_routes() {
             // Boxed, so that the future of a local search stays small.
-            return wrap_result::<R>(Box::pin(self.reader.coordinate(request)).await);
+            Either::Left(Box::pin(self.reader.coordinate(request)))
+        } else {
+            Either::Right(self.read(request))
         }
-        self.execute_read(request).await
+    }
+
+    async fn execute_search<R: SearchRead>(&self, request: R) -> response::Body {
+        wrap_result::<R>(self.route_search(request).await)
     }
 
     async fn execute_read<R: LocalRead>(&self, request: R) -> response::Body {

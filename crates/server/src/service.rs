@@ -10,7 +10,7 @@ use futures::future::{BoxFuture, ready};
 use prost::Message;
 use tidegate_core::{Error, Result};
 use tidegate_node::{Node, PreparedWrite, wrap_result};
-use tidegate_proto::{WriteRequest, request, response};
+use tidegate_proto::{SearchRequest, WriteRequest, request, response};
 use tokio_util::sync::CancellationToken;
 
 use crate::endpoint::{Endpoint, OperationKind};
@@ -67,37 +67,53 @@ impl Service {
         response
     }
 
-    /// Does the same as [`Self::execute`] in an owned future. That of a write is a tenth of the size
-    /// of the general one, which would leave the cache while the write waits for its commit.
-    pub(crate) fn start(
+    /// Does the same as [`Self::execute`] in an owned future, which passes the response to `finish`.
+    /// Those of a write and a search are a fraction of the general one's size, which matters
+    /// because they leave the CPU's caches while they wait.
+    pub(crate) fn start<T: Send + 'static>(
         self: Arc<Self>,
         role: Role,
         body: Option<request::Body>,
-    ) -> BoxFuture<'static, response::Body> {
-        if let Some(kind) = OperationKind::from_body(body.as_ref())
-            && let Err(error) = self.check_capacity(kind)
-        {
-            return Box::pin(ready(response::Body::Error(error.into())));
+        finish: impl FnOnce(response::Body) -> T + Send + 'static,
+    ) -> BoxFuture<'static, T> {
+        let kind = OperationKind::from_body(body.as_ref());
+        if let Some(Err(error)) = kind.map(|kind| self.check_capacity(kind)) {
+            return Box::pin(ready(finish(response::Body::Error(error.into()))));
         }
-        let kind = OperationKind::Write;
+        let is_direct = matches!(self.node, Node::Log(_))
+            && kind.is_some_and(|kind| role.authorize(kind.get_role()).is_ok());
+        let started_at = Instant::now();
         match body {
-            Some(request::Body::Write(request))
-                if matches!(self.node, Node::Log(_)) && role.authorize(kind.get_role()).is_ok() =>
-            {
-                let started_at = Instant::now();
+            Some(request::Body::Write(request)) if is_direct => {
                 let mut write = PreparedWrite::new(request);
                 Box::pin(async move {
                     let commit = async {
                         let write = write.as_mut().map_err(|error| error.clone())?;
                         self.node.get_log_node()?.commit_prepared(write).await
                     };
-                    let response = wrap_result::<WriteRequest>(commit.await);
-                    self.metrics.record(kind, &response, started_at.elapsed());
-                    response
+                    let result = commit.await;
+                    finish(self.record_result::<WriteRequest>(result, started_at))
                 })
             }
-            body => Box::pin(async move { self.execute(role, body).await }),
+            Some(request::Body::Search(request)) if is_direct => Box::pin(async move {
+                let result = match self.node.get_log_node() {
+                    Ok(node) => node.search(request).await,
+                    Err(error) => Err(error),
+                };
+                finish(self.record_result::<SearchRequest>(result, started_at))
+            }),
+            body => Box::pin(async move { finish(self.execute(role, body).await) }),
         }
+    }
+
+    fn record_result<E: Endpoint>(
+        &self,
+        result: Result<E::Response>,
+        started_at: Instant,
+    ) -> response::Body {
+        let response = wrap_result::<E>(result);
+        (self.metrics).record(E::KIND, &response, started_at.elapsed());
+        response
     }
 
     /// Decodes `payload`, runs the request and encodes its response. Large requests and responses

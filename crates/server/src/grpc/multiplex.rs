@@ -322,10 +322,10 @@ fn start_request(service: &Arc<Service>, role: Role, queued: QueuedRequest) -> S
         let error = create_size_error(request_size, MAX_REQUEST_BYTES);
         return Started::Complete(complete(response::Body::Error(error.into())));
     }
-    let mut future = service.clone().start(role, body);
+    let mut future = service.clone().start(role, body, complete);
     match (&mut future).now_or_never() {
-        Some(result) => Started::Complete(complete(result)),
-        None => Started::Pending(future.map(complete).boxed()),
+        Some(completion) => Started::Complete(completion),
+        None => Started::Pending(future),
     }
 }
 
