@@ -9,9 +9,9 @@ Every production file was read in full, without its tests, by a reviewer that di
 | Review | Code |
 |---|---|
 | First | `server`: transport, gRPC, security, router, proxy, admin and shard endpoints. `shard`: coordinator, hosted, publisher, topology. `node`. |
-| Second | `store`, `kernels`, `index`, `filter`, `log`, `client`, `shard`, `bench`, `dataset`. Again: the read path of `node`, and the transport and gRPC of `server`. |
+| Second | `store`, `kernels`, `index`, `filter`, `log`, `client`, `shard`, `bench`, `dataset`, `simulation`. Again: the read path of `node`, and the transport and gRPC of `server`. |
 | [Of the interfaces](interface-review.md) | `cli`, `check`, `transfer`, `core`, the JSON handlers, the Python package |
-| Not read | `simulation` and the crates' examples, which are not in the binary |
+| Not read | The crates' examples, which are not in the binary |
 
 Libraries, in their source: the body pump, stream cancellation and limits of hyper 1.13.1 and h2 0.4.21, and the parts
 of tonic 0.14.11, tokio 1.55.1, rustls 0.23.49 and memmap2 that are named below. Rows, indexes and the log use no
