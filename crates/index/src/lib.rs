@@ -30,6 +30,7 @@ pub mod partition;
 mod pipeline;
 mod read;
 mod signal;
+pub mod slot_filter;
 pub mod slot_set;
 mod status;
 pub mod vector_index;

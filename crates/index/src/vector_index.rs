@@ -19,6 +19,7 @@ use std::io;
 
 use rayon::ThreadPool;
 
+use crate::slot_filter::SlotFilter;
 use crate::slot_set::SlotSet;
 
 /// The float32 vectors of one collection, by slot.
@@ -53,8 +54,8 @@ pub struct IndexQuery<'a> {
     /// embeddings for any `k`, row count and `match_fraction`. Work should grow about linearly
     /// with it, and recall should tend to 1 on any data.
     pub effort: f32,
-    /// When present, slots outside the set fail the filter and should not be submitted.
-    pub allowed_slots: Option<&'a SlotSet>,
+    /// When present, slots that fail it should not be submitted.
+    pub allowed_slots: Option<&'a dyn SlotFilter>,
     /// The estimated share of rows that pass the filter, or 1.0 without a filter. When it is below
     /// 1.0 and `allowed_slots` is absent, only the [`Reranker`] knows which rows pass.
     pub match_fraction: f32,
@@ -75,6 +76,12 @@ pub trait Reranker {
     /// A row that is not nearer than this cannot change the result. Negative infinity asks the
     /// search to end.
     fn get_distance_bound(&self) -> f32;
+
+    /// Announces that the search expects its last hit at `rank` among all rows, which is further than
+    /// it was told. If this returns `false`, the caller has a cheaper method and the search should end.
+    fn accept_rank(&mut self, _rank: f32) -> bool {
+        true
+    }
 
     /// Returns the exact distance of `slot` without keeping it, or `None` if it is invisible.
     fn compute_distance(&self, slot: u32) -> Option<f32>;

@@ -53,7 +53,11 @@ pub(crate) struct Appender<'a> {
 impl Appender<'_> {
     #[inline(always)]
     pub(crate) fn append_below<L: Lanes>(&mut self, scores: L, items: [u32; LANE_COUNT], limit: L) {
-        let mask = scores.compare_below(limit);
+        self.append_masked(scores, items, scores.compare_below(limit));
+    }
+
+    #[inline(always)]
+    fn append_masked<L: Lanes>(&mut self, scores: L, items: [u32; LANE_COUNT], mask: u16) {
         L::compress(
             cast(scores.to_array()),
             mask,
@@ -127,24 +131,25 @@ impl Candidates {
         self.length += usize::from(score < self.limit);
     }
 
-    /// Replaces the candidates and the limit with those of `other`.
-    pub fn copy_from(&mut self, other: &Self) {
-        self.reset(other.limit);
-        self.reserve(other.length);
-        self.length = other.length;
-        self.scores[..other.length].copy_from_slice(other.get_scores());
-        self.items[..other.length].copy_from_slice(other.get_items());
+    /// Lowers the limit to at most `limit`, and drops the candidates that are not below it.
+    pub fn lower_limit(&mut self, limit: f32) {
+        if limit < self.limit {
+            self.limit = limit;
+            self.drop_above_limit();
+        }
     }
 
-    /// Adds the candidates of `other` that score at least `min_score` and below the limit.
-    pub fn extend_from(&mut self, other: &Self, min_score: f32) {
-        self.reserve(other.length);
-        let (mut length, limit) = (self.length, self.limit);
-        for (&score, &item) in other.get_scores().iter().zip(other.get_items()) {
-            (self.scores[length], self.items[length]) = (score, item);
-            length += usize::from((min_score <= score) & (score < limit));
+    /// Moves the best `count` candidates and at most a quarter more to `best`, replacing its own.
+    pub fn split_off_best(&mut self, count: usize, best: &mut Self) {
+        best.reset(self.limit);
+        if self.length <= count + count / 4 {
+            std::mem::swap(self, best);
+        } else {
+            vectorize!(
+                InstructionSet::get_active(),
+                split_off_best(self, count, best)
+            );
         }
-        self.length = length;
     }
 
     /// Drops the candidates from index `start` on whose item fails `is_kept`.
@@ -350,6 +355,44 @@ fn keep_best<L: Lanes>(candidates: &mut Candidates, count: usize) {
 }
 
 #[inline(always)]
+fn split_off_best<L: Lanes>(candidates: &mut Candidates, count: usize, best: &mut Candidates) {
+    let length = candidates.length;
+    candidates.scores[length..][..LANE_COUNT].fill(f32::NAN);
+    let vectors = candidates.scores[..length.next_multiple_of(LANE_COUNT)]
+        .as_chunks()
+        .0;
+    let Some(limit) = find_limit::<L>(vectors, length, count) else {
+        candidates.reorder_pairs(|pairs| pairs.sort_unstable_by(|a, b| b.0.total_cmp(&a.0)));
+        candidates.length -= count;
+        for &(score, item) in &candidates.pairs[candidates.length..] {
+            best.push(score, item);
+        }
+        return;
+    };
+    let (limit, infinity) = (L::splat(limit), L::splat(f32::INFINITY));
+    candidates.length = 0;
+    best.append(
+        length,
+        #[inline(always)]
+        |best| {
+            candidates.append(
+                0,
+                #[inline(always)]
+                |rest| {
+                    for start in (0..length).step_by(LANE_COUNT) {
+                        let scores = L::load(cast(*get_window(rest.scores, start)));
+                        let items = *get_window(rest.items, start);
+                        let mask = scores.compare_below(limit);
+                        best.append_masked(scores, items, mask);
+                        rest.append_masked(scores, items, scores.compare_below(infinity) & !mask);
+                    }
+                },
+            );
+        },
+    );
+}
+
+#[inline(always)]
 fn keep_below<L: Lanes>(candidates: &mut Candidates, limit: f32) {
     let length = candidates.length;
     candidates.scores[length..][..LANE_COUNT].fill(f32::NAN);
@@ -374,6 +417,26 @@ mod tests {
     use super::*;
 
     proptest! {
+        #[test]
+        fn splitting_off_the_best_partitions_the_candidates(
+            values in prop::collection::vec(-2000i32..2000, 0..900),
+            divisor in prop::sample::select(vec![1, 500, 5000]),
+            count in 1usize..500,
+        ) {
+            let (mut rest, mut best) = (Candidates::default(), Candidates::default());
+            let get_score = |item: u32| (values[item as usize] / divisor) as f32;
+            (0..values.len() as u32).for_each(|item| rest.push(get_score(item), item));
+            rest.split_off_best(count, &mut best);
+            prop_assert!((count.min(values.len())..=count + count / 4).contains(&best.length));
+            let worst = best.get_scores().iter().copied().fold(f32::MIN, f32::max);
+            prop_assert!(rest.get_scores().iter().all(|&score| score >= worst));
+            let mut items = [best.get_items(), rest.get_items()].concat();
+            let scores = [best.get_scores(), rest.get_scores()].concat();
+            prop_assert!(items.iter().map(|&item| get_score(item)).eq(scores));
+            items.sort_unstable();
+            prop_assert!(items.into_iter().eq(0..values.len() as u32));
+        }
+
         #[test]
         fn selection_and_sorting_match_a_full_sort(
             values in prop::collection::vec(-2000i32..2000, 0..900),

@@ -15,6 +15,7 @@ use super::codes::SCAN_ALIGNMENT;
 use super::conjunction::ConjunctionFilter;
 use super::quantizer::{CodeQuery, Quantizer};
 use super::selection::Postings;
+use crate::slot_filter::TestedBatch;
 use crate::vector_index::Reranker;
 
 /// The entries in one call of the kernel.
@@ -40,9 +41,7 @@ struct Chunk<'a> {
 struct Scratch {
     /// Candidates that are not yet scored, as a chunk's index times its length plus a position.
     pending: Candidates,
-    best: Candidates,
-    remaining: Candidates,
-    slots: Vec<u32>,
+    batch: TestedBatch,
     /// The `k` best estimates of the batches that improved the result, in ascending order.
     best_estimates: Vec<f32>,
 }
@@ -59,11 +58,11 @@ pub(super) fn scan_codes(
     reranker: &mut dyn Reranker,
 ) {
     SCRATCH.with_borrow_mut(|scratch| {
-        scratch.slots.clear();
+        scratch.batch.slots.clear();
         scratch.best_estimates.clear();
-        let chunks = split_lists(lists, &mut scratch.slots);
+        let chunks = split_lists(lists, &mut scratch.batch.slots);
         (chunks.iter().take(PREFETCH_CHUNK_COUNT)).for_each(|chunk| prefetch(chunk.lines));
-        filter.submit(&mut scratch.slots, reranker);
+        filter.submit(&mut scratch.batch.slots, reranker);
         let mut scan = CodeScan {
             query: quantizer.prepare_query(vector),
             k,
@@ -134,40 +133,45 @@ impl CodeScan<'_, '_> {
                     chunk.positions.contains(&(item as usize % CHUNK_LENGTH))
                 });
             }
-            if self.filter.is_active() {
-                pending.retain_from(start, |item| self.filter.contains(*get_slot(chunks, item)));
-            }
-            while self.scratch.pending.get_items().len() >= PENDING_RATIO * batch_length {
+            while self.count_pending_rows() >= PENDING_RATIO * batch_length {
                 self.submit_best(batch_length);
                 // Many rows fail the filter, or lie within the error of the codes.
-                if self.scratch.pending.get_items().len() > PENDING_RATIO * batch_length / 2 {
+                if self.count_pending_rows() > PENDING_RATIO * batch_length / 2 {
                     batch_length *= 2;
                 }
             }
         }
         while !self.scratch.pending.get_items().is_empty() {
             self.submit_best(batch_length);
-            batch_length *= 3;
+            batch_length *= 2;
         }
+    }
+
+    /// Estimates how many pending candidates pass the filter.
+    fn count_pending_rows(&self) -> usize {
+        let count = self.scratch.pending.get_items().len();
+        (count as f32 * self.filter.get_pass_fraction()) as usize
     }
 
     /// Scores about `count` of the best pending candidates, and drops those that then cannot win.
     fn submit_best(&mut self, count: usize) {
         let Scratch {
             pending,
-            best,
-            remaining,
-            slots,
+            batch,
             best_estimates,
         } = &mut *self.scratch;
-        best.copy_from(pending);
-        best.keep_best(count);
-        slots.clear();
-        slots.extend((best.get_items().iter()).map(|&item| get_slot(self.chunks, item)));
+        let get_slots = |items: &[u32], slots: &mut Vec<u32>| {
+            let iter_slots = || items.iter().map(|&item| get_slot(self.chunks, item));
+            iter_slots().for_each(|slot| prefetch(std::slice::from_ref(slot)));
+            slots.extend(iter_slots());
+        };
+        let tested_count = (count as f32 / self.filter.get_pass_fraction()) as usize;
+        batch.take_best(pending, tested_count, self.filter, get_slots);
         let previous_bound = self.reranker.get_distance_bound();
-        self.filter.submit(slots, self.reranker);
+        self.filter.submit(&mut batch.slots, self.reranker);
         let bound = self.reranker.get_distance_bound();
         if bound < previous_bound {
+            let best = &batch.candidates;
             for (&lower_bound, &item) in best.get_scores().iter().zip(best.get_items()) {
                 let lines = self.chunks[item as usize / CHUNK_LENGTH].lines;
                 let position = item as usize % CHUNK_LENGTH;
@@ -178,11 +182,7 @@ impl CodeScan<'_, '_> {
         }
 
         let limit = self.query.compute_limit(bound);
-        remaining.reset((best_estimates.last()).map_or(limit, |estimate| estimate.max(limit)));
-        remaining.extend_from(pending, best.get_limit());
-        if self.filter.is_active() {
-            remaining.retain_from(0, |item| self.filter.contains(*get_slot(self.chunks, item)));
-        }
-        std::mem::swap(pending, remaining);
+        let limit = (best_estimates.last()).map_or(limit, |estimate| estimate.max(limit));
+        pending.lower_limit(limit);
     }
 }

@@ -11,6 +11,9 @@ use super::quantizer::Quantizer;
 use super::term::FieldId;
 use super::{AttributeIndex, AttributeSnapshot};
 
+/// A collection has at most this many codes for each row, which bounds their memory.
+const MAX_CODES_PER_ROW: usize = 4;
+
 /// A table in which every unreleased slot is readable. It lacks rows that are committed later, so it
 /// must be pinned after the runs to encode were read.
 pub(crate) struct PinnedTable {
@@ -25,9 +28,11 @@ impl PinnedTable {
 }
 
 impl AttributeSnapshot {
-    fn count_postings(&self, field: FieldId) -> usize {
+    /// Returns the share of the budget for codes that `field` needs.
+    fn compute_code_share(&self, field: FieldId) -> f32 {
         let count = |run: &Arc<CodedRun>| run.find_postings(field).len();
-        self.runs.iter().map(count).sum()
+        let code_count: usize = self.runs.iter().map(count).sum();
+        code_count as f32 / (MAX_CODES_PER_ROW * self.row_count.max(1)) as f32
     }
 
     /// Returns the index of the oldest run that lacks the codes of one of `fields`, and that field.
@@ -44,9 +49,8 @@ impl AttributeSnapshot {
 
 impl AttributeIndex {
     /// Counts a search that can use the codes of `field`, and returns whether that requested them.
-    pub(super) fn record_search(&self, field: FieldId, snapshot: &AttributeSnapshot) -> bool {
-        let count_postings = |field| snapshot.count_postings(field);
-        (self.code_demand.lock()).record_search(field, snapshot.row_count, count_postings)
+    pub(super) fn record_code_use(&self, field: FieldId, snapshot: &AttributeSnapshot) -> bool {
+        (self.code_demand.lock()).record_search(field, |field| snapshot.compute_code_share(field))
     }
 
     pub(super) fn is_code_update_due(&self) -> bool {
@@ -87,9 +91,7 @@ impl AttributeIndex {
         if !demand.is_review_due(now) {
             return;
         }
-        demand.review(now, snapshot.row_count, |field| {
-            snapshot.count_postings(field)
-        });
+        demand.review(now, |field| snapshot.compute_code_share(field));
         let mut fields: Vec<_> = demand.iter_fields().collect();
         drop(demand);
         let Some(quantizer) = &snapshot.quantizer else {
@@ -106,12 +108,5 @@ impl AttributeIndex {
             }
             snapshot.quantizer.take_if(|_| fields.is_empty());
         });
-    }
-
-    fn publish_change(&self, change: impl FnOnce(&mut AttributeSnapshot)) {
-        let _run_states = self.run_states.lock();
-        let mut snapshot = AttributeSnapshot::clone(&self.published.load());
-        change(&mut snapshot);
-        self.published.store(Arc::new(snapshot));
     }
 }

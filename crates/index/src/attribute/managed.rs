@@ -38,6 +38,13 @@ impl ManagedAttributeIndex {
         }
     }
 
+    /// Counts a search that tests single rows against `candidates`.
+    pub fn record_row_tests(&self, candidates: &Candidates<'_>, collection: CollectionId) {
+        if candidates.record_row_tests(&self.index) {
+            self.request_compaction(collection);
+        }
+    }
+
     fn request_compaction(&self, collection: CollectionId) {
         self.context.due_compactions.lock().insert(collection);
         self.context.compactor_signal.wake();
@@ -135,8 +142,8 @@ pub(crate) fn run_compactor(engine: &EngineState) {
                     collection: id,
                 })
             };
-            // Both take a step, so that neither starves the other.
-            if index.update_codes(pin_table) | index.compact(pin_table) {
+            // Each takes a step, so that none starves the others.
+            if index.update_columns() | index.update_codes(pin_table) | index.compact(pin_table) {
                 context.due_compactions.lock().insert(id);
             }
         }

@@ -5,13 +5,16 @@
 //! rewritten once a quarter of its rows are removed, so the size follows the live rows under churn.
 //! Readers work on an immutable list of runs and take no lock.
 //!
-//! Fields that searches filter on also get [codes] of their rows' vectors.
+//! Fields that searches filter on also get [codes] of their rows' vectors, and a [column] of their values.
 
-mod code_demand;
 mod code_scan;
 mod code_updates;
 mod codes;
+mod column;
+mod column_filter;
+mod column_updates;
 mod conjunction;
+mod demand;
 mod managed;
 mod quantizer;
 mod reader;
@@ -29,9 +32,11 @@ use parking_lot::Mutex;
 use tidegate_core::Timestamp;
 use tidegate_filter::Filter;
 
-use self::code_demand::CodeDemand;
 use self::code_updates::PinnedTable;
 use self::codes::{CodeSource, CodedRun};
+use self::column::Column;
+pub(crate) use self::column_filter::ColumnFilter;
+use self::demand::FieldDemand;
 pub(crate) use self::managed::{ManagedAttributeIndex, run_compactor};
 use self::quantizer::Quantizer;
 pub(crate) use self::reader::{AttributeReader, Candidates, SCORED_ROWS_PER_HIT};
@@ -60,7 +65,8 @@ pub(crate) struct AttributeIndex {
     dictionary: Mutex<Arc<FieldDictionary>>,
     /// Describes the published runs, in the same order. Held while a snapshot is published.
     run_states: Mutex<Vec<RunState>>,
-    code_demand: Mutex<CodeDemand>,
+    code_demand: Mutex<FieldDemand>,
+    column_demand: Mutex<FieldDemand>,
 }
 
 /// One immutable state of the index.
@@ -71,6 +77,7 @@ pub(crate) struct AttributeSnapshot {
     runs: Vec<Arc<CodedRun>>,
     /// Encodes all codes of the runs.
     quantizer: Option<Arc<Quantizer>>,
+    columns: Vec<Arc<Column>>,
     /// Rows in the runs, removed ones included.
     row_count: usize,
 }
@@ -100,6 +107,7 @@ impl AttributeSnapshot {
         let selector = Selector {
             dictionary: &self.dictionary,
             runs: &self.runs,
+            columns: &self.columns,
         };
         selector.select(filter.get_expression(), false)
     }
@@ -147,6 +155,10 @@ impl AttributeIndex {
         });
         let mut snapshot = AttributeSnapshot::clone(&self.published.load());
         snapshot.dictionary = Arc::clone(&self.dictionary.lock());
+        snapshot
+            .columns
+            .iter()
+            .for_each(|column| column.insert(&run));
         snapshot.runs.push(Arc::new(CodedRun::new(run)));
         snapshot.row_count += row_count;
         self.published.store(Arc::new(snapshot));
@@ -161,9 +173,12 @@ impl AttributeIndex {
         }
     }
 
-    /// Returns whether [`compact`](Self::compact) or [`update_codes`](Self::update_codes) has work.
+    /// Returns whether [`compact`](Self::compact), [`update_codes`](Self::update_codes) or
+    /// [`update_columns`](Self::update_columns) has work.
     pub fn is_compaction_due(&self) -> bool {
-        choose_runs(&self.run_states.lock()).is_some() || self.is_code_update_due()
+        choose_runs(&self.run_states.lock()).is_some()
+            || self.is_code_update_due()
+            || self.is_column_update_due()
     }
 
     /// Merges or rewrites one group of runs, and returns whether there was one to compact.
@@ -215,13 +230,25 @@ impl AttributeIndex {
         true
     }
 
+    fn publish_change(&self, change: impl FnOnce(&mut AttributeSnapshot)) {
+        let _run_states = self.run_states.lock();
+        let mut snapshot = AttributeSnapshot::clone(&self.published.load());
+        change(&mut snapshot);
+        self.published.store(Arc::new(snapshot));
+    }
+
     pub fn get_memory_bytes(&self) -> usize {
         let get_bytes = |state: &RunState| {
             state.memory_bytes + state.removed_slots.capacity() * size_of::<u32>()
         };
         let snapshot = self.get_snapshot();
         let code_bytes: usize = snapshot.runs.iter().map(|run| run.get_code_bytes()).sum();
-        code_bytes + self.run_states.lock().iter().map(get_bytes).sum::<usize>()
+        let column_bytes: usize = snapshot
+            .columns
+            .iter()
+            .map(|column| column.get_memory_bytes())
+            .sum();
+        code_bytes + column_bytes + self.run_states.lock().iter().map(get_bytes).sum::<usize>()
     }
 }
 

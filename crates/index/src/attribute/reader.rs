@@ -1,5 +1,6 @@
 //! Reads the attribute index at one watermark.
 
+use std::slice;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
@@ -7,6 +8,7 @@ use tidegate_core::Timestamp;
 use tidegate_filter::Filter;
 
 use super::code_scan::scan_codes;
+use super::column_filter::ColumnFilter;
 use super::conjunction::ConjunctionFilter;
 use super::{AttributeIndex, AttributeSnapshot, ManagedAttributeIndex, Selection};
 use crate::calibration::PROMISED_K;
@@ -37,6 +39,11 @@ impl AttributeReader {
     /// until it holds the rows that preceded the backlog.
     pub fn open_latest(index: &TrackedIndex<ManagedAttributeIndex>) -> Option<Self> {
         (index.backlog.get_floor() != Timestamp::MAX).then(|| Self::new(index, Timestamp::MAX))
+    }
+
+    /// Returns the rows that the runs and columns may lack.
+    pub fn get_tail(&self) -> &[u32] {
+        &self.tail
     }
 
     pub fn select(&self, filter: &Filter) -> Candidates<'_> {
@@ -142,23 +149,36 @@ impl Candidates<'_> {
         self.selection
             .visit_lists(&mut |list| lists.push(list.clone()));
         let mut filter = self.create_conjunction_filter();
-        let pass_fraction = (self.selection.get_other_conditions().iter())
-            .map(|condition| condition.estimate_fraction(self.reader.snapshot.row_count))
-            .product::<f32>();
-        let expected_count = (SCORED_ROWS_PER_HIT * k.max(PROMISED_K)) as f32 / pass_fraction;
-        filter.expect_rows((expected_count as usize).min(self.selection.get_list_length()));
+        filter.expect_matches(
+            SCORED_ROWS_PER_HIT * k.max(PROMISED_K),
+            self.get_list_length(),
+        );
         scan_codes((quantizer, &lists), (vector, k), &mut filter, reranker);
     }
 
-    /// Counts a search for each field whose codes it scans, and returns whether that requested any.
+    /// Returns a filter that passes the candidates outside the [tail](AttributeReader::get_tail).
+    pub fn create_column_filter(&self) -> ColumnFilter<'_> {
+        ColumnFilter::new(slice::from_ref(&self.selection))
+    }
+
+    /// Counts a search for the column of each field, and returns whether that requested any.
+    pub(super) fn record_row_tests(&self, index: &AttributeIndex) -> bool {
+        index.record_column_use(slice::from_ref(&self.selection))
+    }
+
+    /// Counts a search for each field whose codes it scans and for the columns of the other
+    /// conditions, and returns whether that requested any.
     pub(super) fn record_code_scan(&self, index: &AttributeIndex) -> bool {
         let mut fields = SmallVec::<[_; 4]>::new();
         self.selection.visit_lists(&mut |list| {
             fields.extend(list.field.filter(|field| !fields.contains(field)));
         });
-        fields.into_iter().fold(false, |is_requested, field| {
-            index.record_search(field, &self.reader.snapshot) | is_requested
-        })
+        let is_requested = index.record_column_use(self.selection.get_other_conditions());
+        fields
+            .into_iter()
+            .fold(is_requested, |is_requested, field| {
+                index.record_code_use(field, &self.reader.snapshot) | is_requested
+            })
     }
 
     fn create_conjunction_filter(&self) -> ConjunctionFilter<'_> {

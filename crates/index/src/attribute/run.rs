@@ -159,6 +159,15 @@ impl Run {
         self.offsets[indexes.start].slot as usize..self.offsets[indexes.end].slot as usize
     }
 
+    /// Returns the term that `posting` belongs to.
+    pub fn find_term_of_posting(&self, posting: usize) -> &[u8] {
+        self.get_term(
+            self.offsets
+                .partition_point(|offsets| offsets.slot as usize <= posting)
+                - 1,
+        )
+    }
+
     /// Returns the postings of `terms`.
     pub fn find_postings(&self, terms: &Range<Term>) -> Range<usize> {
         let start = self.find_term(&terms.start);
@@ -183,6 +192,8 @@ impl Run {
         if self.fence_keys.get(fence_count) != Some(&key) {
             end = end.min(start + FENCE_SPACING);
             prefetch(&self.offsets[start..=end]);
+            let bytes = self.offsets[start].term as usize..self.offsets[end].term as usize;
+            prefetch(&self.term_bytes[bytes]);
         }
         while start < end {
             let middle = start.midpoint(end);

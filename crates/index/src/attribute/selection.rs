@@ -9,6 +9,7 @@ use std::sync::Arc;
 use tidegate_filter::{Comparison, Condition, Expression, Scalar};
 
 use super::codes::{CodedRun, FieldCodes};
+use super::column::{Column, ColumnTest};
 use super::run::Run;
 use super::term::{self, Field, FieldDictionary, FieldId, SHAPE_PREFIX, Tag, Term};
 use crate::slot_set::SlotSet;
@@ -33,12 +34,28 @@ impl<'a> Postings<'a> {
     }
 }
 
+/// The result of a query of one field.
+pub(crate) struct FieldLookup<'a> {
+    /// They can overlap.
+    lists: Vec<Postings<'a>>,
+    query: FieldQuery,
+    column: Option<&'a Column>,
+}
+
+impl<'a> FieldLookup<'a> {
+    /// Returns the query as a test of the field's column, if it has a valid one.
+    pub(super) fn create_column_test(&self) -> Option<ColumnTest<'a>> {
+        let column = self.column.filter(|_| !self.query.field.has_arrays)?;
+        Some(column.create_test(&self.query.ranges, self.query.includes_missing))
+    }
+}
+
 /// A superset of the indexed rows that pass a filter. It can also hold removed slots.
 pub(crate) enum Selection<'a> {
     /// The index cannot exclude any row.
     All,
-    /// The slots of these lists, which can overlap.
-    Lists(Vec<Postings<'a>>),
+    /// The rows that pass the conditions on one field.
+    Field(FieldLookup<'a>),
     /// The slots that are in every operand. The operands are ordered by their cost.
     Intersection(Vec<Selection<'a>>),
     /// The slots that are in some operand. No operand is `All`.
@@ -50,7 +67,7 @@ impl<'a> Selection<'a> {
     pub fn get_list_length(&self) -> usize {
         match self {
             Self::All => usize::MAX,
-            Self::Lists(lists) => lists.iter().map(|list| list.range.len()).sum(),
+            Self::Field(lookup) => lookup.lists.iter().map(|list| list.range.len()).sum(),
             Self::Intersection(operands) => operands[0].get_list_length(),
             Self::Union(operands) => operands.iter().map(Self::get_list_length).sum(),
         }
@@ -61,11 +78,22 @@ impl<'a> Selection<'a> {
     pub fn visit_lists(&self, visit: &mut impl FnMut(&Postings<'a>)) {
         match self {
             Self::All => unreachable!("a selection of all rows has no lists"),
-            Self::Lists(lists) => lists.iter().for_each(visit),
+            Self::Field(lookup) => lookup.lists.iter().for_each(visit),
             Self::Intersection(operands) => operands[0].visit_lists(visit),
             Self::Union(operands) => operands
                 .iter()
                 .for_each(|operand| operand.visit_lists(visit)),
+        }
+    }
+
+    /// Passes each field of the selection that can have a column to `visit`.
+    pub(super) fn visit_scalar_fields(&self, visit: &mut impl FnMut(FieldId)) {
+        match self {
+            Self::Field(lookup) if !lookup.query.field.has_arrays => visit(lookup.query.field.id),
+            Self::All | Self::Field(_) => {}
+            Self::Intersection(operands) | Self::Union(operands) => operands
+                .iter()
+                .for_each(|operand| operand.visit_scalar_fields(visit)),
         }
     }
 
@@ -82,7 +110,7 @@ impl<'a> Selection<'a> {
         let estimate = |operand: &Self| operand.estimate_fraction(row_count);
         match self {
             Self::All => 1.0,
-            Self::Lists(_) => self.get_list_length() as f32 / row_count.max(1) as f32,
+            Self::Field(_) => self.get_list_length() as f32 / row_count.max(1) as f32,
             Self::Intersection(operands) => operands.iter().map(estimate).product(),
             Self::Union(operands) => operands.iter().map(estimate).sum(),
         }
@@ -127,6 +155,7 @@ struct FieldQuery {
 pub(super) struct Selector<'a> {
     pub dictionary: &'a FieldDictionary,
     pub runs: &'a [Arc<CodedRun>],
+    pub columns: &'a [Arc<Column>],
 }
 
 impl<'a> Selector<'a> {
@@ -152,11 +181,11 @@ impl<'a> Selector<'a> {
             }
             (Expression::Attribute { name, condition }, _) => match self.dictionary.get_field(name)
             {
-                Some(field) => self.look_up(&build_field_query(field, condition, is_negated)),
+                Some(field) => self.look_up(build_field_query(field, condition, is_negated)),
                 None if self.dictionary.can_add_field(name)
                     && condition.matches_missing_attribute() == is_negated =>
                 {
-                    Selection::Lists(Vec::new())
+                    Selection::Union(Vec::new())
                 }
                 None => Selection::All,
             },
@@ -196,7 +225,7 @@ impl<'a> Selector<'a> {
         }
         // Equalities first, because one of them can make the other lookups pointless.
         field_queries.sort_by_key(|query| !query.ranges.iter().all(term::is_single_term));
-        for query in &field_queries {
+        for query in field_queries {
             let is_short = |selection: &Selection| selection.get_list_length() <= SHORT_LIST_LENGTH;
             if selections.iter().any(is_short) {
                 break;
@@ -211,7 +240,7 @@ impl<'a> Selector<'a> {
         }
     }
 
-    fn look_up(&self, query: &FieldQuery) -> Selection<'a> {
+    fn look_up(&self, query: FieldQuery) -> Selection<'a> {
         let mut lists = Vec::with_capacity(self.runs.len());
         for coded_run in self.runs {
             let (run, codes) = (&*coded_run.run, coded_run.find_codes(query.field.id));
@@ -240,7 +269,15 @@ impl<'a> Selector<'a> {
                 );
             }
         }
-        Selection::Lists(lists)
+        let column = self
+            .columns
+            .iter()
+            .find(|column| column.field == query.field.id);
+        Selection::Field(FieldLookup {
+            lists,
+            query,
+            column: column.map(|column| &**column),
+        })
     }
 }
 

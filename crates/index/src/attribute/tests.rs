@@ -2,6 +2,7 @@ use rand::prelude::*;
 use serde_json::{Map, Value, json};
 
 use super::*;
+use crate::slot_filter::SlotFilter;
 use crate::slot_set::SlotSet;
 
 const FIELD_NAMES: [&str; 4] = ["scalar", "mixed", "sparse", "absent"];
@@ -119,7 +120,7 @@ fn selections_hold_every_match_under_churn_and_concurrent_compaction() {
         );
         let (index, rows) = (&model.index, &mut model.rows);
         std::thread::scope(|scope| {
-            scope.spawn(|| index.compact(|| None));
+            scope.spawn(|| index.update_columns() | index.compact(|| None));
             for slot in rand::seq::index::sample(rng, rows.len(), 10) {
                 index.remove(
                     rows[slot]
@@ -139,6 +140,9 @@ fn selections_hold_every_match_under_churn_and_concurrent_compaction() {
             if matches!(selection, Selection::All) {
                 continue;
             }
+            let conditions = std::slice::from_ref(&selection);
+            model.index.record_column_use(conditions);
+            let columns = ColumnFilter::new(conditions);
             let (mut collected, mut listed) = (SlotSet::default(), SlotSet::default());
             selection.collect_into(&mut collected);
             selection.visit_lists(&mut |list| listed.extend(list.get_slots().iter().copied()));
@@ -146,11 +150,60 @@ fn selections_hold_every_match_under_churn_and_concurrent_compaction() {
                 if let Some((_, attributes)) = row.as_ref().filter(|(_, text)| filter.matches(text))
                 {
                     assert!(
-                        collected.contains(slot) && listed.contains(slot),
+                        collected.contains(slot) && listed.contains(slot) && columns.contains(slot),
                         "{text} on {attributes}"
                     );
                 }
             }
+        }
+    }
+    assert_eq!(model.index.get_snapshot().columns.len(), 2);
+}
+
+#[test]
+fn columns_reject_most_other_rows_as_values_and_slots_grow() {
+    let mut model = Model::default();
+    let build_row = |slot: u32| {
+        let status = if slot.is_multiple_of(10) {
+            "open"
+        } else {
+            "closed"
+        };
+        let attributes = match slot % 4 {
+            0 => json!({"created": slot, "status": status}),
+            _ => json!({"created": slot, "status": status, "owner": slot % 7}),
+        };
+        (slot, attributes.to_string())
+    };
+    for end in (2_000..=10_000).step_by(2_000) {
+        model.replace_rows((end - 2_000..end).map(build_row).collect());
+        for filter in [
+            json!({"created": {"$gte": end - 200}}),
+            json!({"status": {"$ne": "closed"}}),
+            json!({"owner": {"$exists": false}, "created": {"$lt": 1_000}}),
+            json!({"$or": [{"owner": {"$in": [1, 3]}}, {"status": "open"}]}),
+        ] {
+            let filter = Filter::parse(&filter.to_string()).unwrap();
+            let previous_snapshot = model.index.get_snapshot();
+            for _ in 0..8 {
+                model
+                    .index
+                    .record_column_use(&[previous_snapshot.select(&filter)]);
+            }
+            while model.index.update_columns() {}
+            let snapshot = model.index.get_snapshot();
+            let columns = ColumnFilter::new(&[snapshot.select(&filter)]);
+            let pass_count = (0..end).filter(|&slot| columns.contains(slot)).count();
+            let match_count = (0..end)
+                .filter(|&slot| filter.matches(&build_row(slot).1))
+                .count();
+            let expected = match_count..match_count + end as usize / 100;
+            assert!(expected.contains(&pass_count), "{filter:?}: {pass_count}");
+            let estimate = columns.estimate_fraction() * end as f32;
+            assert!(
+                (0.8..1.25).contains(&(estimate / pass_count as f32)),
+                "{filter:?}: {estimate}"
+            );
         }
     }
 }

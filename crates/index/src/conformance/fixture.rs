@@ -4,6 +4,7 @@ use tidegate_core::Metric;
 use tidegate_dataset::Generator;
 use tidegate_kernels::ExactQuery;
 
+use crate::slot_filter::SlotFilter;
 use crate::slot_set::SlotSet;
 use crate::vector_index::{IndexQuery, Reranker, UpdateContext, VectorIndex, VectorSource};
 
@@ -129,7 +130,7 @@ impl<I: TestedIndex> Fixture<I> {
         &self,
         vector: &[f32],
         effort: f32,
-        allowed_slots: Option<&SlotSet>,
+        allowed_slots: Option<&dyn SlotFilter>,
     ) -> Vec<(f32, u32)> {
         let mut reranker = self.create_reranker(vector);
         let vector = reranker.query.get_vector().to_vec();

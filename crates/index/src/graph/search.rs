@@ -19,6 +19,10 @@ const BASE_WIDTH: f32 = 100.0;
 /// At effort 1, the beam extends this many nodes further for each node up to the `k`-th hit.
 const WIDTH_PER_HIT: f32 = 1.0;
 
+/// The reranker does not see the rows that a slot filter rejects, so it cannot tell that the hits are
+/// distant. This factor on the effort always allows for them.
+const SLOT_FILTER_EFFORT_MARGIN: f32 = 2.4;
+
 /// Beyond this width, an exact scan is cheaper.
 const MAX_WIDTH: usize = 1 << 15;
 
@@ -65,11 +69,15 @@ impl GraphIndex {
             beam.add_start(node, &target);
         }
         // A filter may match far more rows near the query than elsewhere, so start narrow.
-        let mut width = compute_width(query.k, query.effort);
+        let effort = query.effort
+            * query
+                .allowed_slots
+                .map_or(1.0, |_| SLOT_FILTER_EFFORT_MARGIN);
+        let mut width = compute_width(query.k, effort);
         beam.search_layer(&self.layers[0], &target, width);
         loop {
             let contender_count = self.rerank_beam(query, code, beam.get_nearest(), reranker);
-            let required_width = compute_width(contender_count, query.effort);
+            let required_width = compute_width(contender_count, effort);
             // Tolerating a small shortfall saves most searches a second round.
             if beam.get_nearest().len() < width || required_width <= width + width / 8 {
                 return;

@@ -226,10 +226,6 @@ impl Layer {
         prefetch(std::slice::from_ref(self.get_item_word(location)));
     }
 
-    pub fn prefetch_items(&self, list: u32) {
-        prefetch(&self.get_words(list)[self.item_offset..][..self.get_length(list)]);
-    }
-
     /// Prefetches what [`Self::set_entry`] writes.
     pub fn prefetch_entry(&self, location: Location) {
         self.layout.prefetch_entry(

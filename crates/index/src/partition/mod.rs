@@ -13,6 +13,7 @@
 
 pub mod clustering;
 mod exact_matches;
+mod filtering;
 mod layer;
 mod persistence;
 mod placement;

@@ -250,7 +250,6 @@ impl Writer<'_> {
                 margin: 0.0,
                 // A margin here would put the limit below the refined scores of true arrivals.
                 split_margin: 0.0,
-                allowed_items: None,
             };
             descent.scanner.run(self.tree, &scan, &mut candidates);
             let locations = candidates

@@ -8,7 +8,6 @@ use tidegate_kernels::{Candidates, Centroid, Residual, ScoreFormula, prefetch};
 
 use super::layer::{Layer, ListView, Location};
 use super::tree::Tree;
-use crate::slot_set::SlotSet;
 
 /// The lists whose memory is requested ahead of the one being scanned.
 const PREFETCH_DISTANCE: usize = 2;
@@ -59,8 +58,6 @@ pub(super) struct Scan<'a> {
     pub margin: f32,
     /// The margin for the scanned part of split codes, in its own standard errors.
     pub split_margin: f32,
-    /// When present, other items are dropped.
-    pub allowed_items: Option<&'a SlotSet>,
 }
 
 impl Scan<'_> {
@@ -141,7 +138,6 @@ impl Scanner {
 
             let formula = self.prepare_list(layer, scan.level, list, view.centroid)(scan_margin);
             let lines = (view.blocks, upcoming.map_or(&[][..], |view| view.lines));
-            let start = candidates.get_items().len();
             self.residual.scan(
                 layer.format,
                 formula,
@@ -149,14 +145,6 @@ impl Scanner {
                 Location::new(rank as u32, 0).0,
                 candidates,
             );
-            if let Some(allowed_items) = scan.allowed_items {
-                lists
-                    .get(rank + 1)
-                    .inspect(|&&list| layer.prefetch_items(list));
-                candidates.retain_from(start, |item| {
-                    allowed_items.contains(layer.get_item(scan.locate(item)))
-                });
-            }
             rank += 1;
 
             if rank >= next_check {

@@ -6,9 +6,11 @@ use tidegate_core::Metric;
 use tidegate_kernels::Candidates;
 
 use super::exact_matches::VectorHash;
+use super::filtering::{estimate_local_fraction, read_slots};
 use super::layer::Location;
 use super::scanner::{Scan, Scoring};
 use super::tree::{Beam, Descent, Tree};
+use crate::slot_filter::{SlotFilter, TestedBatch};
 use crate::vector_index::{IndexQuery, Reranker};
 
 /// The lists typically scanned for 10 hits at effort 1, per fourth root of the number of lists.
@@ -58,11 +60,15 @@ const RETRY_GROWTH: f32 = 16.0;
 /// The same for an unfiltered search that has only run out of lists, as it may at a low effort.
 const SHORT_RETRY_GROWTH: f32 = 4.0;
 
+/// The lists are chosen again if a filter calls for this many times as many as expected.
+const MAX_LIST_COUNT_GROWTH: f32 = 1.7;
+
 #[derive(Default)]
 struct Scratch {
     vector: Vec<f32>,
     descent: Descent,
     rows: Candidates,
+    batch: TestedBatch,
 }
 
 thread_local! {
@@ -81,6 +87,7 @@ pub(super) fn search_tree(tree: &Tree, query: &IndexQuery<'_>, reranker: &mut dy
             query,
             reranker,
             scratch,
+            match_fraction: query.match_fraction,
         };
         let mut hit_count = query.k as f32;
         while let Some(growth) = search.run_pass(hit_count) {
@@ -99,6 +106,8 @@ struct Search<'a> {
     query: &'a IndexQuery<'a>,
     reranker: &'a mut dyn Reranker,
     scratch: &'a mut Scratch,
+    /// The share of rows that pass the filter, near the query if that is known.
+    match_fraction: f32,
 }
 
 impl Search<'_> {
@@ -109,44 +118,34 @@ impl Search<'_> {
         let total_list_count = layer.get_list_count() as f32;
         let entry_count = total_list_count * layer.capacity as f32;
         // The last hit is expected at this rank among all rows.
-        let rank = (hit_count / query.match_fraction).min(entry_count);
-        let list_count = LIST_COUNT_FACTOR
-            * query.effort
-            * total_list_count.powf(0.25)
-            * (rank.max(4.0) / 10.0).powf(RANK_EXPONENT);
-        let list_count = (list_count * (hit_count / query.k as f32).powf(RETRY_EXPONENT)
-            + rank / 64.0)
-            .clamp(MIN_LIST_COUNT, MIN_LIST_COUNT + 8.0 * total_list_count);
-        let group_count = list_count * GROUPS_PER_LIST + MIN_GROUP_COUNT;
-        let beams = [
-            list_count,
-            group_count,
-            group_count / 4.0 + 12.0,
-            group_count / 16.0 + 12.0,
-        ]
-        .map(Beam::new);
+        let mut rank = (hit_count / self.match_fraction).min(entry_count);
+        let mut list_count = self.compute_list_count(hit_count, rank);
+        if hit_count > query.k as f32 && !self.reranker.accept_rank(rank) {
+            return None;
+        }
+        let mut beam = self.choose_lists(list_count);
+        if let Some(filter) = query.allowed_slots.filter(|_| hit_count == query.k as f32) {
+            let lists = self.scratch.descent.lists.get_items();
+            self.match_fraction = estimate_local_fraction(layer, lists, filter);
+            rank = (hit_count / self.match_fraction).min(entry_count);
+            if !self.reranker.accept_rank(rank) {
+                return None;
+            }
+            list_count = self.compute_list_count(hit_count, rank);
+            if list_count > MAX_LIST_COUNT_GROWTH * beam.typical_list_count {
+                beam = self.choose_lists(list_count);
+            }
+        }
 
-        let bound = self.get_score_bound();
+        let (bound, scoring) = (self.get_score_bound(), self.get_scoring());
         let Scratch {
             vector,
             descent,
             rows,
+            ..
         } = self.scratch;
-        let (scoring, routing_scale) = match self.tree.metric {
-            Metric::Cosine => (Scoring::SquaredDistance, COSINE_ROUTING_SCALE),
-            Metric::Dot => (Scoring::NegatedDot, 1.0),
-            Metric::L2 => (Scoring::SquaredDistance, 1.0),
-        };
-        descent.scanner.set_query(vector, routing_scale, scoring);
-        self.tree.find_lists(0, None, &beams, descent);
-
-        let submitted_count = if query.allowed_slots.is_some() {
-            hit_count
-        } else {
-            rank
-        };
-        let candidate_count = (BASE_CANDIDATE_COUNT + CANDIDATES_PER_HIT * submitted_count)
-            * query.effort.max(1.0).sqrt();
+        let candidate_count =
+            (BASE_CANDIDATE_COUNT + CANDIDATES_PER_HIT * rank) * query.effort.max(1.0).sqrt();
         // More effort trusts the estimates less, so that recall tends to 1.
         let margin = ERROR_MARGIN + 0.4 * query.effort.log2().max(0.0);
         // The first pass over split codes only ranks them, so its narrower margin meets no limit.
@@ -164,20 +163,22 @@ impl Search<'_> {
                 } else {
                     0.0
                 },
-            allowed_items: query.allowed_slots,
         };
         descent.scanner.set_query(vector, 1.0, scoring);
         let last_yield = descent.scanner.run(self.tree, &scan, rows);
-        let has_unchosen_lists = (beams[0].entry_count as f32) < total_list_count;
-        rows.sort_roughly();
+        let has_unchosen_lists = (beam.entry_count as f32) < total_list_count;
         rows.get_items_mut()
             .iter_mut()
             .for_each(|item| *item = scan.locate(*item).0);
-        self.rerank_rows();
+        let limit = rows.get_limit();
+        let sample_location = match query.allowed_slots {
+            Some(filter) => self.test_and_rerank_rows(filter),
+            None => self.rerank_rows(),
+        };
 
         let bound = self.get_score_bound();
-        let are_too_few = self.scratch.rows.get_limit() < bound
-            && self.scratch.rows.get_limit() + self.compute_retry_margin() < bound;
+        let are_too_few =
+            limit < bound && limit + self.compute_retry_margin(sample_location) < bound;
         let lie_elsewhere =
             has_unchosen_lists && (bound == f32::INFINITY || last_yield >= RETRY_YIELD);
         let is_nearly_done = !are_too_few && bound.is_finite() && query.match_fraction == 1.0;
@@ -187,6 +188,48 @@ impl Search<'_> {
             RETRY_GROWTH
         };
         ((are_too_few || lie_elsewhere) && hit_count < entry_count).then_some(growth)
+    }
+
+    /// Returns the typical number of lists for `hit_count` hits, the last of them at `rank`.
+    fn compute_list_count(&self, hit_count: f32, rank: f32) -> f32 {
+        let total_list_count = self.tree.layers[0].get_list_count() as f32;
+        let list_count = LIST_COUNT_FACTOR
+            * self.query.effort
+            * total_list_count.powf(0.25)
+            * (rank.max(4.0) / 10.0).powf(RANK_EXPONENT);
+        (list_count * (hit_count / self.query.k as f32).powf(RETRY_EXPONENT) + rank / 64.0)
+            .clamp(MIN_LIST_COUNT, MIN_LIST_COUNT + 8.0 * total_list_count)
+    }
+
+    /// Finds the lists for a scan of typically `list_count`, and returns their beam.
+    fn choose_lists(&mut self, list_count: f32) -> Beam {
+        let group_count = list_count * GROUPS_PER_LIST + MIN_GROUP_COUNT;
+        let beams = [
+            list_count,
+            group_count,
+            group_count / 4.0 + 12.0,
+            group_count / 16.0 + 12.0,
+        ]
+        .map(Beam::new);
+        let scale = if self.tree.metric == Metric::Cosine {
+            COSINE_ROUTING_SCALE
+        } else {
+            1.0
+        };
+        let scoring = self.get_scoring();
+        let Scratch {
+            vector, descent, ..
+        } = self.scratch;
+        descent.scanner.set_query(vector, scale, scoring);
+        self.tree.find_lists(0, None, &beams, descent);
+        beams[0]
+    }
+
+    fn get_scoring(&self) -> Scoring {
+        match self.tree.metric {
+            Metric::Cosine | Metric::L2 => Scoring::SquaredDistance,
+            Metric::Dot => Scoring::NegatedDot,
+        }
     }
 
     /// Returns the score that a row must beat to enter the result.
@@ -200,10 +243,10 @@ impl Search<'_> {
         }
     }
 
-    /// Returns [`RETRY_ERROR`] standard errors of the last candidate's score, plus its rounding error.
-    fn compute_retry_margin(&mut self) -> f32 {
+    /// Returns [`RETRY_ERROR`] standard errors of the score at `location`, plus its rounding error.
+    fn compute_retry_margin(&mut self, location: Option<u32>) -> f32 {
         let (layer, scanner) = (&self.tree.layers[0], &mut self.scratch.descent.scanner);
-        let Some(&location) = self.scratch.rows.get_items().last() else {
+        let Some(location) = location else {
             return 0.0;
         };
         let location = Location(location);
@@ -220,9 +263,29 @@ impl Search<'_> {
         RETRY_ERROR * standard_error + rounding_error
     }
 
-    /// Submits the collected rows, best first, while they could enter the result.
-    fn rerank_rows(&mut self) {
+    /// Submits the collected rows that pass `filter`, best first, while they could enter the result.
+    /// Returns the location of any collected row.
+    fn test_and_rerank_rows(&mut self, filter: &dyn SlotFilter) -> Option<u32> {
         let layer = &self.tree.layers[0];
+        let location = self.scratch.rows.get_items().last().copied();
+        let batch_length = self.query.k.max(RERANK_BATCH_LENGTH) as f32 / self.match_fraction;
+        let get_slots =
+            |locations: &[u32], slots: &mut Vec<u32>| read_slots(layer, locations, slots);
+        while !self.scratch.rows.get_items().is_empty() {
+            let Scratch { rows, batch, .. } = self.scratch;
+            batch.take_best(rows, batch_length as usize, filter, get_slots);
+            self.reranker.rerank(&batch.slots);
+            let bound = self.get_score_bound();
+            self.scratch.rows.lower_limit(bound);
+        }
+        location
+    }
+
+    /// Submits the collected rows, best first, while they could enter the result. Returns the
+    /// location of one of the worst.
+    fn rerank_rows(&mut self) -> Option<u32> {
+        let layer = &self.tree.layers[0];
+        self.scratch.rows.sort_roughly();
         let (scores, locations) = (
             self.scratch.rows.get_scores(),
             self.scratch.rows.get_items(),
@@ -246,9 +309,10 @@ impl Search<'_> {
                 length += 1;
             }
             if length == 0 {
-                return;
+                break;
             }
             self.reranker.rerank(&slots[..length]);
         }
+        locations.last().copied()
     }
 }

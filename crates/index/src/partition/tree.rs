@@ -162,7 +162,6 @@ impl Tree {
                 limit: f32::INFINITY,
                 margin: 0.0,
                 split_margin: 0.0,
-                allowed_items: None,
             };
             scanner.run(self, &scan, children);
             for item in children.get_items_mut() {

@@ -6,19 +6,21 @@
 //! | matches a small share | scan the codes that are stored beside its postings |
 //! | overlaps a frequently used filter | search that partial index, and scan the codes of the rest |
 //! | requires a frequently used equality | search that partial index, and test the candidates |
-//! | matches a large share | search the vector index, and test the attributes of the candidates |
+//! | matches a larger share | search the vector index, which tests the candidates on columns |
 //! | the same, far from the query | scan the codes |
-//! | matches a small share, without codes | search the vector index, which skips rows outside a bitmap |
+//! | matches a small share, without codes or columns | search the vector index, which tests the candidates on a bitmap |
+//! | matches a large share, without columns | search the vector index, and parse the attributes of the candidates |
 
+use tidegate_core::IndexKind;
 use tidegate_filter::Filter;
 
 use super::exact::{ScanInput, scan_exactly};
 use super::search::{Structure, search_partial_index};
 use super::top_hits::{Criteria, TopHits};
-use crate::attribute::{AttributeReader, Candidates, SCORED_ROWS_PER_HIT};
+use crate::attribute::{AttributeReader, Candidates, ColumnFilter, SCORED_ROWS_PER_HIT};
 use crate::calibration::PROMISED_K;
 use crate::collection::CollectionIndexes;
-use crate::slot_set::SlotSet;
+use crate::slot_filter::SlotFilter;
 use crate::vector_index::Reranker;
 
 /// Without codes, up to this many matching rows for each square root of the row count, plus
@@ -28,25 +30,29 @@ const SCAN_ROWS_FACTOR: usize = 24;
 const SCAN_ROWS_PER_HIT: usize = 20;
 /// An unfiltered search at effort 1 takes as long as a scan of this many codes for each fourth root
 /// of the row count.
-const CODES_PER_SEARCH_FACTOR: f32 = 3_000.0;
+const CODES_PER_SEARCH_FACTOR: f32 = 1_200.0;
 /// A search's cost grows with this power of the rank of its last hit among all rows.
 const RANK_EXPONENT: f32 = 0.35;
+/// Without columns, the index scores the rows that it rejects, which costs this many times as much.
+const NO_COLUMN_COST_RATIO: f32 = 3.2;
 /// Distant hits cost the index at least this many times as much as nearby ones.
 const DISTANT_HITS_COST_RATIO: f32 = 6.0;
 /// A longer list has hardly more rows than the index has to search.
 const MAX_CODE_SCAN_FRACTION: f32 = 0.5;
 /// Above this share of matching rows, testing candidates is cheaper than building a bitmap.
 const MAX_BITMAP_FRACTION: f32 = 0.05;
+/// The vector index tests columns if they pass at most this many rows for each match.
+const MAX_COLUMN_SURPLUS: f32 = 1.5;
 /// The partial index of one condition is used if the whole filter keeps this share of its rows.
 const MIN_SUPERSET_FRACTION: f32 = 0.1;
 /// The partial index of a similar filter is used if each keeps this share of the other's rows.
 const MIN_OVERLAP_FRACTION: f32 = 0.4;
 /// The candidates from which that share is estimated.
 const OVERLAP_SAMPLE_SIZE: usize = 16;
-/// The effort is calibrated without a filter. These margins cover filtered searches. With a bitmap,
-/// rejections do not reveal distant hits, so its margin always allows for them.
-const FILTER_EFFORT_MARGIN: f32 = 1.25;
-const BITMAP_EFFORT_MARGIN: f32 = 3.0;
+/// The effort is calibrated without a filter, so filtered searches add this share of it. With
+/// columns they add it in proportion to the share of matching rows, because the index samples the
+/// rows near the query and allows enough for a selective filter.
+const FILTER_EFFORT_MARGIN: f32 = 0.25;
 
 pub(super) struct FilteredSearch<'a> {
     pub indexes: &'a CollectionIndexes,
@@ -79,20 +85,34 @@ impl FilteredSearch<'_> {
     /// Returns whether `hits` is complete.
     fn search_approximately(&self, effort: f32, hits: &mut TopHits<'_>) -> bool {
         let Criteria { table, k, .. } = hits.criteria;
-        let (row_count, fraction) = (
-            table.get_row_count() as f32,
-            self.candidates.estimate_fraction(),
-        );
-        let rank_ratio = k.max(PROMISED_K) as f32 / PROMISED_K as f32 / fraction;
+        let fraction = self.candidates.estimate_fraction();
+        let rank = k.max(PROMISED_K) as f32 / fraction;
+        // Costs are in codes scanned.
         let index_cost = CODES_PER_SEARCH_FACTOR
-            * row_count.powf(0.25)
+            * (table.get_row_count() as f32).powf(0.25)
             * effort
-            * FILTER_EFFORT_MARGIN
-            * rank_ratio.powf(RANK_EXPONENT);
+            * (rank / PROMISED_K as f32).powf(RANK_EXPONENT);
+        if self.candidates.get_list_length() as f32 > limit_code_scan(index_cost, hits)
+            && let Some(columns) = self.create_column_filter(hits)
+        {
+            if !self.search_similar_index(index_cost, hits) {
+                let effort = effort * (1.0 + FILTER_EFFORT_MARGIN * fraction);
+                hits.rerank(self.reader.get_tail());
+                self.search_index(Some(&columns), effort, index_cost, hits);
+            }
+            return hits.is_full();
+        }
+        let effort = effort * (1.0 + FILTER_EFFORT_MARGIN);
+        self.scan_or_search(effort, NO_COLUMN_COST_RATIO * index_cost, hits)
+    }
+
+    /// Scans codes, or searches an index if that costs less. Returns whether `hits` is complete.
+    fn scan_or_search(&self, effort: f32, index_cost: f32, hits: &mut TopHits<'_>) -> bool {
+        let fraction = self.candidates.estimate_fraction();
         let code_bytes = self.plan_code_scan(&self.candidates, index_cost, hits);
         let max_cheap_code_bytes = self.indexes.vectors.structure.get_max_cheap_code_bytes();
         if code_bytes.is_none_or(|bytes| bytes > max_cheap_code_bytes) {
-            if (self.search_similar_index(hits) || self.search_superset_index(hits))
+            if (self.search_similar_index(index_cost, hits) || self.search_superset_index(hits))
                 && hits.is_full()
             {
                 return true;
@@ -106,13 +126,31 @@ impl FilteredSearch<'_> {
         if self.candidates.get_max_count() <= get_max_scan_rows(hits) {
             return false;
         }
-        let allowed_slots = (fraction <= MAX_BITMAP_FRACTION)
+        let bitmap = (fraction <= MAX_BITMAP_FRACTION)
             .then(|| self.candidates.to_slot_set())
             .flatten();
-        match allowed_slots {
-            Some(slots) => self.search_within_bitmap(&slots, effort, hits),
-            None => self.search_and_test_candidates(effort, index_cost, hits),
+        match &bitmap {
+            Some(slots) if slots.count_slots() <= get_max_scan_rows(hits) => {
+                scan_exactly(ScanInput::Slots(&slots.iter().collect::<Vec<_>>()), hits);
+                return true;
+            }
+            Some(slots) => self.search_index(Some(slots), effort, index_cost, hits),
+            None => self.search_index(None, effort, index_cost, hits),
         }
+        hits.is_full()
+    }
+
+    /// Returns the filter on columns if it rejects most other rows. Missing columns are requested.
+    fn create_column_filter(&self, hits: &TopHits<'_>) -> Option<ColumnFilter<'_>> {
+        // The graph's cost is that of its walk, which columns do not shorten.
+        if self.indexes.vectors.structure.kind != IndexKind::Partitioned {
+            return None;
+        }
+        let collection = hits.criteria.table.get_collection().id;
+        (self.indexes.attributes.structure).record_row_tests(&self.candidates, collection);
+        let max_fraction = MAX_COLUMN_SURPLUS * self.candidates.estimate_fraction();
+        Some(self.candidates.create_column_filter())
+            .filter(|columns| !columns.is_empty() && columns.estimate_fraction() <= max_fraction)
     }
 
     /// Returns the bytes of codes that `candidates` has, if there are at most `max_length` and a scan
@@ -124,8 +162,7 @@ impl FilteredSearch<'_> {
         hits: &TopHits<'_>,
     ) -> Option<usize> {
         let table = hits.criteria.table;
-        let max_length = max_length.min(MAX_CODE_SCAN_FRACTION * table.get_row_count() as f32);
-        if candidates.get_list_length() as f32 > max_length {
+        if candidates.get_list_length() as f32 > limit_code_scan(max_length, hits) {
             return None;
         }
         let attributes = &self.indexes.attributes.structure;
@@ -136,8 +173,8 @@ impl FilteredSearch<'_> {
     }
 
     /// Searches the partial index that holds most of the matching rows, and then the rest of them.
-    /// Returns whether there is such an index.
-    fn search_similar_index(&self, hits: &mut TopHits<'_>) -> bool {
+    /// Returns whether there is such an index, and it saves much of `index_cost`.
+    fn search_similar_index(&self, index_cost: f32, hits: &mut TopHits<'_>) -> bool {
         let partial_indexes = &self.indexes.vectors.structure.partial_indexes;
         let similar_indexes = partial_indexes.list_similar_indexes(self.filter);
         if similar_indexes.is_empty() {
@@ -163,7 +200,8 @@ impl FilteredSearch<'_> {
             return false;
         };
         let remainder = self.reader.select(&self.filter.subtract(&index.filter));
-        let max_length = self.candidates.get_list_length() as f32 * (1.0 - MIN_OVERLAP_FRACTION);
+        let max_length =
+            index_cost.min(self.candidates.get_list_length() as f32) * (1.0 - MIN_OVERLAP_FRACTION);
         let can_scan = self.plan_code_scan(&remainder, max_length, hits).is_some()
             || remainder.get_list_length() <= get_max_scan_rows(hits);
         if !can_scan || !search_partial_index(self.indexes, index, match_fraction, self.tail, hits)
@@ -204,40 +242,50 @@ impl FilteredSearch<'_> {
         managed.record_filter_use(filter, match_count, row_count, &self.indexes.attributes);
     }
 
-    /// Returns whether `hits` is complete.
-    fn search_within_bitmap(&self, slots: &SlotSet, effort: f32, hits: &mut TopHits<'_>) -> bool {
-        let match_count = slots.count_slots();
-        if match_count <= get_max_scan_rows(hits) {
-            scan_exactly(ScanInput::Slots(&slots.iter().collect::<Vec<_>>()), hits);
-            return true;
-        }
-        let mut tail = self.tail.to_vec();
-        tail.retain(|&slot| slots.contains(slot));
-        let match_fraction = match_count as f32 / hits.criteria.table.get_row_count().max(1) as f32;
-        let structure = Structure::Full(Some(slots), match_fraction.min(1.0));
-        structure.search(self.indexes, &tail, effort * BITMAP_EFFORT_MARGIN, hits);
-        hits.is_full()
-    }
-
-    /// Returns whether `hits` is complete. `index_cost` is that of nearby hits, in codes.
-    fn search_and_test_candidates(
+    /// Searches the vector index. If the hits turn out to be so distant that `index_cost` grows beyond
+    /// that of a scan of codes, it scans those instead.
+    fn search_index(
         &self,
+        allowed_slots: Option<&dyn SlotFilter>,
         effort: f32,
         index_cost: f32,
         hits: &mut TopHits<'_>,
-    ) -> bool {
-        let structure = Structure::Full(None, self.candidates.estimate_fraction());
-        hits.rerank(self.tail);
-        if !structure.search_nearby(self.indexes, effort * FILTER_EFFORT_MARGIN, hits) {
-            let max_length = DISTANT_HITS_COST_RATIO * index_cost;
-            if (self.plan_code_scan(&self.candidates, max_length, hits)).is_some() {
-                scan_codes(&self.candidates, hits);
+    ) {
+        let mut tail = self.tail.to_vec();
+        allowed_slots.inspect(|filter| filter.retain_slots(&mut tail));
+        hits.rerank(&tail);
+        let fraction = self.candidates.estimate_fraction();
+        let structure = Structure::Full(allowed_slots, fraction);
+        let list_length = self.candidates.get_list_length() as f32;
+        let max_rank =
+            if index_cost < list_length && list_length <= limit_code_scan(list_length, hits) {
+                let rank = hits.criteria.k.max(PROMISED_K) as f32 / fraction;
+                rank * (list_length / index_cost).powf(1.0 / RANK_EXPONENT)
             } else {
-                structure.search_distant(self.indexes, effort * FILTER_EFFORT_MARGIN, hits);
-            }
+                f32::INFINITY
+            };
+        let max_length = match hits.limit_rank(max_rank, |hits| {
+            structure.search_nearby(self.indexes, effort, hits)
+        }) {
+            Some(true) => return,
+            Some(false) => DISTANT_HITS_COST_RATIO * index_cost,
+            None => list_length,
+        };
+        self.record_filter_use(self.filter, fraction, hits);
+        if self
+            .plan_code_scan(&self.candidates, max_length, hits)
+            .is_some()
+        {
+            scan_codes(&self.candidates, hits);
+        } else {
+            structure.search_distant(self.indexes, effort, hits);
         }
-        hits.is_full()
     }
+}
+
+/// Lowers `length` to the most codes that a search may scan.
+fn limit_code_scan(length: f32, hits: &TopHits<'_>) -> f32 {
+    length.min(MAX_CODE_SCAN_FRACTION * hits.criteria.table.get_row_count() as f32)
 }
 
 fn get_max_scan_rows(hits: &TopHits<'_>) -> usize {

@@ -7,7 +7,7 @@ use crate::attribute::AttributeReader;
 use crate::calibration::PROMISED_K;
 use crate::collection::CollectionIndexes;
 use crate::partial::PartialIndex;
-use crate::slot_set::SlotSet;
+use crate::slot_filter::SlotFilter;
 use crate::vector_index::{IndexQuery, Reranker};
 
 /// The effort is calibrated without a filter and for one `k`. These margins cover other searches.
@@ -23,7 +23,7 @@ const MAX_REJECTION_RATIO: f32 = 4.0;
 #[derive(Clone, Copy)]
 pub(crate) enum Structure<'a> {
     /// The full index, with the rows that may pass the filter and their share of all rows.
-    Full(Option<&'a SlotSet>, f32),
+    Full(Option<&'a dyn SlotFilter>, f32),
     /// A partial index, and the share of its rows that pass the filter.
     Partial(&'a PartialIndex, f32),
 }

@@ -15,9 +15,8 @@ use crate::vector_index::Reranker;
 
 /// How many rows ahead to prefetch. Each row also misses the TLB, so many must overlap.
 pub(crate) const PREFETCH_DISTANCE: usize = 32;
-/// After this many rejections, the attributes of candidates are prefetched too.
-const MIN_REJECTIONS_FOR_PREFETCH: usize = 4;
-const ATTRIBUTE_PREFETCH_DISTANCE: usize = 6;
+/// With a filter, this many rows are scored before the attributes of the nearest ones are read.
+const FILTER_BATCH_LENGTH: usize = 64;
 
 /// A row and its distance from the query. The nearer row is the lesser.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -64,6 +63,8 @@ pub(crate) struct TopHits<'a> {
     /// Candidates that were invisible, or near enough but failed the filter.
     rejected_count: usize,
     max_rejected_count: usize,
+    max_rank: f32,
+    is_rank_exceeded: bool,
 }
 
 impl<'a> TopHits<'a> {
@@ -77,6 +78,8 @@ impl<'a> TopHits<'a> {
             distance_bound: f32::INFINITY,
             rejected_count: 0,
             max_rejected_count: usize::MAX,
+            max_rank: f32::INFINITY,
+            is_rank_exceeded: false,
         }
     }
 
@@ -97,6 +100,19 @@ impl<'a> TopHits<'a> {
         search(self);
         self.max_rejected_count = usize::MAX;
         self.rejected_count <= max_count
+    }
+
+    /// Runs `search`, and returns its result unless it ended because it expected its last hit beyond
+    /// `max_rank`.
+    pub fn limit_rank<R>(
+        &mut self,
+        max_rank: f32,
+        search: impl FnOnce(&mut Self) -> R,
+    ) -> Option<R> {
+        (self.max_rank, self.is_rank_exceeded) = (max_rank, false);
+        let result = search(self);
+        self.max_rank = f32::INFINITY;
+        (!self.is_rank_exceeded).then_some(result)
     }
 
     /// Scores one row, if it is visible.
@@ -160,16 +176,48 @@ impl Reranker for TopHits<'_> {
         let table = self.criteria.table;
         let prefetch = |&slot: &u32| table.prefetch_vector(slot);
         slots.iter().take(PREFETCH_DISTANCE).for_each(prefetch);
-        for (index, &slot) in slots.iter().enumerate() {
-            slots.get(index + PREFETCH_DISTANCE).map(prefetch);
-            // The attributes are read only of rows that beat the bound, as rejected ones do.
-            if self.rejected_count >= MIN_REJECTIONS_FOR_PREFETCH
-                && let Some(&later_slot) = slots.get(index + ATTRIBUTE_PREFETCH_DISTANCE)
-            {
-                table.prefetch_row(later_slot);
+        let Some(filter) = self.criteria.filter else {
+            for (index, &slot) in slots.iter().enumerate() {
+                slots.get(index + PREFETCH_DISTANCE).map(prefetch);
+                self.submit(slot);
             }
-            self.submit(slot);
+            return;
+        };
+        let mut upcoming = slots.iter().skip(PREFETCH_DISTANCE);
+        let mut nearer_rows = SmallVec::<[Neighbor; FILTER_BATCH_LENGTH]>::new();
+        for batch in slots.chunks(FILTER_BATCH_LENGTH) {
+            for &slot in batch {
+                upcoming.next().map(prefetch);
+                match self.compute_distance(slot) {
+                    Some(distance) if distance >= self.distance_bound => {}
+                    Some(distance) => {
+                        table.prefetch_row(slot);
+                        nearer_rows.push(Neighbor { distance, slot });
+                    }
+                    None => self.rejected_count += 1,
+                }
+            }
+            // Nearest first, so that no attributes are parsed for a row that this batch displaces.
+            nearer_rows.sort_by(|left, right| left.distance.total_cmp(&right.distance));
+            for neighbor in nearer_rows.drain(..) {
+                if neighbor.distance >= self.distance_bound {
+                    break;
+                }
+                if self.seen_slots.contains(&neighbor.slot) {
+                    continue;
+                }
+                if is_match(table, neighbor.slot, filter) {
+                    self.insert(neighbor);
+                } else {
+                    self.rejected_count += 1;
+                }
+            }
         }
+    }
+
+    fn accept_rank(&mut self, rank: f32) -> bool {
+        self.is_rank_exceeded = rank > self.max_rank;
+        !self.is_rank_exceeded
     }
 
     fn get_distance_bound(&self) -> f32 {

@@ -409,3 +409,58 @@ fn check_recall_in_tight_clusters(metric: Metric) {
         has_codes.then_some(())
     });
 }
+
+#[test]
+fn columns_follow_updates_and_keep_the_recall_of_distant_matches() {
+    let mut fixture = Fixture::new(IndexKind::default(), Metric::Cosine);
+    let generate_version = |number: u64, version: u64| {
+        let vector = generate_vector(version);
+        TestRow {
+            number,
+            attributes: format!(r#"{{"group":{},"x":{}}}"#, version % 10, vector[0]),
+            vector,
+        }
+    };
+    let mut rows: Vec<_> = (0..12_000)
+        .map(|number| generate_version(number, number))
+        .collect();
+    fixture.load(&rows);
+    fixture.wait_until_indexed();
+    // Each condition matches too many rows for a scan of codes.
+    let filter = Filter::parse(r#"{"x": {"$lt": 0.02}, "group": {"$lt": 6}}"#).unwrap();
+    let template = SearchQuery {
+        filter: Some(&filter),
+        ..build_query(&[], 10)
+    };
+    let mut distant_queries = generate_queries(600);
+    distant_queries.retain(|vector| vector[0] > 0.1);
+    let get_bytes = |fixture: &Fixture| fixture.engine.get_status().indexes[1].memory_bytes;
+    let initial_bytes = get_bytes(&fixture);
+    wait_until("both attributes have columns", || {
+        fixture.assert_recall(&distant_queries, template);
+        (get_bytes(&fixture) > initial_bytes + 2 * 12_000).then_some(())
+    });
+    // Slots are reused, and each new version is searched for while it may be in a tail.
+    for changed_rows in rows.chunks_mut(400) {
+        for row in &mut *changed_rows {
+            *row = generate_version(row.number, 100_003 + row.number);
+        }
+        fixture.write(changed_rows, &[]);
+        let view = fixture.open_view();
+        for row in changed_rows.iter().step_by(9) {
+            let query = SearchQuery {
+                vector: &row.vector,
+                k: 1,
+                ..template
+            };
+            let is_found = search_numbers(&view, &query) == [row.number];
+            assert_eq!(
+                is_found,
+                filter.matches(&row.attributes),
+                "row {}",
+                row.number
+            );
+        }
+    }
+    fixture.assert_recall(&distant_queries, template);
+}

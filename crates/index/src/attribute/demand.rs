@@ -1,4 +1,5 @@
-//! Decides which fields have [codes](super::codes).
+//! Decides which fields have a structure that is built on demand: [codes](super::codes) or a
+//! [column](super::column).
 
 use std::time::{Duration, Instant};
 
@@ -6,42 +7,39 @@ use rustc_hash::FxHashMap;
 
 use super::term::FieldId;
 
-/// A field gets codes once this many searches between two reviews would have used them.
+/// A field gets the structure once this many searches between two reviews would have used it.
 const MIN_SEARCH_COUNT: usize = 8;
-/// It loses them after this many reviews without a search.
+/// It loses it after this many reviews without a search.
 const MAX_IDLE_REVIEW_COUNT: usize = 10;
 const REVIEW_INTERVAL: Duration = Duration::from_secs(60);
-/// A collection has at most this many codes for each row, which bounds their memory.
-const MAX_CODES_PER_ROW: usize = 4;
-/// Sparse fields hardly count toward that budget, but each one slows compaction a little.
+/// Sparse fields can take a tiny share of the memory budget, but each one slows compaction a little.
 const MAX_FIELD_COUNT: usize = 16;
 
 #[derive(Default)]
-pub(super) struct CodeDemand {
+pub(super) struct FieldDemand {
     /// The searches of each field since the last review.
     search_counts: FxHashMap<FieldId, usize>,
-    fields: Vec<CodedField>,
+    fields: Vec<DemandedField>,
     last_review: Option<Instant>,
 }
 
-struct CodedField {
+struct DemandedField {
     id: FieldId,
     idle_review_count: usize,
 }
 
-impl CodeDemand {
-    /// Returns the fields that should have codes.
+impl FieldDemand {
+    /// Returns the fields that should have the structure.
     pub fn iter_fields(&self) -> impl Iterator<Item = FieldId> + '_ {
         self.fields.iter().map(|field| field.id)
     }
 
-    /// Counts a search that can use the codes of `field`, and returns whether it added the field.
-    /// `count_postings` gives the codes that a field needs for the `row_count` rows.
+    /// Counts a search that can use the structure of `field`, and returns whether it added the field.
+    /// `get_budget_share` gives the share of the memory budget that a field needs.
     pub fn record_search(
         &mut self,
         field: FieldId,
-        row_count: usize,
-        count_postings: impl Fn(FieldId) -> usize,
+        get_budget_share: impl Fn(FieldId) -> f32,
     ) -> bool {
         self.last_review.get_or_insert_with(Instant::now);
         let search_count = self.search_counts.entry(field).or_default();
@@ -49,10 +47,9 @@ impl CodeDemand {
         let is_added = search_count.is_multiple_of(MIN_SEARCH_COUNT)
             && self.fields.len() < MAX_FIELD_COUNT
             && self.iter_fields().all(|other| other != field)
-            && (self.iter_fields().chain([field]).map(count_postings)).sum::<usize>()
-                <= MAX_CODES_PER_ROW * row_count;
+            && (self.iter_fields().chain([field]).map(get_budget_share)).sum::<f32>() <= 1.0;
         if is_added {
-            self.fields.push(CodedField {
+            self.fields.push(DemandedField {
                 id: field,
                 idle_review_count: 0,
             });
@@ -65,22 +62,16 @@ impl CodeDemand {
             .is_some_and(|time| now - time >= REVIEW_INTERVAL)
     }
 
-    /// Drops the fields that have long been unused, and the newest ones while over the budget.
-    pub fn review(
-        &mut self,
-        now: Instant,
-        row_count: usize,
-        count_postings: impl Fn(FieldId) -> usize,
-    ) {
-        let mut code_count = 0;
+    /// Drops the fields that have long been unused, and the newest ones while over twice the budget.
+    pub fn review(&mut self, now: Instant, get_budget_share: impl Fn(FieldId) -> f32) {
+        let mut total_share = 0.0;
         self.fields.retain_mut(|field| {
             field.idle_review_count = match self.search_counts.get(&field.id) {
                 Some(_) => 0,
                 None => field.idle_review_count + 1,
             };
-            code_count += count_postings(field.id);
-            field.idle_review_count < MAX_IDLE_REVIEW_COUNT
-                && code_count <= 2 * MAX_CODES_PER_ROW * row_count
+            total_share += get_budget_share(field.id);
+            field.idle_review_count < MAX_IDLE_REVIEW_COUNT && total_share <= 2.0
         });
         self.search_counts.clear();
         self.last_review = (!self.fields.is_empty()).then_some(now);
@@ -92,17 +83,17 @@ mod tests {
     use super::*;
 
     #[test]
-    fn fields_get_codes_within_the_budget_and_lose_them_when_unused() {
-        let mut demand = CodeDemand::default();
-        let count_postings = |_| 1_500;
+    fn fields_are_added_within_the_budget_and_dropped_when_unused() {
+        let mut demand = FieldDemand::default();
+        let get_budget_share = |_| 0.375;
         for (field, expected) in [([0, 0], Some(8)), ([0, 1], Some(8)), ([0, 2], None)] {
-            let count = (1..100).find(|_| demand.record_search(field, 1_000, count_postings));
+            let count = (1..100).find(|_| demand.record_search(field, get_budget_share));
             assert_eq!(count, expected);
         }
         assert!(demand.is_review_due(Instant::now() + REVIEW_INTERVAL));
         for _ in 0..=MAX_IDLE_REVIEW_COUNT {
-            demand.record_search([0, 1], 1_000, count_postings);
-            demand.review(Instant::now(), 1_000, count_postings);
+            demand.record_search([0, 1], get_budget_share);
+            demand.review(Instant::now(), get_budget_share);
         }
         assert_eq!(demand.iter_fields().collect::<Vec<_>>(), [[0, 1]]);
     }

@@ -1,0 +1,75 @@
+//! Builds the [columns](super::column) that searches demand, and drops the others.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use super::column::Column;
+use super::term::FieldId;
+use super::{AttributeIndex, Selection};
+
+/// A collection has at most this many columns, which bounds their memory.
+const MAX_COLUMN_COUNT: usize = 8;
+
+fn get_budget_share(_field: FieldId) -> f32 {
+    1.0 / MAX_COLUMN_COUNT as f32
+}
+
+impl AttributeIndex {
+    /// Counts a search that can test `conditions` on columns, and returns whether that requested any.
+    pub(super) fn record_column_use(&self, conditions: &[Selection<'_>]) -> bool {
+        let mut is_requested = false;
+        for condition in conditions {
+            condition.visit_scalar_fields(&mut |field| {
+                is_requested |= self
+                    .column_demand
+                    .lock()
+                    .record_search(field, get_budget_share);
+            });
+        }
+        is_requested
+    }
+
+    pub(super) fn is_column_update_due(&self) -> bool {
+        self.find_due_column().is_some() || self.column_demand.lock().is_review_due(Instant::now())
+    }
+
+    /// Returns a field whose column is missing or due for a rebuild.
+    fn find_due_column(&self) -> Option<FieldId> {
+        let snapshot = self.published.load();
+        self.column_demand.lock().iter_fields().find(|&field| {
+            let column = snapshot.columns.iter().find(|column| column.field == field);
+            column.is_none_or(|column| column.is_rebuild_due())
+        })
+    }
+
+    /// Builds one column, and returns whether any was due. Only the thread that compacts may call it.
+    pub fn update_columns(&self) -> bool {
+        self.review_columns();
+        let Some(field) = self.find_due_column() else {
+            return false;
+        };
+        let runs = self.get_snapshot().runs.clone();
+        let column = Column::build(field, &runs);
+        self.publish_change(|snapshot| {
+            // Meanwhile, runs can only have been appended.
+            (snapshot.runs[runs.len()..].iter()).for_each(|run| column.insert(&run.run));
+            snapshot.columns.retain(|other| other.field != field);
+            snapshot.columns.push(Arc::new(column));
+        });
+        true
+    }
+
+    /// Drops the columns of unused fields.
+    fn review_columns(&self) {
+        let (mut demand, now) = (self.column_demand.lock(), Instant::now());
+        if !demand.is_review_due(now) {
+            return;
+        }
+        demand.review(now, get_budget_share);
+        let fields: Vec<_> = demand.iter_fields().collect();
+        drop(demand);
+        self.publish_change(|snapshot| {
+            (snapshot.columns).retain(|column| fields.contains(&column.field));
+        });
+    }
+}
