@@ -316,7 +316,11 @@ impl Driver {
         let mut health = self.shared.health.lock();
         health.unanswered_since = None;
         if let Some(state) = state {
-            self.frame_interval = Duration::from_millis(state.frame_interval_ms.into());
+            let interval = Duration::from_millis(state.frame_interval_ms.into());
+            // A tick that is as long limits the frames already, and keeps the streams in step.
+            self.frame_interval = Some(interval)
+                .filter(|&interval| interval > coalescing::get_interval())
+                .unwrap_or_default();
             health.report = Some((state, Instant::now()));
         }
     }

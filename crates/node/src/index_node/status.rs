@@ -40,6 +40,7 @@ impl IndexNode {
         let busy_percent = self.busy_percent.load(Ordering::Relaxed);
         NodeState {
             busy_percent,
+            frame_interval_ms: tidegate_core::coalescing::get_interval().as_millis() as u32,
             pending_reads: state.pending_reads + busy_percent.saturating_sub(QUEUEING_BUSY_PERCENT),
             ..state
         }

@@ -32,6 +32,10 @@ const MAX_CONCURRENT_REQUESTS: usize = 3;
 const REFUSAL_TRANSIT_TIME: Duration = Duration::from_millis(5);
 /// A busy node that works sends frames more often than this.
 const MAX_BUSY_SILENCE: Duration = Duration::from_millis(20);
+/// A timer that fires later than this shows that the coordinator itself was stalled.
+const MAX_TIMER_DELAY: Duration = Duration::from_millis(3);
+/// After such a stall, the coordinator reads its sockets for this long before it suspects a node.
+const STALL_RECOVERY_TIME: Duration = Duration::from_millis(5);
 /// After the deadline, a call ends when its nodes have been silent for this long.
 const MAX_FINAL_SILENCE: Duration = Duration::from_millis(100);
 
@@ -59,6 +63,7 @@ impl Attempt<'_> {
     /// Returns `part` of `query`. If no node serves it, a retryable error carries the highest
     /// watermark that a refusing node reported.
     pub async fn call(&self, part: Part, query: &PartialQuery) -> Result<PartialResult> {
+        self.routes.connect_fallbacks();
         let (candidates, first_index) = match part {
             Part::Shard(key) => {
                 let route = &self.routes.shards[key.shard as usize];
@@ -86,7 +91,7 @@ impl<'a> Call<'a> {
         let started_at = Instant::now();
         let check_interval = self.record_call();
         self.send_request(started_at);
-        let mut pinged_at = None;
+        let (mut pinged_at, mut has_extended) = (None, false);
         let mut timer = pin!(sleep_until(started_at + check_interval));
         while !self.pending.is_empty() {
             let event = poll_fn(|context| {
@@ -113,6 +118,13 @@ impl<'a> Call<'a> {
                         continue;
                     }
                     pinged_at = None;
+                }
+                // Answers that arrived while this node was stalled are still in its socket buffers.
+                None if now > timer.deadline() + MAX_TIMER_DELAY
+                    && !std::mem::replace(&mut has_extended, true) =>
+                {
+                    timer.as_mut().reset(now + STALL_RECOVERY_TIME);
+                    continue;
                 }
                 None if self.has_expired(started_at, now) || self.is_stuck(pinged_at) => break,
                 None => self.handle_delay(pinged_at.replace(now), now),

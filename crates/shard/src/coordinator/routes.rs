@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -40,6 +40,24 @@ pub struct Routes {
     pub(super) log_nodes: Vec<Arc<Peer>>,
     /// How long a request to a log node can wait for its frame.
     pub(super) frame_interval: Duration,
+    fallback_connection: Once,
+}
+
+impl Routes {
+    /// Connects to the second choice for each part, so that a hedge does not wait for a handshake.
+    ///
+    /// The first search does this, because a connection stays on the thread that opens it.
+    pub(super) fn connect_fallbacks(&self) {
+        self.fallback_connection.call_once(|| {
+            let candidates = self
+                .shards
+                .iter()
+                .map(|route| &route.copies)
+                .chain([&self.log_nodes]);
+            let fallbacks = candidates.filter_map(|peers| peers.get(1));
+            fallbacks.for_each(|peer| peer.link.send_ping());
+        });
+    }
 }
 
 /// The copies of one shard, best first.
@@ -182,6 +200,7 @@ impl RouteBuilder {
             prober,
             shards,
             frame_interval,
+            fallback_connection: Once::new(),
             log_nodes: log_nodes.map(|(id, url)| get_peer(&id, &url)).collect(),
         })
     }

@@ -64,6 +64,7 @@ impl Default for History {
 struct SimulatedLog {
     history: History,
     reference: Arc<Store>,
+    allowed_lag: Duration,
 }
 
 impl LogState for SimulatedLog {
@@ -81,7 +82,7 @@ impl LogState for SimulatedLog {
     }
 
     fn get_freshness_floor(&self, _max_staleness: Duration) -> Option<Timestamp> {
-        Some(self.reference.get_applied_timestamp())
+        Some((self.reference.get_applied_timestamp()).saturating_sub(self.allowed_lag))
     }
 }
 
@@ -180,6 +181,8 @@ pub struct Cluster {
     pub batches: Vec<(Timestamp, Vec<Vec<u8>>)>,
     /// Applies to the copies that start later.
     pub history_duration: Duration,
+    /// How far a log node may trail the log and still be current. Applies to later publishers.
+    pub allowed_lag: Duration,
     history: History,
     options: PublisherOptions,
     /// Applies every batch at once, and retains every version.
@@ -210,6 +213,7 @@ impl Cluster {
             copies: BTreeMap::new(),
             batches: Vec::new(),
             history_duration: Duration::from_secs(3_600),
+            allowed_lag: Duration::ZERO,
             history,
             options,
             reference,
@@ -276,6 +280,7 @@ impl Cluster {
         let log = SimulatedLog {
             history: self.history,
             reference: Arc::clone(self.reference.get_store()),
+            allowed_lag: self.allowed_lag,
         };
         let publisher = Publisher::start(store, Arc::new(log), self.options.clone()).unwrap();
         publisher.set_layouts(self.layouts.clone());

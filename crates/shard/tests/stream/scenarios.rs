@@ -199,6 +199,41 @@ async fn a_copy_leaves_a_paused_or_lagging_log_node_and_returns_to_it() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_copy_returns_to_its_restarted_log_node_while_writes_keep_the_other_one_ahead() {
+    let mut cluster = Cluster::new(2, PublisherOptions::default(), History::default());
+    cluster.allowed_lag = Duration::from_secs(3_600);
+    cluster.restart_publisher(1);
+    cluster.commit(encode_creation(DIMENSION));
+    let key = cluster.add_layout(Layout::new(1, 1))[0];
+    *cluster.network.links[0].publisher.lock() = None;
+    cluster.start_copy(key);
+    cluster.check_all_copies(NOTES).await;
+    *cluster.network.traffic.lock() = Default::default();
+
+    cluster.restart_publisher(0);
+    let deadline = Instant::now() + Duration::from_secs(120);
+    let mut uninterrupted_count = 0;
+    while uninterrupted_count < 20 {
+        assert!(Instant::now() < deadline, "the copy has not returned");
+        cluster.apply_log(0);
+        let id = cluster.batches.len() % 100;
+        cluster.append(vec![encode_upserts(id..id + 1, DIMENSION, 1)]);
+        cluster.apply_log(1);
+        tokio::time::sleep(Duration::from_millis(2)).await;
+        let [own_count, other_count] = [0, 1]
+            .map(|index| (cluster.network.links[index].response_count).swap(0, Ordering::Relaxed));
+        uninterrupted_count = match other_count {
+            0 => uninterrupted_count + own_count,
+            _ => 0,
+        };
+    }
+    cluster.apply_log(0);
+    cluster.check_all_copies(NOTES).await;
+    assert_eq!(cluster.network.traffic.lock().snapshot_count, 0);
+    cluster.remove_copies().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_copy_is_discarded_exactly_if_its_timestamps_left_the_history() {
     let old_identity = History::default().identity;
     let new_epoch = ClusterIdentity {

@@ -397,3 +397,44 @@ fn each_coordinator_prefers_its_own_copy_and_all_copies_get_equal_shares() {
         "{coordinator_counts:?}"
     );
 }
+
+#[test]
+fn followers_share_the_index_nodes_of_the_leader_only_in_a_large_zone_of_a_large_cluster() {
+    let list_first_choices = |replica_count: u32, copy_count| {
+        let map = fake::create_map(&crate::Layout::new(1, 4), replica_count, copy_count);
+        let create_log_node = |replica| tidegate_proto::LogNode {
+            replica,
+            url: String::new(),
+            zone: format!("zone{}", replica % 3),
+        };
+        let log_nodes: Vec<_> = (0..replica_count).map(create_log_node).collect();
+        let nodes = map.nodes.iter().filter(|node| node.replica == 0);
+        let first_choices = nodes.map(|node| {
+            let location = Location {
+                node_id: node.id.clone(),
+                replica: 0,
+                zone: "zone0".to_owned(),
+            };
+            location
+                .sort_log_nodes(&map, &log_nodes, Some(0))
+                .remove(0)
+                .0
+        });
+        Vec::from_iter(first_choices.collect::<std::collections::BTreeSet<_>>())
+    };
+    assert_eq!(list_first_choices(12, 20), ["r3", "r6", "r9"]);
+    assert_eq!(list_first_choices(12, 2), ["r0"]);
+    assert_eq!(list_first_choices(6, 20), ["r0"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stall_of_the_coordinator_causes_no_hedge() {
+    let cluster = Cluster::start_hashed(2);
+    let request = Request::default();
+    search_and_check(&cluster, &request).await;
+    // After the stall, the answers need two more milliseconds to reach the search.
+    cluster.set_shard_behavior(1, Behavior::Slow(Duration::from_millis(2)));
+    let stall = tokio::time::advance(Duration::from_millis(40));
+    join(search_and_check(&cluster, &request), stall).await;
+    assert_eq!(cluster.coordinator.get_metrics().hedges, 0);
+}
