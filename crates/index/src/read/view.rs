@@ -26,6 +26,8 @@ const MAX_CHEAP_READ_BYTES: usize = 3 << 20;
 /// The largest product of `k`, effort and dimension for which an index search is as cheap.
 const MAX_CHEAP_SEARCH_SIZE: f32 = 32_768.0;
 const MAX_CHEAP_FILTER_OPERANDS: usize = 32;
+/// The hits of a secondary search lie at the edge of the shard, and take more effort to find.
+const SECONDARY_EFFORT_MARGIN: f32 = 2.0;
 
 /// A collection's name and settings.
 #[derive(Clone, Copy, Debug)]
@@ -60,6 +62,10 @@ pub struct SearchQuery<'a> {
     /// Whether the caller has `k` hits within `score_threshold` from other shards. The search then
     /// does not look for worse rows to complete its own `k`.
     pub has_hits_elsewhere: bool,
+    /// Whether another shard is nearer to the query. Most of the `k` nearest rows here may then be
+    /// distant, hard to find and of no use to the caller. So the query does not calibrate the effort,
+    /// and gets a fixed multiple of it (`journal/shard-placement.md`).
+    pub is_secondary: bool,
     /// Rows to score exactly, whatever the approximate index finds.
     pub own_rows: &'a [RowKey],
     /// Considers no rows but `own_rows`.
@@ -219,12 +225,11 @@ impl ReadView {
             excluded_slot,
         });
         if let Some(score) = query.score_threshold.filter(|_| query.has_hits_elsewhere) {
-            // Such a query may be far from all rows here, so it does not calibrate the effort.
             hits.set_distance_bound(get_distance_above(metric, score));
         } else if let Some(indexes) = self
             .indexes
             .as_ref()
-            .filter(|_| self.has_vector_index && filter.is_none())
+            .filter(|_| self.has_vector_index && filter.is_none() && !query.is_secondary)
         {
             indexes
                 .vectors
@@ -296,11 +301,16 @@ impl ReadView {
             .structure
             .calibration
             .get_effort(table.get_row_count(), size == TableSize::Medium);
+        let margin = if query.is_secondary {
+            SECONDARY_EFFORT_MARGIN
+        } else {
+            1.0
+        };
         Planner {
             attributes: self.has_attribute_index.then_some(indexes),
             vectors: effort
                 .filter(|_| is_approximate)
-                .map(|effort| (indexes, effort)),
+                .map(|effort| (indexes, effort * margin)),
         }
     }
 }

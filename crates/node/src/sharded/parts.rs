@@ -103,6 +103,7 @@ fn borrow_query<'a>(
         is_exact: query.exact,
         score_threshold: query.score_threshold,
         has_hits_elsewhere: query.has_hits_elsewhere,
+        is_secondary: query.is_secondary,
         is_own_rows_only: part == Part::OwnRows,
         ..SearchQuery::default()
     }

@@ -110,9 +110,17 @@ impl Attempt<'_> {
         let mut merged = MergedHits::new(collection.settings.metric, search.query.k);
         let search_shards = async {
             let layout = self.routes.prober.get_layout().get_id();
+            let primary_shard = probe.find_primary_shard();
+            let is_secondary = |&shard: &u32| primary_shard.is_some_and(|other| other != shard);
             while !shards.is_empty() {
+                let secondary_query = shards.iter().any(is_secondary).then(|| PartialQuery {
+                    is_secondary: true,
+                    ..query.clone()
+                });
                 let parts = shards.iter().map(|&shard| {
-                    self.fetch_part(Part::Shard(ShardKey { layout, shard }), &query, collection)
+                    let secondary_query = secondary_query.as_ref().filter(|_| is_secondary(&shard));
+                    let part = Part::Shard(ShardKey { layout, shard });
+                    self.fetch_part(part, secondary_query.unwrap_or(&query), collection)
                 });
                 let results = try_join_all(parts).await?;
                 merged.add_shard_hits(shards.iter().copied().zip(results));

@@ -155,6 +155,12 @@ impl Probe<'_> {
         all_shards.filter(is_due).collect()
     }
 
+    /// Returns the shard that is nearest to the query, if the placement ranks them.
+    pub fn find_primary_shard(&self) -> Option<u32> {
+        let remoteness = &self.selection.as_ref()?.ranking.remoteness;
+        (0..remoteness.len() as u32).min_by_key(|&shard| remoteness[shard as usize])
+    }
+
     /// Feeds the calibration with the shard of each final hit that a shard returned.
     pub fn finish(self, hit_shards: impl IntoIterator<Item = u32>) {
         let Some(selection) = self.selection else {
