@@ -117,3 +117,25 @@ queries for which they are second choice. Shards now calibrate to 0.96. The CPU 
 | Synthetic × 768 | 0.958–0.961 on 4 shards | 0.965–0.970 on 16 |
 | MiniLM, 4 shards | 0.950–0.967 | 0.957–0.966; 0.970–0.976 in a second run of 170 s |
 | MiniLM, 16 shards | | 0.964–0.971 |
+
+## Calibrating on the searches that matter
+
+With the higher target, whole searches on synthetic rows measured 0.98 to 0.99 for minutes. The first guess was the
+extra 0.01. It was not: without it, recall was no lower. The cause was the samples. A shard sampled every search of
+the first round, also those for which it was the second or third choice. For such a query it holds a few near rows,
+and the rest of its own top 10 are distant, hard to find and discarded by the merge. They set the effort of all searches.
+
+One replica, single runs on a shared machine, recall@10 by 10 s window after 20 s of warmup. Synthetic data is 1M × 64,
+and 2M × 64 where cores are given, for 4,000 searches/s on 4 reserved cores.
+
+| Shards calibrate on | Synthetic, 4 shards | Cores | Synthetic, 12 | Synthetic, 32 | MiniLM, 4 | MiniLM, 12 |
+|---|---|---|---|---|---|---|
+| All first-round searches (before) | 0.981–0.989 | 2.75, overloaded | | 0.972–0.977 | 0.961–0.963 | 0.957–0.961 |
+| The same without the extra 0.01 | 0.986–0.990 | | | | 0.963–0.971 | |
+| Only those for which they are nearest | 0.959–0.964 | | | | 0.953–0.955 | |
+| The same with an extra 0.02 | 0.967–0.972 | 1.85 | 0.956–0.964 | 0.958–0.966 | 0.967–0.969 | 0.961–0.963 |
+| The same with 0.01, and twice the effort for the others (chosen) | 0.970–0.971 | 1.86 | 0.959–0.963 | | 0.958–0.966 | 0.966–0.970 |
+
+The third row is too close to 0.95: the hits in the other shards lie at their edge, and are found less often. The
+fourth repairs that, but also raises the effort of collections that are placed by hash, where nothing is missed. An exact
+estimator would count a shard's misses only within the final k-th score, which a shard does not know in the first round. It was not built.

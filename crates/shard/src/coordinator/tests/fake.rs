@@ -76,6 +76,7 @@ impl Default for Request {
 struct NodeState {
     behavior: Behavior,
     call_count: usize,
+    primary_call_count: usize,
     busy_percent: u32,
     report: Option<Report>,
 }
@@ -205,7 +206,10 @@ impl FakeLink {
 
 impl Link for FakeLink {
     fn call(&self, part: Part, query: PartialQuery) -> BoxFuture<'static, Result<PartialResult>> {
-        self.state.lock().get_node(&self.node_id).call_count += 1;
+        let mut state = self.state.lock();
+        let node = state.get_node(&self.node_id);
+        node.call_count += 1;
+        node.primary_call_count += usize::from(!query.is_secondary);
         Box::pin(self.clone().answer_call(part, query))
     }
 
@@ -321,6 +325,10 @@ impl Cluster {
 
     pub fn count_calls(&self, node_id: &str) -> usize {
         self.state.lock().get_node(node_id).call_count
+    }
+
+    pub fn count_primary_calls(&self, node_id: &str) -> usize {
+        self.state.lock().get_node(node_id).primary_call_count
     }
 
     pub fn find_shard(&self, position: f32) -> u32 {

@@ -362,6 +362,29 @@ async fn an_own_row_in_a_shard_that_is_not_asked_comes_from_a_log_node() {
     assert!(cluster.count_calls(&distant_copy) < call_count + 5);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_search_is_secondary_for_all_but_the_nearest_shard_unless_rows_are_hashed() {
+    let request = Request {
+        k: 1000,
+        ..Request::default()
+    };
+    for (cluster, is_hashed) in [
+        (Cluster::start_by_neighborhood(4), false),
+        (Cluster::start_hashed(4), true),
+    ] {
+        search_and_check(&cluster, &request).await;
+        for shard in 0..4 {
+            let node_id = format!("replica0-shard{shard}");
+            let is_primary = is_hashed || shard == cluster.find_shard(request.position);
+            assert_eq!(cluster.count_calls(&node_id), 1);
+            assert_eq!(
+                cluster.count_primary_calls(&node_id),
+                usize::from(is_primary)
+            );
+        }
+    }
+}
+
 #[test]
 fn each_coordinator_prefers_its_own_copy_and_all_copies_get_equal_shares() {
     let layout = Arc::new(crate::Layout::new(1, 4));
