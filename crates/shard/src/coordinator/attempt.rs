@@ -91,6 +91,9 @@ impl Attempt<'_> {
         });
         // Without a bound some shard is asked, which validates the search at the watermark.
         let mut shards = probe.take_next_round(None);
+        if self.should_merge_rounds(&shards) {
+            shards.extend(probe.take_expected_round());
+        }
 
         // If every shard is asked, the one that holds an own row scores it.
         let is_exhaustive = shards.len() == self.routes.shards.len();
@@ -134,6 +137,17 @@ impl Attempt<'_> {
         try_join(score_own_rows, search_shards).await?;
         probe.finish(merged.list_shards());
         Ok(merged.into_hits(own_hits.unwrap_or_default()))
+    }
+
+    /// Returns whether a second round would cost more time than its score bound saves: on a busy node
+    /// each round that leaves the node waits for a tick.
+    fn should_merge_rounds(&self, first_shards: &[u32]) -> bool {
+        static IS_ON: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| {
+            tidegate_core::coalescing::read_experiment("EXPERIMENT_ONE_ROUND") == Some(1)
+        });
+        *IS_ON
+            && !self.batch.coalescing_interval.is_zero()
+            && (first_shards.iter()).any(|&shard| !self.routes.shards[shard as usize].has_own_copy)
     }
 
     fn build_query(&self, search: &Search<'_>) -> PartialQuery {

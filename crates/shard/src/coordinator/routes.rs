@@ -63,6 +63,8 @@ impl Routes {
 /// The copies of one shard, best first.
 pub(super) struct ShardRoute {
     pub copies: Vec<Arc<Peer>>,
+    /// Whether the first of `copies` is on this node.
+    pub has_own_copy: bool,
     /// The first choice moves among this many of `copies`.
     alternative_count: usize,
     choice: Arc<Mutex<CopyChoice>>,
@@ -189,6 +191,9 @@ impl RouteBuilder {
                     .iter()
                     .map(|node| get_peer(&node.id, &node.url))
                     .collect(),
+                has_own_copy: nodes
+                    .first()
+                    .is_some_and(|node| node.id == location.node_id),
                 alternative_count,
                 choice: Arc::clone(choice),
             }

@@ -118,6 +118,10 @@ impl Calibration {
         }
     }
 
+    pub(super) fn get_limit(&self) -> Remoteness {
+        self.limit
+    }
+
     /// Returns the limit for a search, or `None` if it is a sample and asks every shard.
     pub(super) fn admit_search(
         &mut self,

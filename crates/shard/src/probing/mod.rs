@@ -147,12 +147,22 @@ impl Probe<'_> {
                 selection.choose_limit(self.prober, score)
             })
         };
-        let asked_limit = selection.asked_limit.replace(limit);
-        let is_due = |&shard: &u32| {
-            let remoteness = selection.ranking.remoteness[shard as usize];
-            Some(remoteness) > asked_limit && remoteness <= limit
+        selection.take_shards(Some(limit))
+    }
+
+    /// Returns the shards that the second round of a typical search would ask, and counts them as
+    /// asked. Call it after taking the first round, to ask both at once.
+    pub fn take_expected_round(&mut self) -> ShardList {
+        let Some(selection) = self
+            .selection
+            .as_mut()
+            .filter(|selection| !selection.is_filtered)
+        else {
+            return ShardList::new();
         };
-        all_shards.filter(is_due).collect()
+        let key = (selection.collection, SearchClass::Plain { k: selection.k });
+        let limit = (self.prober.calibrations.lock().get(&key)).map(Calibration::get_limit);
+        selection.take_shards(limit)
     }
 
     /// Returns the shard that is nearest to the query, if the placement ranks them.
@@ -181,6 +191,17 @@ impl Probe<'_> {
 }
 
 impl Selection<'_> {
+    /// Returns the shards up to `limit` that have not been asked.
+    fn take_shards(&mut self, limit: Option<Remoteness>) -> ShardList {
+        let asked_limit = self.asked_limit;
+        self.asked_limit = asked_limit.max(limit);
+        let shards = (0..).zip(&self.ranking.remoteness);
+        shards
+            .filter(|&(_, &remoteness)| Some(remoteness) > asked_limit && Some(remoteness) <= limit)
+            .map(|(shard, _)| shard)
+            .collect()
+    }
+
     fn choose_limit(&mut self, prober: &Prober, score_bound: f32) -> Remoteness {
         let radius = self
             .neighborhoods
