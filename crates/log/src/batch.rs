@@ -97,6 +97,8 @@ pub(crate) struct Pacer {
 struct PacerState {
     sample_start: Duration,
     sample_command_count: usize,
+    sample_bytes: usize,
+    bytes_per_second: f64,
     interval: Duration,
 }
 
@@ -108,19 +110,27 @@ impl Pacer {
     const SATURATING_RATE: f64 = 8_000.0;
     const SAMPLE_PERIOD: Duration = Duration::from_millis(50);
 
-    /// Records that `command_count` commands were applied at `now`, on the boot clock.
-    pub(crate) fn record_applied(&self, now: Duration, command_count: usize) {
+    /// Records that `batch` was applied at `now`, on the boot clock.
+    pub(crate) fn record_applied(&self, now: Duration, batch: &CommandBatch) {
         let mut state = self.state.lock();
-        state.sample_command_count += command_count;
+        state.sample_command_count += batch.get_command_count();
+        state.sample_bytes += batch.get_size();
         let elapsed = now.saturating_sub(state.sample_start);
         if elapsed >= Self::SAMPLE_PERIOD {
             let rate = state.sample_command_count as f64 / elapsed.as_secs_f64();
             *state = PacerState {
                 sample_start: now,
                 sample_command_count: 0,
+                sample_bytes: 0,
+                bytes_per_second: state.sample_bytes as f64 / elapsed.as_secs_f64(),
                 interval: Self::MAX_INTERVAL.mul_f64((rate / Self::SATURATING_RATE).min(1.0)),
             };
         }
+    }
+
+    /// Returns the rate at which the log grew in the last sample period.
+    pub(crate) fn get_bytes_per_second(&self) -> f64 {
+        self.state.lock().bytes_per_second
     }
 
     /// Returns the least time between two batches, or `None` if they should be sent at once.
@@ -147,7 +157,9 @@ mod tests {
     fn interval_follows_the_command_rate() {
         let pacer = Pacer::default();
         let intervals = [(1, 1_000), (2, 30_000), (3, 1)].map(|(seconds, command_count)| {
-            pacer.record_applied(Duration::from_secs(seconds), command_count);
+            let part = BatchPart::Command("x".into());
+            let batch = join_parts(std::iter::repeat_n(&part, command_count));
+            pacer.record_applied(Duration::from_secs(seconds), &batch);
             pacer.get_interval()
         });
         assert_eq!(intervals, [None, Some(Pacer::MAX_INTERVAL), None]);

@@ -23,6 +23,9 @@ use crate::transport::{Lane, Request, RequestError, Response};
 
 /// Smaller requests go directly: the extra messages would cost more than the copies.
 const MIN_RELAYED_BYTES: usize = 256 << 10;
+/// While the log grows this fast, smaller requests are relayed too. Size alone is not enough: a
+/// leader whose network is saturated makes small entries, and would never leave that state.
+const MIN_RELAYED_BYTES_PER_SECOND: f64 = 16e6;
 /// A relay is at most this many entries behind the follower that fetches from it.
 const MAX_RELAY_ENTRY_LAG: u64 = 16;
 /// How long a relay waits for entries that are still on their way to it.
@@ -78,8 +81,9 @@ impl RelayRouter {
         entry_bytes: usize,
     ) -> Request {
         if context.config.is_zone_relay_enabled
-            && entry_bytes >= MIN_RELAYED_BYTES
-            && let Some(last_log_id) = request.last_log_id()
+            && (entry_bytes >= MIN_RELAYED_BYTES
+                || context.pacer.get_bytes_per_second() >= MIN_RELAYED_BYTES_PER_SECOND)
+            && let Some(last_log_id) = request.entries.last().map(|entry| entry.log_id)
             && let Some(relay) = self.select_relay(context, target)
         {
             request.entries.clear();

@@ -200,7 +200,7 @@ impl Applier {
             EntryPayload::Normal(Proposal::Commands { timestamp, batch }) => {
                 let commands: Vec<&[u8]> = batch.iter().collect();
                 let started_at = read_boot_time();
-                (self.context.pacer).record_applied(started_at, commands.len());
+                (self.context.pacer).record_applied(started_at, &batch);
                 let results = writer.apply_batch(timestamp, &commands);
                 let finished_at = read_boot_time();
                 policy.record_apply(started_at, finished_at);
