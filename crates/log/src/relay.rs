@@ -25,7 +25,7 @@ use crate::transport::{Lane, Request, RequestError, Response};
 const MIN_RELAYED_BYTES: usize = 256 << 10;
 /// While the log grows this fast, smaller requests are relayed too. Size alone is not enough: a
 /// leader whose network is saturated makes small entries, and would never leave that state.
-const MIN_RELAYED_BYTES_PER_SECOND: f64 = 16e6;
+const MIN_RELAYED_BYTES_PER_SECOND: f64 = 20e6;
 /// A relay is at most this many entries behind the follower that fetches from it.
 const MAX_RELAY_ENTRY_LAG: u64 = 16;
 /// How long a relay waits for entries that are still on their way to it.
