@@ -16,6 +16,7 @@ use rayon::ThreadPool;
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use tidegate_core::{CollectionId, CollectionSettings, IndexKind, RowKey, Timestamp};
 use tidegate_store::TableView;
 use tidegate_store::file::{
@@ -48,7 +49,7 @@ const MIN_SAVE_DURATION: Duration = Duration::from_millis(200);
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Identities are read and matched in chunks of this many slots.
 const CHUNK_SLOTS: usize = 1 << 16;
-const PREFETCH_GROUP_SIZE: usize = 16;
+const PREFETCH_GROUP_SIZE: usize = 32;
 
 #[derive(Serialize, Deserialize)]
 struct Header {
@@ -175,9 +176,10 @@ pub(crate) fn load(
     }
 
     let find_slots = |identities: &[RowIdentity]| -> [u32; PREFETCH_GROUP_SIZE] {
-        identities
+        let keys = identities
             .iter()
-            .for_each(|[key, _]| table.prefetch_key(RowKey(u64::from_le_bytes(*key))));
+            .map(|[key, _]| RowKey(u64::from_le_bytes(*key)));
+        table.prefetch_ids(&keys.collect::<SmallVec<[_; PREFETCH_GROUP_SIZE]>>());
         std::array::from_fn(|index| {
             let [key, commit] = identities
                 .get(index)

@@ -2,13 +2,18 @@
 
 use std::sync::Arc;
 
-use tidegate_core::Timestamp;
+use tidegate_core::{IndexKind, Timestamp};
 use tidegate_store::Collection;
 
 use crate::attribute::ManagedAttributeIndex;
 use crate::context::EngineContext;
 use crate::managed_vector_index::ManagedVectorIndex;
 use crate::pipeline::tracked_index::{BATCH_ROWS, TrackedIndex};
+
+/// A restore normally waits until log replay has reached the saved index. A large partitioned index
+/// is instead restored while the log is read: inserting the rows of one checkpoint interval again
+/// takes less time than that wait. See `journal/restart.md`.
+const MIN_IMMEDIATELY_RESTORED_ROWS: usize = 1_000_000;
 
 /// The tail holds at least this many rows, so that a steady load of wide vectors does not fill it.
 const MIN_TAIL_ROWS: usize = 8 * BATCH_ROWS;
@@ -150,12 +155,16 @@ fn create_restorable_index(
     start_timestamp: Timestamp,
     existing_row_count: Option<usize>,
 ) -> Arc<TrackedIndex<ManagedVectorIndex>> {
+    let structure = ManagedVectorIndex::new(context, collection, true);
+    let is_restored_at_once = structure.kind == IndexKind::Partitioned
+        && existing_row_count >= Some(MIN_IMMEDIATELY_RESTORED_ROWS);
     Arc::new(TrackedIndex::new(
-        ManagedVectorIndex::new(context, collection, true),
+        structure,
         get_tail_limit(context, collection),
         start_timestamp,
         existing_row_count,
-        context.find_later_checkpoint(collection.id, start_timestamp),
+        (context.find_later_checkpoint(collection.id, start_timestamp))
+            .filter(|_| !is_restored_at_once),
     ))
 }
 

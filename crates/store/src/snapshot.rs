@@ -243,6 +243,11 @@ impl<'a> TableView<'a> {
         self.slots.prefetch_text(slot);
     }
 
+    /// Loads all that [`find_by_key`](Self::find_by_key) reads for a few dozen `keys`.
+    pub fn prefetch_ids(self, keys: &[RowKey]) {
+        self.table.prefetch_ids(keys);
+    }
+
     /// Starts loading the hash bucket that [`find_by_key`](Self::find_by_key) reads first.
     pub fn prefetch_key(self, key: RowKey) {
         self.table.prefetch_key(key);

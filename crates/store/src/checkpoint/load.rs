@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
 
+use parking_lot::Mutex;
 use tidegate_core::limits::MAX_DIMENSION;
 use tidegate_core::{CollectionId, RowKey};
 
@@ -17,7 +18,9 @@ use crate::deduplication::DeduplicationWindow;
 use crate::file::{FileFormat, FileReader, FileSummary, create_corruption_error};
 use crate::parallel::map_in_parallel;
 use crate::state::State;
-use crate::table::{MappedFile, MappedVector, SlotLoader, TableWriter, has_external_vectors};
+use crate::table::{
+    IdIndexWriter, MappedFile, MappedVector, SlotLoader, TableWriter, has_external_vectors,
+};
 use crate::{Collection, Metadata};
 
 /// Passes the offset and payload of each frame to `read_frame`, which returns `None` for a malformed
@@ -45,6 +48,8 @@ pub(super) fn read_frames(
 struct LoadingTable<'a> {
     collection: &'a Collection,
     slots: SlotLoader,
+    /// Each thread adds its blocks while the others read theirs.
+    id_index: Mutex<IdIndexWriter>,
 }
 
 type LoadingTables<'a> = BTreeMap<CollectionId, LoadingTable<'a>>;
@@ -66,15 +71,7 @@ pub(super) fn load_checkpoint(
         )
     });
 
-    let mut keys = BTreeMap::<CollectionId, Vec<RowKey>>::new();
-    let mut segments = Vec::new();
-    for result in loaded_segments {
-        let (segment, block_keys) = result?;
-        for (block, block_keys) in segment.blocks.iter().zip(block_keys) {
-            keys.entry(block.collection).or_default().extend(block_keys);
-        }
-        segments.push(segment);
-    }
+    let segments = loaded_segments.into_iter().collect::<io::Result<_>>()?;
     let mut state = State::default();
     state.timestamp = manifest.timestamp;
     state.requests = requests?;
@@ -88,14 +85,9 @@ pub(super) fn load_checkpoint(
             .metadata
             .insert_mut(record.key.clone(), metadata);
     }
-    let create_table = |(id, table): (CollectionId, LoadingTable<'_>)| {
-        TableWriter::from_loader(
-            table.collection.clone(),
-            table.slots,
-            keys.get(&id).map_or(&[], Vec::as_slice),
-        )
-    };
-    for table in map_in_parallel(tables.into_iter().collect(), create_table) {
+    for table in tables.into_values() {
+        let (collection, id_index) = (table.collection.clone(), table.id_index.into_inner());
+        let table = TableWriter::from_loader(collection, table.slots, id_index);
         state.insert_table(table);
     }
     let saved_state = SavedState {
@@ -130,22 +122,23 @@ fn assign_slots<'a>(
                 format!("the manifest has dimension {dimension}"),
             ));
         }
-        let slots = SlotLoader::new(
-            dimension,
-            row_counts.get(&collection.id).copied().unwrap_or(0),
-        );
-        tables.insert(collection.id, LoadingTable { collection, slots });
+        let row_count = row_counts.get(&collection.id).copied().unwrap_or(0);
+        let table = LoadingTable {
+            collection,
+            slots: SlotLoader::new(dimension, row_count),
+            id_index: Mutex::new(IdIndexWriter::with_capacity(row_count)),
+        };
+        tables.insert(collection.id, table);
     }
     Ok((first_slots, tables))
 }
 
-/// Returns the segment and the keys of the live rows of each block.
 fn load_segment(
     directory: &Path,
     record: &SegmentRecord,
     first_slots: &[u32],
     tables: &LoadingTables<'_>,
-) -> io::Result<(Segment, Vec<Vec<RowKey>>)> {
+) -> io::Result<Segment> {
     let path = record.file.id.get_path(FileKind::Rows, directory);
     let mut segment_tables = record
         .blocks
@@ -154,7 +147,7 @@ fn load_segment(
     let is_mapped =
         segment_tables.any(|table| has_external_vectors(table.collection.settings.dimension));
     let file = is_mapped.then(|| MappedFile::open(&path)).transpose()?;
-    let (mut blocks, mut block_keys) = (Vec::new(), Vec::new());
+    let mut blocks = Vec::new();
     read_frames(
         &path,
         SEGMENT_FORMAT,
@@ -182,24 +175,21 @@ fn load_segment(
                         keys.push(RowKey::from_id(row.id));
                     }
                 }
+                table.id_index.lock().insert_consecutive(first_slot, &keys);
             }
             blocks.push(Block {
                 collection: block.collection,
                 size_bytes: payload.len(),
                 slots,
             });
-            block_keys.push(keys);
             Some(())
         },
     )?;
-    Ok((
-        Segment {
-            file: record.file,
-            blocks,
-            is_mapped,
-        },
-        block_keys,
-    ))
+    Ok(Segment {
+        file: record.file,
+        blocks,
+        is_mapped,
+    })
 }
 
 fn load_requests(directory: &Path, manifest: &Manifest) -> io::Result<DeduplicationWindow> {

@@ -17,6 +17,8 @@ use arc_swap::ArcSwap;
 use tidegate_core::RowKey;
 use tidegate_kernels::{AlignedBuffer, prefetch};
 
+use super::PREFETCH_GROUP_SIZE;
+
 const BUCKET_WORDS: usize = 8;
 /// Also the index of the overflow count in a bucket.
 const BUCKET_ENTRIES: usize = 7;
@@ -217,6 +219,16 @@ impl IdIndexWriter {
     #[inline]
     pub fn prefetch(&self, tag: Tag) {
         self.buckets.prefetch(tag);
+    }
+
+    /// Inserts rows with `keys` and distinct new ids, which are in the slots from `first_slot` on.
+    pub fn insert_consecutive(&mut self, first_slot: u32, keys: &[RowKey]) {
+        for (index, &key) in keys.iter().enumerate() {
+            if let Some(&key) = keys.get(index + PREFETCH_GROUP_SIZE) {
+                self.prefetch(Tag::from_key(key));
+            }
+            self.replace(Tag::from_key(key), None, Some(first_slot + index as u32));
+        }
     }
 
     /// Returns the first slot that has `tag` and passes `is_match`.

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 use id_index::IdIndex;
-pub(crate) use id_index::Tag;
+pub(crate) use id_index::{IdIndexWriter, Tag};
 use parking_lot::Mutex;
 use row_counts::RowCounts;
 pub use slots::has_external_vectors;
@@ -80,16 +80,23 @@ impl Table {
 
     /// Loads what reading the rows of `keys` needs, in stages whose cache misses overlap.
     pub fn prefetch_rows(&self, keys: &[RowKey]) {
+        for slot in self.prefetch_ids(keys) {
+            self.slots.prefetch_vector(slot);
+        }
+    }
+
+    /// Does the same for finding the rows. Returns the slots that may hold them.
+    pub fn prefetch_ids(&self, keys: &[RowKey]) -> SmallVec<[u32; PREFETCH_GROUP_SIZE]> {
         keys.iter().for_each(|&key| self.prefetch_key(key));
         let slots: SmallVec<[u32; PREFETCH_GROUP_SIZE]> = keys
             .iter()
             .filter_map(|&key| self.id_index.find_map(Tag::from_key(key), Some))
             .inspect(|&slot| self.slots.prefetch_version(slot))
             .collect();
-        for slot in slots {
-            self.slots.prefetch_text(slot);
-            self.slots.prefetch_vector(slot);
-        }
+        slots
+            .iter()
+            .for_each(|&slot| self.slots.prefetch_text(slot));
+        slots
     }
 
     /// Passes slots that are visible to `pin`, with their ids, to `is_match` until it accepts one.

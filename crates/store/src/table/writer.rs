@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 
 use smallvec::SmallVec;
 use tidegate_core::command::Upsert;
-use tidegate_core::{RowKey, Timestamp};
+use tidegate_core::Timestamp;
 
 use super::id_index::IdIndexWriter;
 use super::row_counts::BatchCount;
@@ -70,31 +70,29 @@ pub(crate) struct TableWriter {
 impl TableWriter {
     pub fn new(collection: Collection) -> Self {
         let loader = SlotLoader::new(collection.settings.dimension, 0);
-        Self::from_loader(collection, loader, &[])
+        Self::from_loader(collection, loader, IdIndexWriter::with_capacity(0))
     }
 
-    /// `keys[slot]` is the key of the live row in each slot of `loader`. The ids are distinct.
-    pub fn from_loader(collection: Collection, loader: SlotLoader, keys: &[RowKey]) -> Self {
+    /// `id_index` names every slot of `loader`, each of which holds a live row.
+    pub fn from_loader(
+        collection: Collection,
+        loader: SlotLoader,
+        id_index: IdIndexWriter,
+    ) -> Self {
         let slots = loader.finish();
-        let mut id_index = IdIndexWriter::with_capacity(keys.len());
-        for (slot, &key) in keys.iter().enumerate() {
-            if let Some(&key) = keys.get(slot + PREFETCH_GROUP_SIZE) {
-                id_index.prefetch(Tag::from_key(key));
-            }
-            id_index.replace(Tag::from_key(key), None, Some(slot as u32));
-        }
+        let row_count = slots.get_shared().get_slot_count() as usize;
         Self {
             collection: Arc::new(collection),
             shared: Arc::new(Table {
                 slots: Arc::clone(slots.get_shared()),
                 id_index: Arc::clone(id_index.get_shared()),
-                row_count: keys.len().into(),
+                row_count: row_count.into(),
                 recent_row_counts: Default::default(),
                 reclamation_count: 0.into(),
             }),
             slots,
             id_index,
-            row_count: keys.len(),
+            row_count,
             vacant_slots: Vec::new(),
             expired_versions: VecDeque::new(),
             held_versions: Vec::new(),
