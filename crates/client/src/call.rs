@@ -25,6 +25,7 @@ use tidegate_core::{Error, ErrorCode, Result};
 use tidegate_proto::Operation;
 
 use crate::cluster::{Cluster, Node, NodeList, RequestKind};
+use crate::write_admission::WritePermit;
 use crate::{PendingResponse, Route};
 
 /// Time after the deadline in which a node's own timeout error can still arrive.
@@ -33,6 +34,7 @@ const FAILOVER_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const RESUMPTION_CHECK_INTERVAL: Duration = Duration::from_millis(1);
 const INITIAL_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_millis(320);
+const WRITE_ADMISSION_DELAY: Duration = Duration::from_millis(50);
 const MAX_CONCURRENT_ATTEMPTS: usize = 3;
 
 struct Attempt<O> {
@@ -90,7 +92,12 @@ impl<'a, O: Operation> Call<'a, O> {
     }
 
     pub async fn run(mut self) -> Result<O::Response> {
-        let check_time = self.send_first_attempt().await?;
+        let write_permit = match self.is_read() {
+            true => None,
+            false => Some(self.admit_write().await?),
+        };
+        let start = (write_permit.as_ref()).map_or(self.started_at, |permit| permit.admitted_at);
+        let check_time = self.send_first_attempt(start).await?;
         let mut timer = pin!(tokio::time::sleep_until(self.limit_wait(check_time)));
         loop {
             let event = poll_fn(|context| match self.poll_attempts(context) {
@@ -101,8 +108,10 @@ impl<'a, O: Operation> Call<'a, O> {
             let now = Instant::now();
             let next_time = match event {
                 Some((_, Ok(response))) => {
-                    if self.is_read() {
-                        (self.cluster.lock().hedge_delay).record_latency(now - self.started_at);
+                    let mut cluster = self.cluster.lock();
+                    match write_permit {
+                        Some(permit) => cluster.write_admission.record_success(permit, now),
+                        None => cluster.hedge_delay.record_latency(now - self.started_at),
                     }
                     return Ok(response);
                 }
@@ -170,13 +179,37 @@ impl<'a, O: Operation> Call<'a, O> {
         });
     }
 
-    /// Returns the time of the next check.
-    async fn send_first_attempt(&mut self) -> Result<Instant> {
+    /// Retries a refusal like one from a node: after a delay, and within the budget.
+    async fn admit_write(&mut self) -> Result<WritePermit> {
         let mut now = self.started_at;
+        loop {
+            {
+                let mut cluster = self.cluster.lock();
+                if let Some(permit) = cluster.write_admission.try_admit(now) {
+                    return Ok(permit);
+                }
+                if now + WRITE_ADMISSION_DELAY >= self.deadline || !cluster.budget.try_withdraw(now)
+                {
+                    return Err(Error::overloaded(
+                        "this client's writes start faster than the cluster commits them",
+                        WRITE_ADMISSION_DELAY.as_millis() as u32,
+                    ));
+                }
+            }
+            tokio::time::sleep(WRITE_ADMISSION_DELAY).await;
+            now = Instant::now();
+            let remaining_ms = (self.deadline - now).as_millis().max(1) as u32;
+            (self.settings.set_timeout_ms)(&mut self.request, remaining_ms);
+        }
+    }
+
+    /// Returns the time of the next check.
+    async fn send_first_attempt(&mut self, start: Instant) -> Result<Instant> {
+        let mut now = start;
         loop {
             let (node, check_delay, is_resuming) = {
                 let mut cluster = self.cluster.lock();
-                if now == self.started_at {
+                if now == start {
                     cluster.budget.record_request();
                     cluster.statistics.requests += 1;
                 }

@@ -13,6 +13,7 @@ use tidegate_core::{HedgeDelay, Result, RetryBudget, Timestamp};
 use tidegate_proto::MemberStatus;
 
 use crate::router::{Report, Router};
+use crate::write_admission::WriteAdmission;
 use crate::{ClientOptions, ClientStatistics, Connection, NodeHealth, Route};
 
 const ROUTER_UPDATE_INTERVAL: Duration = Duration::from_millis(1);
@@ -63,6 +64,7 @@ pub(crate) struct Cluster {
     rng: SmallRng,
     pub hedge_delay: HedgeDelay,
     pub budget: RetryBudget,
+    pub write_admission: WriteAdmission,
     pub statistics: ClientStatistics,
     pub next_discovery_time: Instant,
     pub blocked_node_ids: Vec<String>,
@@ -80,6 +82,7 @@ impl Cluster {
             rng: SmallRng::from_rng(&mut rand::rng()),
             hedge_delay: HedgeDelay::default(),
             budget: RetryBudget::new(now),
+            write_admission: WriteAdmission::new(now),
             statistics: ClientStatistics::default(),
             next_discovery_time: now,
             blocked_node_ids: Vec::new(),

@@ -13,6 +13,7 @@ mod retry_budget;
 mod timestamp;
 mod token;
 pub mod validation;
+mod write_limit;
 
 pub use collection::{CollectionId, CollectionSettings, IndexKind, Metric};
 pub use command::Command;
@@ -21,3 +22,4 @@ pub use hedge_delay::HedgeDelay;
 pub use retry_budget::RetryBudget;
 pub use timestamp::{Timestamp, Watermark};
 pub use token::{ClusterIdentity, RowKey, SessionToken};
+pub use write_limit::WriteLimit;

@@ -50,7 +50,6 @@ mod transfer;
 mod transport;
 mod view;
 mod wal;
-mod write_limit;
 
 pub use config::{ClusterSecret, LogConfig, Member, ReplicaId, format_node_id, parse_node_id};
 pub use faults::LogFaults;

@@ -8,14 +8,13 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidegate_core::{Error, Result, Timestamp};
+use tidegate_core::{Error, Result, Timestamp, WriteLimit};
 use tokio::sync::{Notify, oneshot};
 
 use crate::batch::{BatchPart, CommandBatch};
 use crate::host::read_boot_time;
 use crate::raft_types::CommandResults;
 use crate::transport::RequestError;
-use crate::write_limit::WriteLimit;
 
 /// A 32 MiB JSON request of one-digit components encodes to twice its size.
 pub(crate) const MAX_COMMAND_BYTES: usize = 96 << 20;

@@ -1,4 +1,4 @@
-//! Limits this node's outstanding writes, so that overload sheds writes instead of delaying all.
+//! Limits the outstanding writes of a node or a client, so that overload sheds writes instead of delaying all.
 //!
 //! There is no limit until even the fastest write of several consecutive windows is late, which a
 //! stall or an election does not cause. The limit is then what the measured commit rate completes
@@ -11,16 +11,16 @@ const WINDOW: Duration = Duration::from_millis(100);
 const MAX_WINDOW: Duration = Duration::from_millis(500);
 /// Limiting starts after this many windows with at least `OVERLOAD_DELAY` of queueing.
 const SLOW_WINDOW_COUNT: u32 = 3;
-const OVERLOAD_DELAY: Duration = Duration::from_millis(45);
+const OVERLOAD_DELAY: Duration = Duration::from_millis(30);
 /// The queueing that the limit aims for.
-const TARGET_DELAY: Duration = Duration::from_millis(25);
+const TARGET_DELAY: Duration = Duration::from_millis(15);
 const MIN_LIMIT: usize = 32;
 /// Limiting ends after this long without a refusal.
 const RELEASE_DELAY: Duration = Duration::from_secs(1);
 
-/// All times are on the boot clock.
+/// The adaptive limit. Times count from any fixed origin.
 #[derive(Default)]
-pub(crate) struct WriteLimit {
+pub struct WriteLimit {
     limit: Option<usize>,
     limited_at: Duration,
     /// The latency with no queueing.
@@ -29,13 +29,13 @@ pub(crate) struct WriteLimit {
     window_command_count: usize,
     window_least_latency: Option<Duration>,
     slow_window_count: u32,
-    /// Consecutive slow windows in which this node had almost nothing outstanding.
+    /// Consecutive slow windows with almost nothing outstanding.
     unqueued_window_count: u32,
 }
 
 impl WriteLimit {
     /// Returns whether a write may join `outstanding_count` others.
-    pub(crate) fn admit(&mut self, now: Duration, outstanding_count: usize) -> bool {
+    pub fn admit(&mut self, now: Duration, outstanding_count: usize) -> bool {
         if now.saturating_sub(self.limited_at) > RELEASE_DELAY {
             self.limit = None;
         }
@@ -47,7 +47,7 @@ impl WriteLimit {
     }
 
     /// Records the results of `command_count` writes, of which the fastest took `latency`.
-    pub(crate) fn record_results(
+    pub fn record_results(
         &mut self,
         now: Duration,
         command_count: usize,

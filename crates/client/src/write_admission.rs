@@ -1,0 +1,50 @@
+//! Refuses writes in the client while even its fastest ones are late.
+//!
+//! The leader limits the queue in its log, but cannot see the writes that wait in the network and in
+//! its sockets. The client sees the whole delay, and its refusal costs the leader nothing. See
+//! `journal/overload.md`.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use tidegate_core::WriteLimit;
+
+/// Counts a write as outstanding until it is dropped.
+pub(crate) struct WritePermit {
+    pub admitted_at: Instant,
+    _reference: Arc<()>,
+}
+
+pub(crate) struct WriteAdmission {
+    limit: WriteLimit,
+    created_at: Instant,
+    /// Each [`WritePermit`] holds a reference.
+    outstanding: Arc<()>,
+}
+
+impl WriteAdmission {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            limit: WriteLimit::default(),
+            created_at: now,
+            outstanding: Arc::default(),
+        }
+    }
+
+    pub fn try_admit(&mut self, now: Instant) -> Option<WritePermit> {
+        let is_admitted = (self.limit).admit(now - self.created_at, self.count_outstanding());
+        is_admitted.then(|| WritePermit {
+            admitted_at: now,
+            _reference: Arc::clone(&self.outstanding),
+        })
+    }
+
+    pub fn record_success(&mut self, permit: WritePermit, now: Instant) {
+        let (time, latency) = (now - self.created_at, now - permit.admitted_at);
+        (self.limit).record_results(time, 1, latency, self.count_outstanding() - 1);
+    }
+
+    fn count_outstanding(&self) -> usize {
+        Arc::strong_count(&self.outstanding) - 1
+    }
+}
