@@ -237,6 +237,7 @@ impl Cluster {
             })
         });
         self.router.update(reports, now);
+        self.router.is_leader_overloaded = self.write_admission.is_leader_overloaded(now);
     }
 
     /// Returns the id of the leader, if one is known and reachable.

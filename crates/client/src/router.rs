@@ -30,6 +30,8 @@ const PENDING_READS_SMOOTHING: Duration = Duration::from_millis(100);
 const PENDING_READS_PER_COST: f64 = 10.0;
 /// A queue on the leader counts this many times, because a busy leader delays every write.
 const LEADER_QUEUE_WEIGHT: f64 = 5.0;
+/// With fewer eligible nodes, the reads cannot spare even an overloaded leader.
+const MIN_NODES_TO_EXCLUDE_LEADER: usize = 5;
 /// Keeps a single burst from raising the mean for long.
 const MAX_COUNTED_PENDING_READS: u32 = 80;
 /// What a write costs the node that receives it beyond what it costs every node, in reads.
@@ -101,6 +103,8 @@ type Candidates = SmallVec<[usize; 16]>;
 pub(crate) struct Router {
     nodes: Vec<Node>,
     leader: Option<usize>,
+    /// Whether writes are late, so that the leader should get no reads.
+    pub is_leader_overloaded: bool,
     /// Fraction of the reads that are routed without regard to the zone.
     spill_fraction: f64,
     updated_at: Instant,
@@ -116,6 +120,7 @@ impl Router {
         Self {
             nodes: is_local.map(create_node).collect(),
             leader: None,
+            is_leader_overloaded: false,
             spill_fraction: 0.0,
             updated_at: now,
         }
@@ -198,9 +203,12 @@ impl Router {
         rng: &mut impl Rng,
     ) -> Option<usize> {
         let allowed = (0..self.nodes.len()).filter(|&index| is_allowed(index));
-        let eligible: Candidates = (allowed.clone())
+        let mut eligible: Candidates = (allowed.clone())
             .filter(|&index| self.nodes[index].is_eligible(minimum))
             .collect();
+        if self.is_leader_overloaded && eligible.len() >= MIN_NODES_TO_EXCLUDE_LEADER {
+            eligible.retain(|index| Some(*index) != self.leader);
+        }
         let selected = if eligible.is_empty() {
             self.select_fallback(allowed, rng)?
         } else {
@@ -368,6 +376,17 @@ mod tests {
             (deviations.map(|(count, expected)| count.abs_diff(expected))).max() < Some(5),
             "{counts:?}"
         );
+    }
+
+    #[test]
+    fn overloaded_leader_gets_no_reads_unless_the_cluster_is_small() {
+        let now = Instant::now();
+        for (node_count, expected_leader_reads) in [(12, 0), (3, 1100)] {
+            let mut router = create_router(&vec![Some(create_report(now, 0)); node_count], now);
+            router.is_leader_overloaded = true;
+            let counts = count_reads(&mut router, NEWEST, 3300);
+            assert!(counts[0].abs_diff(expected_leader_reads) < 5, "{counts:?}");
+        }
     }
 
     /// Node 1 has half the capacity that an even share needs, and the others have room for its excess.

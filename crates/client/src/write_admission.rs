@@ -5,9 +5,12 @@
 //! `journal/overload.md`.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tidegate_core::WriteLimit;
+
+/// The leader counts as overloaded for this long after a refusal.
+const OVERLOAD_PERIOD: Duration = Duration::from_secs(3);
 
 /// Counts a write as outstanding until it is dropped.
 pub(crate) struct WritePermit {
@@ -18,6 +21,7 @@ pub(crate) struct WritePermit {
 pub(crate) struct WriteAdmission {
     limit: WriteLimit,
     created_at: Instant,
+    refused_at: Option<Instant>,
     /// Each [`WritePermit`] holds a reference.
     outstanding: Arc<()>,
 }
@@ -27,12 +31,16 @@ impl WriteAdmission {
         Self {
             limit: WriteLimit::default(),
             created_at: now,
+            refused_at: None,
             outstanding: Arc::default(),
         }
     }
 
     pub fn try_admit(&mut self, now: Instant) -> Option<WritePermit> {
         let is_admitted = (self.limit).admit(now - self.created_at, self.count_outstanding());
+        if !is_admitted {
+            self.refused_at = Some(now);
+        }
         is_admitted.then(|| WritePermit {
             admitted_at: now,
             _reference: Arc::clone(&self.outstanding),
@@ -42,6 +50,10 @@ impl WriteAdmission {
     pub fn record_success(&mut self, permit: WritePermit, now: Instant) {
         let (time, latency) = (now - self.created_at, now - permit.admitted_at);
         (self.limit).record_results(time, 1, latency, self.count_outstanding() - 1);
+    }
+
+    pub fn is_leader_overloaded(&self, now: Instant) -> bool {
+        (self.refused_at).is_some_and(|time| now - time < OVERLOAD_PERIOD)
     }
 
     fn count_outstanding(&self) -> usize {

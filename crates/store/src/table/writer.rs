@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use smallvec::SmallVec;
-use tidegate_core::command::Upsert;
 use tidegate_core::Timestamp;
+use tidegate_core::command::Upsert;
 
 use super::id_index::IdIndexWriter;
 use super::row_counts::BatchCount;
