@@ -30,7 +30,7 @@ const PENDING_READS_SMOOTHING: Duration = Duration::from_millis(100);
 const PENDING_READS_PER_COST: f64 = 10.0;
 /// A queue on the leader counts this many times, because a busy leader delays every write.
 const LEADER_QUEUE_WEIGHT: f64 = 5.0;
-/// With fewer eligible nodes, the reads cannot spare even an overloaded leader.
+/// With fewer ready nodes, the reads cannot spare even an overloaded leader.
 const MIN_NODES_TO_EXCLUDE_LEADER: usize = 5;
 /// Keeps a single burst from raising the mean for long.
 const MAX_COUNTED_PENDING_READS: u32 = 80;
@@ -203,12 +203,15 @@ impl Router {
         rng: &mut impl Rng,
     ) -> Option<usize> {
         let allowed = (0..self.nodes.len()).filter(|&index| is_allowed(index));
-        let mut eligible: Candidates = (allowed.clone())
+        let is_ready = |&index: &usize| self.nodes[index].report.is_some_and(|r| r.is_ready);
+        let excluded = self.leader.filter(|_| {
+            self.is_leader_overloaded
+                && allowed.clone().filter(is_ready).count() >= MIN_NODES_TO_EXCLUDE_LEADER
+        });
+        let allowed = allowed.filter(|&index| Some(index) != excluded);
+        let eligible: Candidates = (allowed.clone())
             .filter(|&index| self.nodes[index].is_eligible(minimum))
             .collect();
-        if self.is_leader_overloaded && eligible.len() >= MIN_NODES_TO_EXCLUDE_LEADER {
-            eligible.retain(|index| Some(*index) != self.leader);
-        }
         let selected = if eligible.is_empty() {
             self.select_fallback(allowed, rng)?
         } else {
