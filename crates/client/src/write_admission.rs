@@ -60,3 +60,32 @@ impl WriteAdmission {
         Arc::strong_count(&self.outstanding) - 1
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    /// The cluster completes one write every millisecond, and two start.
+    #[test]
+    fn excess_writes_are_refused_until_the_overload_ends() {
+        let start = Instant::now();
+        let mut admission = WriteAdmission::new(start);
+        let mut permits = VecDeque::new();
+        let mut now = start;
+        for millis in 0..3_000 {
+            now = start + Duration::from_millis(millis);
+            permits.extend((0..2).filter_map(|_| admission.try_admit(now)));
+            admission.record_success(permits.pop_front().unwrap(), now);
+        }
+        assert!(permits.len() < 50, "{} are outstanding", permits.len());
+        assert!(admission.is_leader_overloaded(now));
+
+        permits.clear();
+        now += OVERLOAD_PERIOD;
+        permits.extend((0..1000).filter_map(|_| admission.try_admit(now)));
+        assert_eq!(permits.len(), 1000);
+        assert!(!admission.is_leader_overloaded(now));
+    }
+}
