@@ -9,11 +9,11 @@ use crate::{InstructionSet, LANE_COUNT};
 /// Up to this length, counting each item's rank with vector comparisons beats a comparison sort.
 const MAX_RANK_SORT_LENGTH: usize = 64;
 
-/// Longer sequences are sorted into this many equal ranges of score.
-const BUCKET_COUNT: usize = 256;
+/// Longer sequences are sorted into one range of scores for each item, and at least this many.
+const MIN_BUCKET_COUNT: usize = 256;
 
 /// Scores that crowd one bucket with more candidates than this get a comparison sort.
-const MAX_BUCKET_LENGTH: u16 = 16;
+const MAX_BUCKET_LENGTH: u32 = 16;
 
 /// Bisection steps before selection falls back to a comparison algorithm, as it must for ties.
 const MAX_BISECTION_STEPS: usize = 16;
@@ -27,7 +27,8 @@ pub struct Candidates {
     length: usize,
     limit: f32,
     pairs: Vec<(f32, u32)>,
-    buckets: Vec<u8>,
+    buckets: Vec<u32>,
+    bucket_offsets: Vec<u32>,
 }
 
 impl Default for Candidates {
@@ -39,6 +40,7 @@ impl Default for Candidates {
             limit: f32::INFINITY,
             pairs: Vec::new(),
             buckets: Vec::new(),
+            bucket_offsets: Vec::new(),
         }
     }
 }
@@ -185,8 +187,7 @@ impl Candidates {
                     self.sort_by_rank();
                     return true;
                 }
-                self.length <= BUCKET_COUNT * usize::from(MAX_BUCKET_LENGTH) / 8
-                    && self.sort_by_bucket()
+                self.sort_by_bucket()
             },
         );
         if !is_sorted {
@@ -205,17 +206,20 @@ impl Candidates {
             (low.min(key), high.max(key))
         });
         let [low, high] = [low, high].map(|key| f32::from_bits(get_ordered_bits(key) as u32));
-        let scale = (BUCKET_COUNT - 1) as f32 / (high - low);
+        let last_bucket = self.length.max(MIN_BUCKET_COUNT) as i32 - 1;
+        let scale = 1.0 / (high - low);
         self.buckets.clear();
         // Scores crowd towards the limit, and squaring spreads them.
         self.buckets.extend(scores.iter().map(|score| {
-            round_to_integer(((score - low) * scale).powi(2) / (BUCKET_COUNT - 1) as f32)
-                .clamp(0, 255) as u8
+            round_to_integer(((score - low) * scale).powi(2) * last_bucket as f32)
+                .clamp(0, last_bucket) as u32
         }));
-        let mut offsets = [0u16; BUCKET_COUNT];
+        self.bucket_offsets.clear();
+        self.bucket_offsets.resize(last_bucket as usize + 1, 0);
+        let offsets = &mut self.bucket_offsets[..];
         self.buckets
             .iter()
-            .for_each(|&bucket| offsets[usize::from(bucket)] += 1);
+            .for_each(|&bucket| offsets[bucket as usize] += 1);
         if !scale.is_finite()
             || offsets.iter().fold(0, |max, &length| length.max(max)) > MAX_BUCKET_LENGTH
         {
@@ -226,8 +230,8 @@ impl Candidates {
             .fold(0, |start, offset| start + std::mem::replace(offset, start));
         self.pairs.resize(self.length, (0.0, 0));
         for ((&bucket, &score), &item) in self.buckets.iter().zip(scores).zip(&self.items) {
-            let offset = &mut offsets[usize::from(bucket)];
-            self.pairs[usize::from(*offset)] = (score, item);
+            let offset = &mut offsets[bucket as usize];
+            self.pairs[*offset as usize] = (score, item);
             *offset += 1;
         }
         self.copy_from_pairs();
