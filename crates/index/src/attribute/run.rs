@@ -170,40 +170,14 @@ impl Run {
 
     /// Returns the postings of `terms`.
     pub fn find_postings(&self, terms: &Range<Term>) -> Range<usize> {
-        let start = self.find_term(&terms.start);
-        // The range of an equality has at most one term, which saves the second search.
-        let is_end = |&index: &usize| {
-            index >= self.get_term_count() || self.get_term(index) >= &terms.end[..]
-        };
-        let end = (start..start + 2).find(is_end);
-        self.get_postings(start..end.unwrap_or_else(|| self.find_term(&terms.end)))
+        self.get_postings(self.find_term(&terms.start)..self.find_term(&terms.end))
     }
 
     /// Returns the index of the first term that is not below `bound`.
     pub fn find_term(&self, bound: &[u8]) -> usize {
-        let mut padded_bound = [0; KEY_BYTES];
-        let length = bound.len().min(KEY_BYTES);
-        padded_bound[..length].copy_from_slice(&bound[..length]);
-        let key = SortedTerm::new(&padded_bound, 0..length as u32).key;
-        let fence_count = self.fence_keys.partition_point(|&fence| fence < key);
-        let mut start = fence_count.saturating_sub(1) * FENCE_SPACING;
-        let mut end = self.get_term_count();
-        // Long terms can share a key, and then the fences give no upper limit.
-        if self.fence_keys.get(fence_count) != Some(&key) {
-            end = end.min(start + FENCE_SPACING);
-            prefetch(&self.offsets[start..=end]);
-            let bytes = self.offsets[start].term as usize..self.offsets[end].term as usize;
-            prefetch(&self.term_bytes[bytes]);
-        }
-        while start < end {
-            let middle = start.midpoint(end);
-            if self.get_term(middle) < bound {
-                start = middle + 1;
-            } else {
-                end = middle;
-            }
-        }
-        start
+        let mut searches = [TermSearch::new(self, bound)];
+        TermSearch::run_all(&mut searches);
+        searches[0].get_result()
     }
 
     pub fn get_memory_bytes(&self) -> usize {
@@ -211,6 +185,71 @@ impl Run {
             + size_of_val(&self.offsets[..])
             + size_of_val(&self.slots[..])
             + size_of_val(&self.fence_keys[..])
+    }
+}
+
+/// A binary search for the first term of a run that is not below a bound.
+pub(super) struct TermSearch<'a> {
+    run: &'a Run,
+    bound: SortedTerm<'a>,
+    /// The fences, and later the terms, among or just after which the result lies.
+    start: usize,
+    length: usize,
+}
+
+impl<'a> TermSearch<'a> {
+    pub fn new(run: &'a Run, bound: &'a [u8]) -> Self {
+        let mut padded_bound = [0; KEY_BYTES];
+        let length = bound.len().min(KEY_BYTES);
+        padded_bound[..length].copy_from_slice(&bound[..length]);
+        let key = SortedTerm::new(&padded_bound, 0..length as u32).key;
+        Self {
+            run,
+            bound: SortedTerm { key, bytes: bound },
+            start: 0,
+            length: run.fence_keys.len(),
+        }
+    }
+
+    /// Advances all `searches` step by step, so that their cache misses overlap.
+    pub fn run_all(searches: &mut [Self]) {
+        let max_length = searches.iter().map(|search| search.length).max();
+        for _ in 0..max_length.unwrap_or(0).next_power_of_two().ilog2() {
+            for search in searches.iter_mut().filter(|search| search.length > 1) {
+                let half = search.length / 2;
+                let is_below = search.run.fence_keys[search.start + half] < search.bound.key;
+                search.start += half * usize::from(is_below);
+                search.length -= half;
+            }
+        }
+        for search in &mut *searches {
+            let Run {
+                fence_keys,
+                offsets,
+                ..
+            } = search.run;
+            // Long terms can share a key, and then the next fence gives no upper limit.
+            let is_limited = fence_keys.get(search.start + 1) != Some(&search.bound.key);
+            search.start *= FENCE_SPACING;
+            search.length = search.run.get_term_count() - search.start;
+            if is_limited || search.bound.is_short() {
+                search.length = search.length.min(FENCE_SPACING);
+            }
+            prefetch(&offsets[search.start..=search.start + search.length.min(FENCE_SPACING)]);
+        }
+        while searches.iter().any(|search| search.length > 0) {
+            for search in searches.iter_mut().filter(|search| search.length > 0) {
+                let half = search.length / 2;
+                let is_below = search.run.get_sorted_term(search.start + half) < Some(search.bound);
+                search.start += (search.length - half) * usize::from(is_below);
+                search.length = half;
+            }
+        }
+    }
+
+    /// Returns the index of the term, once the search has run.
+    pub fn get_result(&self) -> usize {
+        self.start
     }
 }
 

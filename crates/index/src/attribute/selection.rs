@@ -10,12 +10,14 @@ use tidegate_filter::{Comparison, Condition, Expression, Scalar};
 
 use super::codes::{CodedRun, FieldCodes};
 use super::column::{Column, ColumnTest};
-use super::run::Run;
+use super::run::{Run, TermSearch};
 use super::term::{self, Field, FieldDictionary, FieldId, SHAPE_PREFIX, Tag, Term};
 use crate::slot_set::SlotSet;
 
 /// Testing this many rows costs about as much as looking up another condition.
 const SHORT_LIST_LENGTH: usize = 200;
+/// The term ranges that are looked up together, in all runs.
+const RANGE_BATCH_LENGTH: usize = 8;
 
 /// Consecutive postings of one run.
 #[derive(Clone)]
@@ -242,20 +244,42 @@ impl<'a> Selector<'a> {
 
     fn look_up(&self, query: FieldQuery) -> Selection<'a> {
         let mut lists = Vec::with_capacity(self.runs.len());
-        for coded_run in self.runs {
-            let (run, codes) = (&*coded_run.run, coded_run.find_codes(query.field.id));
-            let ranges = query.ranges.iter().map(|terms| run.find_postings(terms));
-            lists.extend(
-                ranges
-                    .filter(|range| !range.is_empty())
-                    .map(|range| Postings {
+        let mut searches = Vec::new();
+        for ranges in query.ranges.chunks(RANGE_BATCH_LENGTH) {
+            let iter_pairs =
+                || (self.runs.iter()).flat_map(|run| ranges.iter().map(move |terms| (run, terms)));
+            searches.clear();
+            for (run, terms) in iter_pairs() {
+                searches.push(TermSearch::new(&run.run, &terms.start));
+                if !term::is_single_term(terms) {
+                    searches.push(TermSearch::new(&run.run, &terms.end));
+                }
+            }
+            TermSearch::run_all(&mut searches);
+            let mut results = searches.iter().map(TermSearch::get_result);
+            let mut get_next_result = || results.next().expect("each bound has a search");
+            for (coded_run, terms) in iter_pairs() {
+                let (run, start) = (&*coded_run.run, get_next_result());
+                let end = if term::is_single_term(terms) {
+                    start
+                        + usize::from(
+                            start < run.get_term_count() && run.get_term(start) == &terms.start[..],
+                        )
+                } else {
+                    get_next_result()
+                };
+                if start < end {
+                    lists.push(Postings {
                         run,
-                        range,
+                        range: run.get_postings(start..end),
                         field: Some(query.field.id),
-                        codes,
-                    }),
-            );
-            if query.includes_missing {
+                        codes: coded_run.find_codes(query.field.id),
+                    });
+                }
+            }
+        }
+        if query.includes_missing {
+            for run in self.runs.iter().map(|coded_run| &*coded_run.run) {
                 let shapes = run.find_term(&SHAPE_PREFIX)..run.get_term_count();
                 lists.extend(
                     shapes
