@@ -1,5 +1,7 @@
 //! A dense bitmap of slots.
 
+use std::ops::Range;
+
 /// A set of slots with one bit per slot. It grows on insertion.
 #[derive(Clone, Debug, Default)]
 pub struct SlotSet {
@@ -87,15 +89,28 @@ impl SlotSet {
 
     /// Iterates over the slots in ascending order.
     pub fn iter(&self) -> impl Iterator<Item = u32> + '_ {
-        self.words
-            .iter()
-            .zip(0u32..)
-            .flat_map(|(&word, word_index)| {
-                let clear_lowest_bit =
-                    |bits: &u64| Some(bits & (bits - 1)).filter(|&bits| bits != 0);
-                std::iter::successors(Some(word).filter(|&bits| bits != 0), clear_lowest_bit)
-                    .map(move |bits| word_index * 64 + bits.trailing_zeros())
-            })
+        self.iter_words(0..self.words.len())
+    }
+
+    /// Returns the slots within `range` in ascending order.
+    pub fn list_range(&self, range: Range<u32>) -> Vec<u32> {
+        let end = self.words.len().min((range.end as usize).div_ceil(64));
+        let mut slots = Vec::new();
+        (self.iter_words(end.min(range.start as usize / 64)..end))
+            .filter(|slot| range.contains(slot))
+            .for_each(|slot| slots.push(slot));
+        slots
+    }
+
+    fn iter_words(&self, indexes: Range<usize>) -> impl Iterator<Item = u32> + '_ {
+        indexes.flat_map(|index| {
+            let clear_lowest_bit = |bits: &u64| Some(bits & (bits - 1)).filter(|&bits| bits != 0);
+            std::iter::successors(
+                Some(self.words[index]).filter(|&bits| bits != 0),
+                clear_lowest_bit,
+            )
+            .map(move |bits| index as u32 * 64 + bits.trailing_zeros())
+        })
     }
 }
 
@@ -126,6 +141,8 @@ mod tests {
         assert!(set.remove(0));
         assert!(!set.remove(1_000));
         assert_eq!(set.iter().collect::<Vec<_>>(), [63, 64, 200]);
+        assert_eq!(set.list_range(64..1_000), [64, 200]);
+        assert_eq!(set.list_range(1..64), [63]);
         assert_eq!(set.count_slots(), 3);
         set.clear();
         assert_eq!(set.iter().next(), None);

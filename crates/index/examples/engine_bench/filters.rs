@@ -13,7 +13,9 @@ use crate::database::{
 };
 use crate::reads::{Search, measure_searches, measure_unfiltered, run_search};
 
-const FRACTIONS: [f64; 9] = [0.000_01, 0.000_1, 0.001, 0.003, 0.01, 0.03, 0.1, 0.3, 0.9];
+const FRACTIONS: [f64; 11] = [
+    0.000_01, 0.000_1, 0.001, 0.01, 0.03, 0.05, 0.1, 0.2, 0.3, 0.6, 0.9,
+];
 /// Searches with other operands that precede a measurement, so that its attributes have codes.
 const WARM_UP_SEARCH_COUNT: u64 = 16;
 /// A filter with fewer matching rows gets no partial index at 64 dimensions.

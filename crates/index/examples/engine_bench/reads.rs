@@ -7,10 +7,10 @@ use rayon::prelude::*;
 use tidegate_filter::Filter;
 use tidegate_index::{ScanCursor, SearchQuery};
 
-use crate::database::{Database, FIRST_COLLECTION};
+use crate::database::{CREATED_RANGE, Database, FIRST_COLLECTION};
 
 /// Recall is measured on this many of the searches of a figure.
-const RECALL_QUERY_COUNT: usize = 200;
+const RECALL_QUERY_COUNT: usize = 500;
 
 /// A vector and the text of a filter, which may be empty.
 pub type Search<'a> = (&'a [f32], String);
@@ -124,7 +124,7 @@ pub fn measure_row_reads(database: &Database) {
         ))
         .unwrap()
     };
-    let operations: [(&str, &dyn Fn()); 8] = [
+    let operations: [(&str, &dyn Fn()); 9] = [
         ("get, one row", &|| assert!(get_random_row().is_some())),
         ("exact search", &|| {
             assert_eq!(view.search(&exact_query).unwrap().len(), 10)
@@ -134,6 +134,12 @@ pub fn measure_row_reads(database: &Database) {
         }),
         ("count, 1%", &|| {
             assert_ne!(view.count_rows(Some(&filter)), Ok(0))
+        }),
+        ("count, a new range of 10%", &|| {
+            let start = rand::random_range(0..CREATED_RANGE * 9 / 10);
+            let end = start + CREATED_RANGE / 10;
+            let text = format!(r#"{{"created": {{"$gte": {start}, "$lt": {end}}}}}"#);
+            assert_ne!(view.count_rows(Some(&Filter::parse(&text).unwrap())), Ok(0))
         }),
         ("count, 99%", &|| {
             assert_ne!(view.count_rows(Some(&broad_filter)), Ok(0))
@@ -146,12 +152,17 @@ pub fn measure_row_reads(database: &Database) {
     ];
     println!("| Operation | Time |\n|---|---|");
     for (name, operation) in operations {
-        let (start_time, mut count) = (Instant::now(), 0);
-        while start_time.elapsed() < Duration::from_millis(500) {
-            operation();
-            count += 1;
-        }
-        println!("| {name} | {:.1?} |", start_time.elapsed() / count);
+        let time_operation = || {
+            let (start_time, mut count) = (Instant::now(), 0);
+            while start_time.elapsed() < Duration::from_millis(500) {
+                operation();
+                count += 1;
+            }
+            start_time.elapsed() / count
+        };
+        // The first round gives the attributes their columns.
+        time_operation();
+        println!("| {name} | {:.1?} |", time_operation());
     }
     println!();
 }

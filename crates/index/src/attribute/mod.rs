@@ -104,12 +104,16 @@ impl RunState {
 
 impl AttributeSnapshot {
     pub fn select(&self, filter: &Filter) -> Selection<'_> {
-        let selector = Selector {
+        self.create_selector()
+            .select(filter.get_expression(), false)
+    }
+
+    fn create_selector(&self) -> Selector<'_> {
+        Selector {
             dictionary: &self.dictionary,
             runs: &self.runs,
             columns: &self.columns,
-        };
-        selector.select(filter.get_expression(), false)
+        }
     }
 
     /// Returns the number of rows that selections are drawn from.

@@ -18,6 +18,8 @@ use crate::vector_index::Reranker;
 
 /// A scan of codes typically scores this many rows exactly for each hit.
 pub(crate) const SCORED_ROWS_PER_HIT: usize = 12;
+/// Columns are precise if they pass at most this many rows for each candidate.
+const MAX_COLUMN_SURPLUS: f32 = 1.5;
 
 /// The attribute index at one watermark: its tail, and the runs as they were after the tail was
 /// copied.
@@ -52,6 +54,17 @@ impl AttributeReader {
             reader: self,
         }
     }
+
+    /// Returns a superset of the rows that fail `filter`.
+    pub fn select_failures(&self, filter: &Filter) -> Candidates<'_> {
+        Candidates {
+            selection: self
+                .snapshot
+                .create_selector()
+                .select(filter.get_expression(), true),
+            reader: self,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -67,7 +80,7 @@ pub(crate) struct Candidates<'a> {
     reader: &'a AttributeReader,
 }
 
-impl Candidates<'_> {
+impl<'a> Candidates<'a> {
     /// Returns an upper bound of the number of candidates.
     pub fn get_max_count(&self) -> usize {
         self.selection
@@ -157,8 +170,15 @@ impl Candidates<'_> {
     }
 
     /// Returns a filter that passes the candidates outside the [tail](AttributeReader::get_tail).
-    pub fn create_column_filter(&self) -> ColumnFilter<'_> {
+    pub fn create_column_filter(&self) -> ColumnFilter<'a> {
         ColumnFilter::new(slice::from_ref(&self.selection))
+    }
+
+    /// Returns that filter if it rejects nearly all other rows.
+    pub fn create_precise_column_filter(&self) -> Option<ColumnFilter<'a>> {
+        let max_fraction = MAX_COLUMN_SURPLUS * self.estimate_fraction();
+        Some(self.create_column_filter())
+            .filter(|columns| !columns.is_empty() && columns.estimate_fraction() <= max_fraction)
     }
 
     /// Counts a search for the column of each field, and returns whether that requested any.

@@ -143,6 +143,10 @@ fn selections_hold_every_match_under_churn_and_concurrent_compaction() {
             let conditions = std::slice::from_ref(&selection);
             model.index.record_column_use(conditions);
             let columns = ColumnFilter::new(conditions);
+            let failures = [snapshot
+                .create_selector()
+                .select(filter.get_expression(), true)];
+            let failure_columns = ColumnFilter::new(&failures);
             let (mut collected, mut listed) = (SlotSet::default(), SlotSet::default());
             selection.collect_into(&mut collected);
             selection.visit_lists(&mut |list| listed.extend(list.get_slots().iter().copied()));
@@ -153,6 +157,8 @@ fn selections_hold_every_match_under_churn_and_concurrent_compaction() {
                         collected.contains(slot) && listed.contains(slot) && columns.contains(slot),
                         "{text} on {attributes}"
                     );
+                } else if let Some((_, attributes)) = row {
+                    assert!(failure_columns.contains(slot), "{text} on {attributes}");
                 }
             }
         }

@@ -3,7 +3,6 @@
 use std::ops::Range;
 
 use rayon::prelude::*;
-use tidegate_filter::Filter;
 use tidegate_store::TableView;
 
 use super::top_hits::TopHits;
@@ -65,30 +64,4 @@ pub(crate) fn scan_exactly(input: ScanInput<'_>, hits: &mut TopHits<'_>) {
     partial_results
         .into_iter()
         .for_each(|partial| hits.merge(partial));
-}
-
-/// Counts the visible rows of `input`, which has no duplicates, that pass `filter`.
-pub(crate) fn count_matches(
-    input: ScanInput<'_>,
-    table: TableView<'_>,
-    filter: Option<&Filter>,
-) -> usize {
-    const TASK_LENGTH: usize = 16_384;
-    let count_range = |range: Range<usize>| {
-        let slots = range.map(|index| match input {
-            ScanInput::AllSlots => index as u32,
-            ScanInput::Slots(slots) => slots[index],
-        });
-        match filter {
-            Some(filter) => table
-                .read_rows(slots)
-                .filter(|(_, row)| filter.matches(row.attributes))
-                .count(),
-            None => slots.filter(|&slot| table.is_visible(slot)).count(),
-        }
-    };
-    match input.get_length(table) {
-        length @ ..=TASK_LENGTH => count_range(0..length),
-        _ => input.split(table, TASK_LENGTH).map(count_range).sum(),
-    }
 }

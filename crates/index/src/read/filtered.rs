@@ -41,8 +41,6 @@ const DISTANT_HITS_COST_RATIO: f32 = 6.0;
 const MAX_CODE_SCAN_FRACTION: f32 = 0.5;
 /// Above this share of matching rows, testing candidates is cheaper than building a bitmap.
 const MAX_BITMAP_FRACTION: f32 = 0.05;
-/// The vector index tests columns if they pass at most this many rows for each match.
-const MAX_COLUMN_SURPLUS: f32 = 1.5;
 /// The partial index of one condition is used if the whole filter keeps this share of its rows.
 const MIN_SUPERSET_FRACTION: f32 = 0.1;
 /// The partial index of a similar filter is used if each keeps this share of the other's rows.
@@ -148,9 +146,7 @@ impl FilteredSearch<'_> {
         }
         let collection = hits.criteria.table.get_collection().id;
         (self.indexes.attributes.structure).record_row_tests(&self.candidates, collection);
-        let max_fraction = MAX_COLUMN_SURPLUS * self.candidates.estimate_fraction();
-        Some(self.candidates.create_column_filter())
-            .filter(|columns| !columns.is_empty() && columns.estimate_fraction() <= max_fraction)
+        self.candidates.create_precise_column_filter()
     }
 
     /// Returns the bytes of codes that `candidates` has, if there are at most `max_length` and a scan

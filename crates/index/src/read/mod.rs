@@ -1,5 +1,6 @@
 //! Reads: views at one watermark, and the searches and scans that run on them.
 
+mod count;
 mod exact;
 mod filtered;
 mod open;

@@ -14,7 +14,6 @@ use tidegate_filter::Filter;
 use tidegate_kernels::ExactQuery;
 use tidegate_store::{Row, Snapshot, TableView};
 
-use super::exact::{ScanInput, count_matches};
 use super::search::Planner;
 use super::top_hits::{Criteria, Neighbor, TopHits};
 use crate::attribute::{AttributeReader, SCORED_ROWS_PER_HIT};
@@ -26,6 +25,8 @@ const MAX_CHEAP_READ_BYTES: usize = 3 << 20;
 /// The largest product of `k`, effort and dimension for which an index search is as cheap.
 const MAX_CHEAP_SEARCH_SIZE: f32 = 32_768.0;
 const MAX_CHEAP_FILTER_OPERANDS: usize = 32;
+/// With columns, a filter that matches this share of rows at most triples the cost of a typical search.
+const MIN_CHEAP_MATCH_FRACTION: f32 = 0.08;
 /// The hits of a secondary search lie at the edge of the shard, and take more effort to find.
 const SECONDARY_EFFORT_MARGIN: f32 = 2.0;
 
@@ -135,25 +136,6 @@ impl ReadView {
         Ok(self.get_table()?.find_rows(ids))
     }
 
-    /// Counts the rows that pass `filter`.
-    pub fn count_rows(&self, filter: Option<&Filter>) -> Result<usize> {
-        let table = self.get_table()?;
-        let filter = filter.filter(|filter| !filter.is_empty());
-        if let (None, Some(row_count)) = (filter, table.find_visible_row_count()) {
-            return Ok(row_count);
-        }
-        let candidates =
-            filter.and_then(|filter| self.read_attributes()?.select(filter).to_slot_set());
-        let slots: Option<Vec<u32>> = candidates.map(|slots| slots.iter().collect());
-        Ok(count_matches(
-            slots
-                .as_deref()
-                .map_or(ScanInput::AllSlots, ScanInput::Slots),
-            table,
-            filter,
-        ))
-    }
-
     /// Returns whether `query` would take too long for a thread that also serves other requests.
     pub fn is_expensive(&self, query: &SearchQuery<'_>) -> bool {
         let Ok(table) = self.get_table() else {
@@ -192,6 +174,12 @@ impl ReadView {
         // Rows that are scattered cost about three times as much as consecutive ones.
         self.read_attributes().is_none_or(|reader| {
             let candidates = reader.select(filter);
+            if is_cheap_search
+                && candidates.estimate_fraction() >= MIN_CHEAP_MATCH_FRACTION
+                && candidates.create_precise_column_filter().is_some()
+            {
+                return false;
+            }
             match candidates.measure_code_scan().filter(|_| vectors.is_some()) {
                 Some(size) => {
                     size.code_bytes > MAX_CHEAP_READ_BYTES

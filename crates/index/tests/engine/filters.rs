@@ -441,12 +441,21 @@ fn columns_follow_updates_and_keep_the_recall_of_distant_matches() {
         (get_bytes(&fixture) > initial_bytes + 2 * 12_000).then_some(())
     });
     // Slots are reused, and each new version is searched for while it may be in a tail.
+    let count_matches = |rows: &[TestRow]| {
+        (rows.iter())
+            .filter(|row| filter.matches(&row.attributes))
+            .count()
+    };
+    let mut match_count = count_matches(&rows);
     for changed_rows in rows.chunks_mut(400) {
+        match_count -= count_matches(changed_rows);
         for row in &mut *changed_rows {
             *row = generate_version(row.number, 100_003 + row.number);
         }
         fixture.write(changed_rows, &[]);
         let view = fixture.open_view();
+        match_count += count_matches(changed_rows);
+        assert_eq!(view.count_rows(Some(&filter)), Ok(match_count));
         for row in changed_rows.iter().step_by(9) {
             let query = SearchQuery {
                 vector: &row.vector,
