@@ -67,7 +67,7 @@ mod tests {
 
     use super::*;
 
-    /// The cluster completes one write every millisecond, and two start.
+    /// The cluster completes 10 writes every millisecond, and 20 start.
     #[test]
     fn excess_writes_are_refused_until_the_overload_ends() {
         let start = Instant::now();
@@ -76,10 +76,12 @@ mod tests {
         let mut now = start;
         for millis in 0..3_000 {
             now = start + Duration::from_millis(millis);
-            permits.extend((0..2).filter_map(|_| admission.try_admit(now)));
-            admission.record_success(permits.pop_front().unwrap(), now);
+            permits.extend((0..20).filter_map(|_| admission.try_admit(now)));
+            for permit in permits.drain(..10) {
+                admission.record_success(permit, now);
+            }
         }
-        assert!(permits.len() < 50, "{} are outstanding", permits.len());
+        assert!(permits.len() < 500, "{} are outstanding", permits.len());
         assert!(admission.is_leader_overloaded(now));
 
         permits.clear();
