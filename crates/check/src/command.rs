@@ -180,7 +180,11 @@ async fn record_history(args: RecordArgs) -> Result<Option<Outcome>> {
         .map(|url| Endpoint::new(url, &args.credentials).map(Arc::new));
     let workload = Workload::start(args.workload, endpoints.collect::<Result<_>>()?).await?;
     eprintln!("recording started");
-    tokio::time::sleep(Duration::from_secs(args.duration)).await;
+    let mut ticks = tokio::time::interval(Duration::from_secs(1));
+    for second in 0..=args.duration {
+        ticks.tick().await;
+        eprintln!("{second} s: {}", workload.format_progress());
+    }
     eprintln!("recording finished; reading every row back");
     let (history, result) = workload.finish().await;
     if let Some(path) = &args.history {

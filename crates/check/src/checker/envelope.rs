@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use super::real_time::RevealedTimestamps;
 use super::report::{Promise, Report};
 use crate::history::{
-    Answer, Exchange, Failure, History, Mutation, OnLag, Operation, ReadOptions, Timestamp,
+    Answer, Exchange, Failure, History, Mutation, OnLag, Operation, Query, ReadOptions, Timestamp,
 };
 
 const DEFAULT_MAX_STALENESS_MS: u32 = 5000;
@@ -32,9 +32,12 @@ pub(super) fn check_envelopes(
             }
             Exchange::Read {
                 options,
+                query,
                 result: Ok(answer),
-                ..
             } => {
+                if let Some(watermark) = answer.watermark.filter(|_| *query != Query::Dump) {
+                    check_returned_token(operation, watermark, report);
+                }
                 check_answer(operation, options, answer, acknowledged, report);
             }
             Exchange::Read {
@@ -116,7 +119,6 @@ fn check_answer(
         let reason = format!("watermark {watermark} is below token {token}");
         report.reject(Promise::Watermark, operation, reason);
     }
-    check_returned_token(operation, watermark, report);
 
     let mut check_freshness = |promise: Promise, age_ms: u32| {
         let required = acknowledged.get_maximum_before(operation, u64::from(age_ms) * 1000);
@@ -155,6 +157,13 @@ fn check_session_order(history: &History, report: &mut Report) {
     let mut sessions = HashMap::<_, Vec<(&Operation, Timestamp)>>::new();
     for operation in &history.operations {
         if operation.sent_token.is_some()
+            && !matches!(
+                operation.exchange,
+                Exchange::Read {
+                    query: Query::Dump,
+                    ..
+                }
+            )
             && let Some(watermark) = super::get_watermark(operation)
         {
             let session = (operation.recorder, operation.session);

@@ -91,10 +91,20 @@ impl<'history> Snapshot<'history> {
                 let reason = format!("NOT_FOUND, but the collection existed in {lifetime:?}");
                 self.reject(self.classify_omission(lifetime.commit), reason, report);
             }
-            (Query::Describe, &AnswerBody::Settings(actual)) => {
+            (Query::Describe | Query::List(_), &AnswerBody::Settings(actual)) => {
                 self.check_metric(metric, actual, report);
             }
             (Query::Get(keys), AnswerBody::Rows(rows)) => self.check_get(keys, rows, report),
+            (Query::Dump, AnswerBody::Rows(rows)) => {
+                report.add_to_statistic("dumps_checked", 1);
+                let live_keys = candidates.iterate_live(self).map(|(row, _)| row.key);
+                let keys = Vec::from_iter(
+                    live_keys
+                        .chain(rows.iter().map(|row| row.key))
+                        .collect::<HashSet<_>>(),
+                );
+                self.check_get(&keys, rows, report);
+            }
             (query, AnswerBody::Hits(results)) if query.list_searches().len() == results.len() => {
                 for (search, hits) in query.list_searches().iter().zip(results) {
                     check_search(self, metric, search, hits, candidates, report);

@@ -121,6 +121,9 @@ fn group_copies<'history>(history: &'history History, report: &mut Report) -> Ve
             is_acknowledged: false,
         };
         report.add_to_statistic("write_copies_repeated", group.len() - 1);
+        let omits_request_id =
+            matches!(mutation, Mutation::Rows(changes) if changes.omits_request_id);
+        report.add_to_statistic("writes_without_request_id", omits_request_id.into());
         let mut may_have_applied = false;
         for &(_, copy, _, result) in group {
             match (result, write.outcome) {

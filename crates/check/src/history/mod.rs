@@ -127,6 +127,8 @@ pub struct RowChanges {
     pub conditions: Vec<(Key, Timestamp)>,
     /// Gives the last upsert a wrong dimension, so that the server must refuse the whole write.
     pub is_invalid: bool,
+    /// Sends the write without its `request_id`. Such a write has only one copy.
+    pub omits_request_id: bool,
 }
 
 impl RowChanges {
@@ -169,6 +171,10 @@ pub struct ReadOptions {
 pub enum Query {
     /// Gets the settings of the collection.
     Describe,
+    /// Lists all collections, and looks for the one with this name.
+    List(String),
+    /// Streams all rows of the collection, as `backup` and `export` do. It returns no token.
+    Dump,
     /// Gets rows by id.
     Get(Vec<Key>),
     /// Searches.
@@ -260,7 +266,7 @@ pub enum AnswerBody {
     NotFound,
     /// The metric of the collection.
     Settings(Metric),
-    /// The rows of a get.
+    /// The rows of a get or a dump.
     Rows(Vec<Row>),
     /// The hits of each search, in response order.
     Hits(Vec<Vec<Hit>>),

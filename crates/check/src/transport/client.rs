@@ -31,6 +31,7 @@ impl ClientTransport {
             request::Body::Count(request) => self.read(request).await,
             request::Body::Scan(request) => self.read(request).await,
             request::Body::GetCollection(request) => self.read(request).await,
+            request::Body::ListCollections(request) => self.read(request).await,
             request::Body::Write(request) => self.write(request).await,
             request::Body::CreateCollection(request) => self.write(request).await,
             request::Body::DeleteCollection(request) => self.write(request).await,

@@ -1,11 +1,11 @@
-//! The `Multiplex` gRPC stream.
+//! The gRPC streams `Multiplex` and `Dump`.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
 use anyhow::Result;
-use futures::StreamExt;
 use futures::channel::{mpsc, oneshot};
+use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tidegate_client::{ConnectionOptions, connect_channel};
 use tidegate_proto::tidegate_client::TidegateClient;
@@ -13,7 +13,7 @@ use tidegate_proto::{self as proto, request, response};
 use tonic::metadata::AsciiMetadataValue;
 
 use super::Reply;
-use super::grpc_codec::decode_response;
+use super::grpc_codec::{decode_dump, decode_response};
 use crate::history::Failure;
 
 const MAX_REQUESTS_PER_FRAME: usize = 16;
@@ -51,6 +51,29 @@ impl GrpcTransport {
         decode_response(response.await.unwrap_or(Err(Failure::NoResponse))?)
     }
 
+    /// Reads a whole dump. One that fails at any point counts as unanswered.
+    pub(super) async fn dump_rows(&self, request: proto::DumpRequest) -> Result<Reply, Failure> {
+        let channel = connect_channel(&self.url, &self.options).await;
+        let mut client = TidegateClient::new(channel.map_err(|_| Failure::NotSent)?);
+        let stream = client.dump(self.create_call(request)).await;
+        let stream = stream.map_err(|_| Failure::NoResponse)?.into_inner();
+        decode_dump(
+            stream
+                .try_collect()
+                .await
+                .map_err(|_| Failure::NoResponse)?,
+        )
+    }
+
+    fn create_call<Message>(&self, message: Message) -> tonic::Request<Message> {
+        let mut call = tonic::Request::new(message);
+        if let Some(authorization) = &self.authorization {
+            call.metadata_mut()
+                .insert("authorization", authorization.clone());
+        }
+        call
+    }
+
     fn enqueue_request(
         &self,
         body: request::Body,
@@ -74,11 +97,7 @@ impl GrpcTransport {
     fn open_stream(&self) -> Stream {
         let (requests, receiver) = mpsc::unbounded();
         let frames = receiver.ready_chunks(MAX_REQUESTS_PER_FRAME);
-        let mut call = tonic::Request::new(frames.map(|requests| proto::RequestFrame { requests }));
-        if let Some(authorization) = &self.authorization {
-            call.metadata_mut()
-                .insert("authorization", authorization.clone());
-        }
+        let call = self.create_call(frames.map(|requests| proto::RequestFrame { requests }));
         let pending: PendingResponses = Arc::new(Mutex::new(Some(HashMap::new())));
         let stream = Stream {
             requests,

@@ -19,7 +19,7 @@ pub(super) fn encode_request(request: &Request<'_>) -> request::Body {
             mutation,
             timeout_ms,
         } => {
-            let request_id = request_id.to_string();
+            let request_id = request_id.map(|id| id.to_string()).unwrap_or_default();
             let options = proto::WriteOptions {
                 token,
                 request_id,
@@ -30,6 +30,14 @@ pub(super) fn encode_request(request: &Request<'_>) -> request::Body {
         RequestBody::Read(options, query) => {
             encode_query(request, query, Some(encode_read_options(options, token)))
         }
+    }
+}
+
+pub(super) fn encode_dump(request: &Request<'_>, options: &ReadOptions) -> proto::DumpRequest {
+    let token = request.token.unwrap_or_default().to_owned();
+    proto::DumpRequest {
+        collection: request.collection.to_owned(),
+        options: Some(encode_read_options(options, token)),
     }
 }
 
@@ -108,6 +116,8 @@ fn encode_query(
             collection,
             options,
         }),
+        Query::List(_) => request::Body::ListCollections(proto::ListCollectionsRequest { options }),
+        Query::Dump => unreachable!("a dump has its own call"),
         Query::Get(keys) => request::Body::Get(proto::GetRequest {
             collection,
             ids: format_ids(keys),
@@ -227,6 +237,21 @@ fn convert_rows(rows: &[proto::Row]) -> Value {
     }))
 }
 
+/// Converts the messages of a dump that ended without an error.
+pub(super) fn decode_dump(messages: Vec<proto::DumpResponse>) -> Result<Reply, Failure> {
+    let header = messages.first().and_then(|message| message.header.clone());
+    let header = header.ok_or_else(|| Failure::Malformed("the dump has no header".into()))?;
+    let rows = Vec::from_iter(messages.into_iter().flat_map(|message| message.rows));
+    let expected_count: u64 = header.collections.iter().map(|entry| entry.row_count).sum();
+    if rows.len() as u64 != expected_count {
+        let reason = format!("the dump has {} rows after {header:?}", rows.len());
+        return Err(Failure::Malformed(reason));
+    }
+    let mut fields = json!({"watermark": header.watermark.to_string()});
+    fields["rows"] = convert_rows(&rows);
+    Ok(Reply::Success(fields))
+}
+
 pub(super) fn decode_response(body: response::Body) -> Result<Reply, Failure> {
     let (mut fields, receipt) = match body {
         response::Body::Error(error) => {
@@ -265,6 +290,14 @@ pub(super) fn decode_response(body: response::Body) -> Result<Reply, Failure> {
         response::Body::GetCollection(settings) => {
             let metric = settings.collection.map(|collection| collection.metric);
             (json!({"metric": metric}), settings.receipt)
+        }
+        response::Body::ListCollections(list) => {
+            let collections = (list.collections.iter())
+                .map(|collection| json!({"name": collection.name, "metric": collection.metric}));
+            (
+                json!({"collections": Value::from_iter(collections)}),
+                list.receipt,
+            )
         }
         other => return Err(Failure::Malformed(format!("{other:?}"))),
     };

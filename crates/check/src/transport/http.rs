@@ -121,8 +121,13 @@ pub(super) fn encode_request(request: &Request<'_>) -> (Method, String, Value) {
             timeout_ms,
         } => {
             let (method, suffix, mut body) = encode_mutation(request, mutation, timeout_ms);
-            body["request_id"] = request_id.to_string().into();
+            body["request_id"] = request_id.map(|id| id.to_string()).into();
             (method, suffix, body)
+        }
+        RequestBody::Read(options, Query::List(_)) => {
+            let mut body = json!({"token": request.token});
+            add_read_options(&mut body, options);
+            return (Method::GET, "/v1/collections".into(), body);
         }
         RequestBody::Read(options, query) => {
             let (method, suffix, mut body) = encode_query(request, query);
@@ -191,6 +196,7 @@ fn encode_mutation(
 fn encode_query(request: &Request<'_>, query: &Query) -> (Method, &'static str, Value) {
     match query {
         Query::Describe => (Method::GET, "", json!({})),
+        Query::List(_) | Query::Dump => unreachable!("{query:?} has no path under a collection"),
         Query::Get(keys) => (Method::POST, "/get", json!({"ids": format_ids(keys)})),
         Query::Search(search) => (
             Method::POST,

@@ -51,8 +51,8 @@ pub struct Request<'request> {
 pub enum RequestBody<'request> {
     /// A write.
     Write {
-        /// Its `request_id`.
-        request_id: uuid::Uuid,
+        /// Its `request_id`, if it has one.
+        request_id: Option<uuid::Uuid>,
         /// The change.
         mutation: &'request Mutation,
         /// Its `timeout_ms`.
@@ -106,13 +106,20 @@ impl Endpoint {
         &self.url
     }
 
-    /// Sends one request and waits at most `timeout` for its response.
+    /// Sends one request and waits at most `timeout` for its response. A dump ignores `protocol`.
     pub async fn send_request(
         &self,
         request: &Request<'_>,
         protocol: Protocol,
         timeout: Duration,
     ) -> Result<Reply, Failure> {
+        if let RequestBody::Read(options, Query::Dump) = request.body {
+            let reply = self
+                .grpc
+                .dump_rows(grpc_codec::encode_dump(request, options));
+            let reply = tokio::time::timeout(timeout, reply).await;
+            return reply.unwrap_or(Err(Failure::NoResponse));
+        }
         match protocol {
             Protocol::Http => {
                 let (method, path, body) = http::encode_request(request);

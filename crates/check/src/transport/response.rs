@@ -85,14 +85,17 @@ fn decode_error(error: &Value) -> Failure {
 }
 
 fn decode_body(query: &Query, fields: &Value) -> Option<AnswerBody> {
-    if *query != Query::Describe {
+    if !matches!(query, Query::Describe | Query::List(_) | Query::Dump) {
         fields["served_by"].as_str()?;
     }
     Some(match query {
-        Query::Describe => {
-            AnswerBody::Settings(serde_json::from_value(fields["metric"].clone()).ok()?)
+        Query::Describe => decode_settings(fields)?,
+        Query::List(name) => {
+            let mut collections = fields["collections"].as_array()?.iter();
+            let collection = collections.find(|collection| collection["name"] == *name);
+            collection.map_or(Some(AnswerBody::NotFound), decode_settings)?
         }
-        Query::Get(_) => AnswerBody::Rows(decode_array(&fields["rows"], decode_row)?),
+        Query::Get(_) | Query::Dump => AnswerBody::Rows(decode_array(&fields["rows"], decode_row)?),
         Query::Search(_) => AnswerBody::Hits(vec![decode_hits(fields)?]),
         Query::BatchSearch(_) => AnswerBody::Hits(decode_array(&fields["results"], decode_hits)?),
         Query::Count(_) => AnswerBody::Count(fields["count"].as_u64()?),
@@ -101,6 +104,11 @@ fn decode_body(query: &Query, fields: &Value) -> Option<AnswerBody> {
             AnswerBody::Page(decode_array(&fields["rows"], decode_row)?, next_cursor)
         }
     })
+}
+
+fn decode_settings(collection: &Value) -> Option<AnswerBody> {
+    let metric = serde_json::from_value(collection["metric"].clone());
+    metric.ok().map(AnswerBody::Settings)
 }
 
 fn decode_array<T>(array: &Value, decode: impl Fn(&Value) -> Option<T>) -> Option<Vec<T>> {

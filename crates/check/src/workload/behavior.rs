@@ -26,6 +26,9 @@ const DROPS_PER_SECOND: f64 = 0.7;
 /// The mean number of steps per second that rebuild the index of a collection.
 const REBUILDS_PER_SECOND: f64 = 0.05;
 
+/// The mean number of steps per second that dump a collection.
+const DUMPS_PER_SECOND: f64 = 0.2;
+
 /// The state that all steps share.
 pub(super) struct Context {
     pub options: WorkloadOptions,
@@ -91,6 +94,8 @@ impl Step {
         } else if self.rng.random_bool(REBUILDS_PER_SECOND / rate) {
             let rebuild = Mutation::RebuildIndex(self.rng.random());
             let _ = self.retry_write(Uuid::now_v7(), &rebuild).await;
+        } else if self.rng.random_bool(DUMPS_PER_SECOND / rate) {
+            self.read(Query::Dump).await;
         } else if self.rng.random_bool(0.35) {
             self.write_rows().await;
         } else if self.rng.random_bool(0.01) {
@@ -113,6 +118,11 @@ impl Step {
             .send_read(self.caller, &route, options, query)
             .await;
         answer.ok().map(|answer| answer.body)
+    }
+
+    async fn list_collections(&mut self) {
+        let name = (self.context.options).format_collection_name(self.caller.collection);
+        self.read(Query::List(name)).await;
     }
 
     /// Scans to the end, each page on any node, unless several pages fail.
@@ -169,14 +179,20 @@ impl Step {
         if has_receipt {
             changes.upserts.push(generator.create_receipt(collection));
         }
+        changes.omits_request_id = has_receipt && self.rng.random();
+        let can_repeat = !changes.omits_request_id;
         let (request_id, mutation) = (Uuid::now_v7(), Mutation::Rows(changes));
 
-        let mut result = self.send_first_copies(request_id, &mutation).await;
-        let must_retry = match &result {
-            Err(failure) if failure.is_indefinite() => !has_receipt,
-            Err(failure) => failure.is_transient() && self.rng.random(),
-            Ok(_) => false,
-        };
+        let copy_count = 1 + usize::from(can_repeat && self.rng.random_bool(0.06));
+        let mut result = self
+            .send_first_copies(request_id, &mutation, copy_count)
+            .await;
+        let must_retry = can_repeat
+            && match &result {
+                Err(failure) if failure.is_indefinite() => !has_receipt,
+                Err(failure) => failure.is_transient() && self.rng.random(),
+                Ok(_) => false,
+            };
         if must_retry {
             result = self.retry_write(request_id, &mutation).await;
         }
@@ -184,20 +200,20 @@ impl Step {
         if result.is_ok() {
             self.read_after_write(keys, new_version, previous_version)
                 .await;
-            if self.rng.random_bool(0.05) {
+            if can_repeat && self.rng.random_bool(0.05) {
                 self.send_late_copy(request_id, &mutation).await;
             }
         }
     }
 
-    /// Sends a write once, or to two nodes at once. Returns the result that says most about it.
+    /// Sends `copy_count` copies of a write at once. Returns the result that says most about it.
     async fn send_first_copies(
         &mut self,
         request_id: Uuid,
         mutation: &Mutation,
+        copy_count: usize,
     ) -> Result<Timestamp, Failure> {
         let recorder = &self.context.recorder;
-        let copy_count = if self.rng.random_bool(0.06) { 2 } else { 1 };
         let mut routes =
             Vec::from_iter((0..copy_count).map(|_| recorder.choose_route(&mut self.rng)));
         if self.rng.random_bool(0.08) {
@@ -279,6 +295,7 @@ impl Step {
             .volatile_generation
             .fetch_add(1, Ordering::Relaxed);
         self.read(Query::Describe).await;
+        self.list_collections().await;
         sleep(Duration::from_millis(self.rng.random_range(0..150))).await;
         // The second request either repeats the settings or gets ALREADY_EXISTS.
         for _ in 0..2 {
@@ -288,6 +305,7 @@ impl Step {
                 .await;
             let search = Generator::draw_search(0, &mut self.rng);
             self.read(Query::Search(search)).await;
+            self.list_collections().await;
         }
         drop(permit);
         if drop_result.is_ok() {

@@ -9,7 +9,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::WorkloadOptions;
 use crate::history::{OnLag, Query, ReadOptions, RowChanges, Search, SearchTarget};
-use crate::rows::{Filter, Key, Metric, QueryVector, Version};
+use crate::rows::{Filter, Key, Metric, QueryVector, RANK_COUNT, Version};
 
 /// Collection `n` below this number has the metric `Metric::ALL[n]` and is never dropped.
 pub(super) const STABLE_COLLECTION_COUNT: u8 = Metric::ALL.len() as u8;
@@ -240,7 +240,7 @@ impl Generator {
 
     fn draw_filter(version: Version, rng: &mut impl Rng) -> Filter {
         let value = rng.random_range(0..1000);
-        match rng.random_range(0..5) {
+        match rng.random_range(0..7) {
             0 => Filter::Version(version),
             1 => Filter::Group(value),
             2 => Filter::RankRange {
@@ -248,7 +248,12 @@ impl Generator {
                 end: value + (1 << rng.random_range(0..10)),
             },
             3 => Filter::TagOrUrgent(value),
-            _ => Filter::OutsideGroups(value),
+            4 => Filter::OutsideGroups(value),
+            // A frequent filter whose bound moves, as a time bound does, gets a partial index.
+            _ => Filter::RankRange {
+                start: 680 + value / 10,
+                end: RANK_COUNT,
+            },
         }
     }
 

@@ -64,6 +64,12 @@ pub struct WorkloadOptions {
     pub recorder: u8,
 }
 
+impl WorkloadOptions {
+    fn format_collection_name(&self, collection: u8) -> String {
+        format!("{}-{collection}", self.collection_prefix)
+    }
+}
+
 /// A running workload. Dropping it stops the load and discards the history.
 pub struct Workload {
     context: Arc<Context>,
@@ -88,6 +94,17 @@ impl Workload {
     /// Replaces the nodes that receive requests, after a membership change.
     pub async fn set_endpoints(&self, endpoints: Vec<Arc<Endpoint>>) {
         self.context.recorder.set_endpoints(endpoints).await;
+    }
+
+    /// Describes how many requests have succeeded so far.
+    pub fn format_progress(&self) -> String {
+        let recorder = &self.context.recorder;
+        format!(
+            "{} writes acknowledged, {} reads and {} searches answered",
+            recorder.acknowledged_write_count.load(Ordering::Relaxed),
+            recorder.answered_read_count.load(Ordering::Relaxed),
+            recorder.answered_search_count.load(Ordering::Relaxed),
+        )
     }
 
     /// Waits until `count` more writes have been acknowledged and `count` more reads and searches

@@ -146,8 +146,10 @@ impl Recorder {
         request_id: Uuid,
         mutation: &Mutation,
     ) -> Result<Timestamp, Failure> {
+        let omits_request_id =
+            matches!(mutation, Mutation::Rows(changes) if changes.omits_request_id);
         let body = RequestBody::Write {
-            request_id,
+            request_id: (!omits_request_id).then_some(request_id),
             mutation,
             timeout_ms: WRITE_TIMEOUT_MS,
         };
@@ -234,7 +236,7 @@ impl Recorder {
         };
         let token = sent.token.as_ref().map(SessionToken::encode);
         let request = Request {
-            collection: &format!("{}-{}", self.options.collection_prefix, caller.collection),
+            collection: &self.options.format_collection_name(caller.collection),
             dimension: self.options.dimension,
             token: token.as_deref(),
             body,

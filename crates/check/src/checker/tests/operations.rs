@@ -1,4 +1,4 @@
-//! Updates, conditions, deletes by filter, counts, scans and the variants of search.
+//! Updates, conditions, deletes by filter, counts, scans, dumps, lists and the variants of search.
 
 use super::*;
 
@@ -170,4 +170,33 @@ fn rejects_query_row_among_hits_and_hit_beyond_threshold() {
         };
         scenario.add_search(search, DELETED, &ranked[..2]);
     });
+}
+
+/// Adds a dump at [`DELETED`] that returns row 0 and the given rows as they were loaded.
+fn add_dump(scenario: &mut Scenario, keys: impl Iterator<Item = Key>) {
+    let rows = keys.map(|key| build_row(key, key, LOADED));
+    let body = AnswerBody::Rows(rows.chain([build_row(0, 100, OVERWRITTEN)]).collect());
+    scenario.add_read(Query::Dump, DELETED, body).returned_token = None;
+}
+
+#[test]
+fn requires_a_dump_to_hold_each_live_row_once() {
+    let mut scenario = Scenario::new();
+    add_dump(&mut scenario, 2..ROW_COUNT);
+    scenario.assert_violations(&[]);
+    for keys in [1..ROW_COUNT, 3..ROW_COUNT] {
+        assert_rejected(Promise::Snapshot, |scenario| add_dump(scenario, keys));
+    }
+    assert_rejected(Promise::Contract, |scenario| {
+        add_dump(scenario, (2..ROW_COUNT).chain([2]))
+    });
+}
+
+#[test]
+fn rejects_list_that_omits_the_collection_or_has_other_settings() {
+    for body in [AnswerBody::NotFound, AnswerBody::Settings(Metric::Dot)] {
+        assert_rejected(Promise::Snapshot, |scenario| {
+            scenario.add_read(Query::List("check-0".into()), DELETED, body);
+        });
+    }
 }
