@@ -77,8 +77,8 @@ pub trait Reranker {
     /// search to end.
     fn get_distance_bound(&self) -> f32;
 
-    /// Announces that the search expects its last hit at `rank` among all rows, which is further than
-    /// it was told. If this returns `false`, the caller has a cheaper method and the search should end.
+    /// Announces that the search expects its last hit at `rank` among all rows. If
+    /// this returns `false`, the caller has a cheaper method and the search should end.
     fn accept_rank(&mut self, _rank: f32) -> bool {
         true
     }

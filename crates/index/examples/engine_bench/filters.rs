@@ -214,7 +214,7 @@ fn warm_up_filter<'a>(
     mut build_search: impl FnMut() -> Search<'a>,
 ) {
     let count_indexes = || database.engine.get_status().indexes[0].partial_index_count;
-    let (previous_count, start_time) = (count_indexes(), Instant::now());
+    let previous_count = count_indexes();
     let mut run_searches =
         |count| (0..count).for_each(|_| drop(run_search(database, 10, &build_search(), false)));
     run_searches(WARM_UP_SEARCH_COUNT);
@@ -222,8 +222,10 @@ fn warm_up_filter<'a>(
     if !(MIN_PARTIAL_INDEX_ROWS..database.arguments.rows / 3).contains(&match_count) {
         return;
     }
-    run_searches(100 + match_count / 400);
-    while count_indexes() == previous_count && start_time.elapsed() < Duration::from_secs(20) {
+    run_searches(100 + match_count / 100);
+    let timeout = Duration::from_secs(2) + Duration::from_micros(10 * match_count);
+    let start_time = Instant::now();
+    while count_indexes() == previous_count && start_time.elapsed() < timeout {
         std::thread::sleep(Duration::from_millis(10));
     }
     run_searches(300);

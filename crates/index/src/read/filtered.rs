@@ -33,6 +33,12 @@ const SCAN_ROWS_PER_HIT: usize = 20;
 const CODES_PER_SEARCH_FACTOR: f32 = 1_200.0;
 /// A search's cost grows with this power of the rank of its last hit among all rows.
 const RANK_EXPONENT: f32 = 0.35;
+/// The same for hits that lie further than the share of matching rows explains.
+const DISTANT_RANK_EXPONENT: f32 = 0.5;
+/// A search ends early only at this multiple of the expected rank, which exceeds its sampling error.
+const MIN_RANK_RATIO: f32 = 2.0;
+/// A search whose last hit lies beyond this rank for each hit counts toward a partial index.
+const MAX_CHEAP_RANK_PER_HIT: f32 = 16.0;
 /// Without columns, the index scores the rows that it rejects, which costs this many times as much.
 const NO_COLUMN_COST_RATIO: f32 = 3.2;
 /// Distant hits cost the index at least this many times as much as nearby ones.
@@ -253,25 +259,26 @@ impl FilteredSearch<'_> {
         let fraction = self.candidates.estimate_fraction();
         let structure = Structure::Full(allowed_slots, fraction);
         let list_length = self.candidates.get_list_length() as f32;
-        let max_rank =
-            if index_cost < list_length && list_length <= limit_code_scan(list_length, hits) {
-                let rank = hits.criteria.k.max(PROMISED_K) as f32 / fraction;
-                rank * (list_length / index_cost).powf(1.0 / RANK_EXPONENT)
-            } else {
-                f32::INFINITY
-            };
-        let max_length = match hits.limit_rank(max_rank, |hits| {
-            structure.search_nearby(self.indexes, effort, hits)
-        }) {
-            Some(true) => return,
-            Some(false) => DISTANT_HITS_COST_RATIO * index_cost,
-            None => list_length,
+        let hit_count = hits.criteria.k.max(PROMISED_K) as f32;
+        let can_scan = (index_cost..=limit_code_scan(list_length, hits)).contains(&list_length);
+        let max_rank = if can_scan {
+            let rank_ratio = (list_length / index_cost).powf(1.0 / DISTANT_RANK_EXPONENT);
+            hit_count / fraction * rank_ratio.max(MIN_RANK_RATIO)
+        } else {
+            f32::INFINITY
         };
-        self.record_filter_use(self.filter, fraction, hits);
-        if self
-            .plan_code_scan(&self.candidates, max_length, hits)
-            .is_some()
-        {
+        let (is_nearby, rank) = hits.limit_rank(max_rank, |hits| {
+            structure.search_nearby(self.indexes, effort, hits)
+        });
+        if !is_nearby || rank > MAX_CHEAP_RANK_PER_HIT * hit_count {
+            self.record_filter_use(self.filter, fraction, hits);
+        }
+        let max_length = match is_nearby {
+            _ if rank > max_rank => list_length,
+            true => return,
+            false => DISTANT_HITS_COST_RATIO * index_cost,
+        };
+        if (self.plan_code_scan(&self.candidates, max_length, hits)).is_some() {
             scan_codes(&self.candidates, hits);
         } else {
             structure.search_distant(self.indexes, effort, hits);

@@ -64,7 +64,7 @@ pub(crate) struct TopHits<'a> {
     rejected_count: usize,
     max_rejected_count: usize,
     max_rank: f32,
-    is_rank_exceeded: bool,
+    announced_rank: f32,
 }
 
 impl<'a> TopHits<'a> {
@@ -79,7 +79,7 @@ impl<'a> TopHits<'a> {
             rejected_count: 0,
             max_rejected_count: usize::MAX,
             max_rank: f32::INFINITY,
-            is_rank_exceeded: false,
+            announced_rank: 0.0,
         }
     }
 
@@ -102,17 +102,17 @@ impl<'a> TopHits<'a> {
         self.rejected_count <= max_count
     }
 
-    /// Runs `search`, and returns its result unless it ended because it expected its last hit beyond
-    /// `max_rank`.
+    /// Runs `search`, which ends if it expects its last hit beyond `max_rank`. Returns its result and
+    /// the rank that it last announced, or zero.
     pub fn limit_rank<R>(
         &mut self,
         max_rank: f32,
         search: impl FnOnce(&mut Self) -> R,
-    ) -> Option<R> {
-        (self.max_rank, self.is_rank_exceeded) = (max_rank, false);
+    ) -> (R, f32) {
+        (self.max_rank, self.announced_rank) = (max_rank, 0.0);
         let result = search(self);
         self.max_rank = f32::INFINITY;
-        (!self.is_rank_exceeded).then_some(result)
+        (result, self.announced_rank)
     }
 
     /// Scores one row, if it is visible.
@@ -216,8 +216,8 @@ impl Reranker for TopHits<'_> {
     }
 
     fn accept_rank(&mut self, rank: f32) -> bool {
-        self.is_rank_exceeded = rank > self.max_rank;
-        !self.is_rank_exceeded
+        self.announced_rank = rank;
+        rank <= self.max_rank
     }
 
     fn get_distance_bound(&self) -> f32 {
