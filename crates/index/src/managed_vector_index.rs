@@ -193,6 +193,11 @@ impl VectorSource for TableView<'_> {
 
     #[inline]
     fn prefetch_vector(&self, slot: u32) {
-        TableView::prefetch_vector(*self, slot);
+        self.prefetch_vector_lines(slot);
+    }
+
+    #[inline]
+    fn prefetch_vector_pages(&self, slot: u32) {
+        TableView::prefetch_vector_pages(*self, slot);
     }
 }

@@ -31,6 +31,39 @@ pub trait VectorSource: Sync {
 
     /// Hints that the vector in `slot` is about to be read.
     fn prefetch_vector(&self, _slot: u32) {}
+
+    /// Hints at the same earlier, by touching one line of each page of the vector. Only this
+    /// starts reading a vector that is in a file.
+    fn prefetch_vector_pages(&self, _slot: u32) {}
+}
+
+/// Returns `slots`, and prefetches the vectors of `dimension` values in those that follow.
+#[inline]
+pub fn prefetch_ahead<'a>(
+    source: &'a (impl VectorSource + ?Sized),
+    dimension: usize,
+    slots: &'a [u32],
+) -> impl Iterator<Item = u32> + 'a {
+    /// Each row misses the TLB, so this many must overlap their page walks.
+    const BATCH_LENGTH: usize = 32;
+    /// More values than this ahead of the arithmetic would only keep it waiting.
+    const MAX_PREFETCHED_VALUES: usize = 2_048;
+    let distance = (MAX_PREFETCHED_VALUES / dimension).clamp(2, BATCH_LENGTH);
+    let prefetch = move |index: usize| {
+        let upcoming = slots.get(index..).unwrap_or_default();
+        if distance < BATCH_LENGTH && index.is_multiple_of(BATCH_LENGTH) {
+            let batch = upcoming.iter().take(BATCH_LENGTH);
+            batch.for_each(|&slot| source.prefetch_vector_pages(slot));
+        }
+        upcoming
+            .first()
+            .inspect(|&&slot| source.prefetch_vector(slot));
+    };
+    (0..distance.min(slots.len())).for_each(prefetch);
+    slots.iter().enumerate().map(move |(index, &slot)| {
+        prefetch(index + distance);
+        slot
+    })
 }
 
 /// What an index may use while it is being modified or loaded.

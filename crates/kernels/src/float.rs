@@ -3,6 +3,8 @@
 //! Sums use 16 lanes in a fixed order without fused multiply-add, so that every instruction set
 //! rounds identically.
 
+use std::array::from_fn;
+
 use tidegate_core::Metric;
 
 use crate::{LANE_COUNT, run_vectorized};
@@ -10,33 +12,43 @@ use crate::{LANE_COUNT, run_vectorized};
 /// Below this squared norm, float32 squares may have underflowed.
 const MIN_ACCURATE_SQUARED_NORM: f32 = 1e-30;
 
-/// Returns the sum of `term(a[i], b[i])`.
+/// Returns the sums of `terms(a[i], b[i])`. Several sums in one pass overlap their additions.
 #[inline(always)]
-fn sum_terms(a: &[f32], b: &[f32], term: impl Fn(f32, f32) -> f32) -> f32 {
+fn sum_terms<const N: usize>(
+    a: &[f32],
+    b: &[f32],
+    terms: impl Fn(f32, f32) -> [f32; N],
+) -> [f32; N] {
     assert_eq!(a.len(), b.len(), "vector dimensions differ");
     let (a_chunks, a_remainder) = a.as_chunks::<LANE_COUNT>();
     let (b_chunks, b_remainder) = b.as_chunks::<LANE_COUNT>();
-    let mut lanes = [0.0; LANE_COUNT];
+    let mut sums = [[0.0; LANE_COUNT]; N];
     for (a_chunk, b_chunk) in a_chunks.iter().zip(b_chunks) {
-        lanes = std::array::from_fn(|lane| lanes[lane] + term(a_chunk[lane], b_chunk[lane]));
+        for (index, lanes) in sums.iter_mut().enumerate() {
+            *lanes = from_fn(|lane| lanes[lane] + terms(a_chunk[lane], b_chunk[lane])[index]);
+        }
     }
     // The barrier stops LLVM from narrowing the loop's vectors to suit the reduction.
-    let lanes = std::hint::black_box(lanes);
-    let halves: [f32; 8] = std::array::from_fn(|lane| lanes[lane] + lanes[lane + 8]);
-    let quarters: [f32; 4] = std::array::from_fn(|lane| halves[lane] + halves[lane + 4]);
-    let total = (quarters[0] + quarters[2]) + (quarters[1] + quarters[3]);
-    let remainder = a_remainder.iter().zip(b_remainder);
-    remainder.fold(total, |total, (&a, &b)| total + term(a, b))
+    let sums = std::hint::black_box(sums);
+    let mut totals = [0.0; N];
+    for (index, (lanes, total)) in sums.iter().zip(&mut totals).enumerate() {
+        let halves: [f32; 8] = from_fn(|lane| lanes[lane] + lanes[lane + 8]);
+        let quarters: [f32; 4] = from_fn(|lane| halves[lane] + halves[lane + 4]);
+        let sum = (quarters[0] + quarters[2]) + (quarters[1] + quarters[3]);
+        let remainder = a_remainder.iter().zip(b_remainder);
+        *total = remainder.fold(sum, |sum, (&a, &b)| sum + terms(a, b)[index]);
+    }
+    totals
 }
 
 #[inline(always)]
 pub(crate) fn sum_products(a: &[f32], b: &[f32]) -> f32 {
-    sum_terms(a, b, |a, b| a * b)
+    sum_terms(a, b, |a, b| [a * b])[0]
 }
 
 #[inline(always)]
 fn sum_squared_differences(a: &[f32], b: &[f32]) -> f32 {
-    sum_terms(a, b, |a, b| (a - b) * (a - b))
+    sum_terms(a, b, |a, b| [(a - b) * (a - b)])[0]
 }
 
 #[cold]
@@ -176,9 +188,9 @@ impl ExactQuery {
             Metric::L2 => sum_squared_differences(&self.vector, row),
             Metric::Dot => -sum_products(&self.vector, row),
             Metric::Cosine => {
-                let squared_norm = sum_products(row, row);
+                let [dot, squared_norm] = sum_terms(&self.vector, row, |a, b| [a * b, b * b]);
                 let cosine = if squared_norm >= MIN_ACCURATE_SQUARED_NORM {
-                    sum_products(&self.vector, row) / squared_norm.sqrt()
+                    dot / squared_norm.sqrt()
                 } else {
                     let norm = compute_precise_dot(row, row).sqrt().max(f64::MIN_POSITIVE);
                     (compute_precise_dot(&self.vector, row) / norm) as f32

@@ -35,7 +35,7 @@ pub use int8::{QuantizedQuery, QuantizedRows};
 pub use matrix::Matrix;
 pub use memory::{
     AlignedBuffer, AtomicLine, CACHE_LINE_BYTES, CachedMiMalloc, HybridAllocator, SegmentedArray,
-    prefetch, prefetch_address,
+    prefetch, prefetch_address, prefetch_pages,
 };
 pub use residual::{Centroid, Residual, ScoreFormula};
 pub use rotation::Rotation;

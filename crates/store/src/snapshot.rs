@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use tidegate_core::{CollectionId, RowKey, Timestamp};
+use tidegate_kernels::{prefetch_address, prefetch_pages};
 use xxhash_rust::xxh3::{xxh3_128, xxh3_128_with_seed};
 
 use crate::catalog::CatalogEntry;
@@ -234,7 +235,21 @@ impl<'a> TableView<'a> {
     #[inline]
     pub fn prefetch_vector(self, slot: u32) {
         self.slots.prefetch_version(slot);
-        self.slots.prefetch_vector(slot);
+        self.slots.prefetch_vector_start(slot);
+    }
+
+    /// Starts loading the timestamps of `slot`, and one line of each page of its vector.
+    #[inline]
+    pub fn prefetch_vector_pages(self, slot: u32) {
+        self.slots.prefetch_version(slot);
+        self.slots.prefetch_vector(slot, true, prefetch_pages);
+    }
+
+    /// Starts loading the timestamps and all lines of the vector of `slot`, but not from a file.
+    #[inline]
+    pub fn prefetch_vector_lines(self, slot: u32) {
+        self.slots.prefetch_version(slot);
+        self.slots.prefetch_vector(slot, false, prefetch_address);
     }
 
     /// Starts loading the id and attributes of `slot`. It waits for the slot's timestamps.

@@ -2,7 +2,7 @@
 
 use tidegate_dataset::{Generator, Matrix, read_npy};
 use tidegate_index::vector_index::VectorSource;
-use tidegate_kernels::{AlignedBuffer, prefetch};
+use tidegate_kernels::{AlignedBuffer, prefetch, prefetch_pages};
 
 use crate::Arguments;
 
@@ -103,5 +103,10 @@ impl VectorSource for Rows {
 
     fn prefetch_vector(&self, slot: u32) {
         prefetch(self.get_vector(slot));
+    }
+
+    fn prefetch_vector_pages(&self, slot: u32) {
+        let vector = self.get_vector(slot);
+        prefetch_pages(vector.as_ptr().cast(), size_of_val(vector));
     }
 }

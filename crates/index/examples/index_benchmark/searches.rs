@@ -3,7 +3,9 @@
 use cpu_time::ThreadTime;
 use serde::Serialize;
 use tidegate_dataset::{GroundTruth, Neighbor, compute_recall};
-use tidegate_index::vector_index::{IndexQuery, Reranker, VectorIndex, VectorSource};
+use tidegate_index::vector_index::{
+    IndexQuery, Reranker, VectorIndex, VectorSource, prefetch_ahead,
+};
 use tidegate_kernels::ExactQuery;
 
 use crate::Arguments;
@@ -27,10 +29,7 @@ struct NearestRows<'a> {
 
 impl Reranker for NearestRows<'_> {
     fn rerank(&mut self, slots: &[u32]) {
-        slots
-            .iter()
-            .for_each(|&slot| self.rows.prefetch_vector(slot));
-        for &slot in slots {
+        for slot in prefetch_ahead(self.rows, self.rows.dimension, slots) {
             let neighbor = Neighbor {
                 row: slot.into(),
                 distance: self.query.compute_distance(self.rows.get_vector(slot)),

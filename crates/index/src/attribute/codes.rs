@@ -12,8 +12,8 @@ use tidegate_store::TableView;
 use super::quantizer::{EncodingScratch, Quantizer};
 use super::run::Run;
 use super::term::{self, FieldId};
-use crate::read::top_hits::PREFETCH_DISTANCE;
 use crate::slot_set::SlotSet;
+use crate::vector_index::prefetch_ahead;
 
 /// A scan starts at a multiple of this many entries.
 pub(super) const SCAN_ALIGNMENT: usize = 2 * LANE_COUNT;
@@ -76,10 +76,8 @@ impl CodedRun {
         let postings = self.find_postings(field);
         let slots = &self.run.get_all_slots()[postings.clone()];
         let mut writer = CodeWriter::new(field, slots.len(), source);
-        for (index, &slot) in slots.iter().enumerate() {
-            if let Some(&later_slot) = slots.get(index + PREFETCH_DISTANCE) {
-                source.table.prefetch_vector(later_slot);
-            }
+        let dimension = source.table.get_collection().settings.dimension;
+        for slot in prefetch_ahead(&source.table, dimension, slots) {
             writer.encode_entry(slot);
         }
         let mut coded_run = self.clone();

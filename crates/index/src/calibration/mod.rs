@@ -33,6 +33,8 @@ use crate::engine::EngineState;
 pub(crate) const PROMISED_K: usize = 10;
 /// The effort for a collection that is too large to scan before it is calibrated.
 const UNCALIBRATED_EFFORT: f32 = 4.0;
+/// A lower effort suits only searches like the sampled real queries, with their `k` and no filter.
+pub(crate) const MIN_UNSAMPLED_EFFORT: f32 = 0.5;
 /// The margin until real queries have been sampled, since they can be harder than stored rows.
 const UNKNOWN_QUERIES_MARGIN: f32 = 1.5;
 /// A result no longer describes a collection that has grown by this factor.
@@ -129,15 +131,12 @@ impl Calibration {
             .max(1.0)
             .powi(2);
         if !result.is_outgrown(row_count) {
-            let margin = if result.has_real_queries {
-                1.0
+            let effort = if result.has_real_queries {
+                result.effort
             } else {
-                UNKNOWN_QUERIES_MARGIN
+                result.effort.max(MIN_UNSAMPLED_EFFORT) * UNKNOWN_QUERIES_MARGIN
             };
-            return result
-                .effort
-                .is_finite()
-                .then(|| (result.effort * growth * margin).min(MAX_EFFORT));
+            return (effort.is_finite()).then(|| (effort * growth).min(MAX_EFFORT));
         }
         let effort = (UNCALIBRATED_EFFORT * result.effort.max(1.0)).min(MAX_EFFORT);
         (!can_scan).then_some(effort)

@@ -132,6 +132,11 @@ impl VectorSource for Renumbered<'_, &dyn VectorSource> {
     fn prefetch_vector(&self, slot: u32) {
         self.inner.prefetch_vector(self.subset.get_table_slot(slot));
     }
+
+    fn prefetch_vector_pages(&self, slot: u32) {
+        self.inner
+            .prefetch_vector_pages(self.subset.get_table_slot(slot));
+    }
 }
 
 impl Reranker for Renumbered<'_, &mut dyn Reranker> {

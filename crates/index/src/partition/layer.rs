@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU32, Ordering, fence};
 use tidegate_core::Metric;
 use tidegate_kernels::{
     AtomicLine, Centroid, CodeFormat, EntryLayout, LANE_COUNT, SegmentedArray, compute_dot,
-    prefetch,
+    prefetch, prefetch_pages,
 };
 
 /// The most entries that a list of any layer can hold.
@@ -140,11 +140,9 @@ impl Layer {
     /// Prefetches the summary of `list` and one line of each page that a scan is likely to read.
     #[inline]
     pub fn prefetch_pages(&self, list: u32) {
-        const LINES_PER_PAGE: usize = 64;
         self.prefetch_summary(list);
         let lines = &self.lines.get_row(list as usize)[..self.item_offset / LANE_COUNT * 7 / 8];
-        let samples = lines.iter().step_by(LINES_PER_PAGE).chain(lines.last());
-        samples.for_each(AtomicLine::prefetch);
+        prefetch_pages(lines.as_ptr().cast(), size_of_val(lines));
     }
 
     #[inline]

@@ -3,17 +3,18 @@
 //! Lists are scanned best first. The *yield* is the share of the best candidates so far that came
 //! from the later half of the scanned lists. A low yield means that further lists will add little,
 //! so an easy query stops early and a hard one goes on, whatever the scale and dimension of the data.
+//! A search of rows also weighs the [`Contrast`] of its lists.
 
 use tidegate_kernels::{Candidates, Centroid, Residual, ScoreFormula, prefetch};
 
+use super::contrast::Contrast;
 use super::layer::{Layer, ListView, Location};
 use super::tree::Tree;
 
 /// The lists whose memory is requested ahead of the one being scanned.
 const PREFETCH_DISTANCE: usize = 2;
 
-/// The pages of this many lists are touched together. A prefetch that misses the TLB blocks the
-/// instructions behind it, so only adjacent ones overlap their page walks.
+/// The pages of this many lists are touched together.
 const PAGE_BATCH_LENGTH: usize = 12;
 
 /// The candidates whose refinements are requested ahead of those being scored.
@@ -50,6 +51,7 @@ pub(super) struct Scan<'a> {
     pub lists: &'a [u32],
     /// How many of them to scan at the typical yield; infinity scans all.
     pub typical_list_count: f32,
+    pub contrast: Option<Contrast<'a>>,
     /// How many entries to keep. With split codes, half as many more are refined.
     pub candidate_count: usize,
     /// Entries must score below this.
@@ -123,7 +125,7 @@ impl Scanner {
             prefetch(view.insert(layer.get_list(list)).lines);
         }
         let (mut next_check, mut last_yield) =
-            ((scan.typical_list_count / 4.0).max(4.0) as usize, 0.0);
+            ((scan.typical_list_count / 2.0).max(4.0) as usize, 0.0);
         let mut rank = 0;
         while let Some(&list) = lists.get(rank) {
             let batch_start = rank + PREFETCH_DISTANCE + 1;
@@ -151,7 +153,10 @@ impl Scanner {
                 candidates.keep_best(kept_count);
                 last_yield = measure_yield(candidates, rank, kept_count);
                 let target = scan.typical_list_count * (last_yield + YIELD_OFFSET)
-                    / (TYPICAL_YIELD + YIELD_OFFSET);
+                    / (TYPICAL_YIELD + YIELD_OFFSET)
+                    * scan.contrast.map_or(1.0, |contrast| {
+                        contrast.compute_factor(rank + PREFETCH_DISTANCE)
+                    });
                 next_check =
                     (rank + 1).max((rank as f32 * target.min(4.0 * rank as f32)).sqrt() as usize);
                 // The lists that are already being prefetched are nearly free, so scan those too.

@@ -5,6 +5,7 @@ use std::cell::RefCell;
 use tidegate_core::Metric;
 use tidegate_kernels::Candidates;
 
+use super::contrast::Contrast;
 use super::exact_matches::VectorHash;
 use super::filtering::{estimate_local_fraction, read_slots};
 use super::layer::Location;
@@ -22,8 +23,11 @@ const RANK_EXPONENT: f32 = 0.35;
 /// Even the least effort typically scans this many lists.
 const MIN_LIST_COUNT: f32 = 8.0;
 
+/// Lists to choose besides the beam, so that a hard query at a low effort needs no retry.
+const SPARE_LIST_COUNT: usize = 16;
+
 /// The groups typically scanned for each list.
-const GROUPS_PER_LIST: f32 = 0.45;
+const GROUPS_PER_LIST: f32 = 0.4;
 const MIN_GROUP_COUNT: f32 = 8.0;
 
 /// Under `cosine`, lists are ranked for a query that is longer by this factor. That favors compact
@@ -34,7 +38,7 @@ const COSINE_ROUTING_SCALE: f32 = 1.4;
 const ERROR_MARGIN: f32 = 1.6;
 
 /// With the full margin, the large errors of split codes would make one query in seven retry.
-const COARSE_MARGIN_REDUCTION: f32 = 0.6;
+const COARSE_MARGIN_REDUCTION: f32 = 1.2;
 
 /// The candidates kept for exact scoring, besides those for each hit.
 const BASE_CANDIDATE_COUNT: f32 = 60.0;
@@ -44,7 +48,7 @@ const CANDIDATES_PER_HIT: f32 = 8.0;
 const RERANK_BATCH_LENGTH: usize = 32;
 
 /// A yield this high after all chosen lists means that the matching rows lie elsewhere.
-const RETRY_YIELD: f32 = 0.4;
+const RETRY_YIELD: f32 = 0.5;
 
 /// A result this many standard errors worse than the best dropped candidate means that too few were
 /// kept: either the reranker rejected them, or very many rows lie at nearly the same distance.
@@ -154,6 +158,13 @@ impl Search<'_> {
             level: 0,
             lists: descent.lists.get_items(),
             typical_list_count: list_count,
+            contrast: (scoring == Scoring::SquaredDistance).then(|| {
+                Contrast::new(
+                    descent.lists.get_scores(),
+                    rank,
+                    MIN_LIST_COUNT / list_count,
+                )
+            }),
             candidate_count: candidate_count.min(entry_count + 1.0) as usize,
             limit: if is_coarse { f32::INFINITY } else { bound },
             margin,
@@ -204,13 +215,14 @@ impl Search<'_> {
     /// Finds the lists for a scan of typically `list_count`, and returns their beam.
     fn choose_lists(&mut self, list_count: f32) -> Beam {
         let group_count = list_count * GROUPS_PER_LIST + MIN_GROUP_COUNT;
-        let beams = [
+        let mut beams = [
             list_count,
             group_count,
             group_count / 4.0 + 12.0,
             group_count / 16.0 + 12.0,
         ]
         .map(Beam::new);
+        beams[0].entry_count += SPARE_LIST_COUNT;
         let scale = if self.tree.metric == Metric::Cosine {
             COSINE_ROUTING_SCALE
         } else {

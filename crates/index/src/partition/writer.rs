@@ -20,7 +20,7 @@ use super::position_set::PositionSet;
 use super::reclamation::DeferredSteps;
 use super::tree::{LEVEL_COUNT, Tree};
 use crate::slot_set::SlotSet;
-use crate::vector_index::UpdateContext;
+use crate::vector_index::{UpdateContext, prefetch_ahead};
 
 /// How many iterations ahead a loop prefetches.
 pub(super) const PREFETCH_DISTANCE: usize = 8;
@@ -202,15 +202,8 @@ impl Writer<'_> {
             return vectors;
         }
         let (source, mut normalized) = (self.context.vectors, Vec::new());
-        items
-            .iter()
-            .take(PREFETCH_DISTANCE)
-            .for_each(|&slot| source.prefetch_vector(slot));
-        for (index, output) in outputs.enumerate() {
-            items
-                .get(index + PREFETCH_DISTANCE)
-                .inspect(|&&slot| source.prefetch_vector(slot));
-            let mut vector = source.get_vector(items[index]);
+        for (slot, output) in prefetch_ahead(source, dimension, items).zip(outputs) {
+            let mut vector = source.get_vector(slot);
             if self.tree.metric == Metric::Cosine {
                 // Normalizing before rotating, as searches do, gives equal vectors equal hashes.
                 vector.clone_into(&mut normalized);

@@ -4,7 +4,7 @@ use super::exact::{ScanInput, scan_exactly};
 use super::filtered::FilteredSearch;
 use super::top_hits::TopHits;
 use crate::attribute::AttributeReader;
-use crate::calibration::PROMISED_K;
+use crate::calibration::{MIN_UNSAMPLED_EFFORT, PROMISED_K};
 use crate::collection::CollectionIndexes;
 use crate::partial::PartialIndex;
 use crate::slot_filter::SlotFilter;
@@ -163,7 +163,7 @@ pub(super) fn search_partial_index(
     else {
         return false;
     };
-    let effort = effort * PARTIAL_EFFORT_MARGIN;
+    let effort = effort.max(MIN_UNSAMPLED_EFFORT) * PARTIAL_EFFORT_MARGIN;
     Structure::Partial(partial, match_fraction).search(indexes, tail, effort, hits);
     true
 }

@@ -11,10 +11,8 @@ use tidegate_filter::Filter;
 use tidegate_kernels::ExactQuery;
 use tidegate_store::TableView;
 
-use crate::vector_index::Reranker;
+use crate::vector_index::{Reranker, prefetch_ahead};
 
-/// How many rows ahead to prefetch. Each row also misses the TLB, so many must overlap.
-pub(crate) const PREFETCH_DISTANCE: usize = 32;
 /// With a filter, this many rows are scored before the attributes of the nearest ones are read.
 const FILTER_BATCH_LENGTH: usize = 64;
 
@@ -174,20 +172,14 @@ impl<'a> TopHits<'a> {
 impl Reranker for TopHits<'_> {
     fn rerank(&mut self, slots: &[u32]) {
         let table = self.criteria.table;
-        let prefetch = |&slot: &u32| table.prefetch_vector(slot);
-        slots.iter().take(PREFETCH_DISTANCE).for_each(prefetch);
+        let dimension = self.criteria.query.get_vector().len();
+        let mut slots = prefetch_ahead(&table, dimension, slots).peekable();
         let Some(filter) = self.criteria.filter else {
-            for (index, &slot) in slots.iter().enumerate() {
-                slots.get(index + PREFETCH_DISTANCE).map(prefetch);
-                self.submit(slot);
-            }
-            return;
+            return slots.for_each(|slot| self.submit(slot));
         };
-        let mut upcoming = slots.iter().skip(PREFETCH_DISTANCE);
         let mut nearer_rows = SmallVec::<[Neighbor; FILTER_BATCH_LENGTH]>::new();
-        for batch in slots.chunks(FILTER_BATCH_LENGTH) {
-            for &slot in batch {
-                upcoming.next().map(prefetch);
+        while slots.peek().is_some() {
+            for slot in slots.by_ref().take(FILTER_BATCH_LENGTH) {
                 match self.compute_distance(slot) {
                     Some(distance) if distance >= self.distance_bound => {}
                     Some(distance) => {

@@ -17,7 +17,7 @@ use tidegate_store::{Row, Snapshot, TableView};
 use super::search::Planner;
 use super::top_hits::{Criteria, Neighbor, TopHits};
 use crate::attribute::{AttributeReader, SCORED_ROWS_PER_HIT};
-use crate::calibration::{PROMISED_K, TableSize};
+use crate::calibration::{MIN_UNSAMPLED_EFFORT, PROMISED_K, TableSize};
 use crate::collection::CollectionIndexes;
 
 /// A read that touches more vector bytes than this takes over about 200 µs.
@@ -294,11 +294,17 @@ impl ReadView {
         } else {
             1.0
         };
+        let is_sampled_kind = query.k == PROMISED_K && query.filter.is_none_or(Filter::is_empty);
+        let min_effort = if is_sampled_kind {
+            0.0
+        } else {
+            MIN_UNSAMPLED_EFFORT
+        };
         Planner {
             attributes: self.has_attribute_index.then_some(indexes),
             vectors: effort
                 .filter(|_| is_approximate)
-                .map(|effort| (indexes, effort * margin)),
+                .map(|effort| (indexes, effort.max(min_effort) * margin)),
         }
     }
 }

@@ -66,6 +66,19 @@ static COMPRESS_INDEXES: [[u8; 8]; 256] = {
     table
 };
 
+/// For each 8-bit mask, a sign bit in each lane whose bit is clear.
+static SIGN_MASKS: [__m256; 256] = {
+    let mut table = [[0u32; 8]; 256];
+    let mut index = 0;
+    while index < 256 * 8 {
+        let (mask, lane) = (index / 8, index % 8);
+        table[mask][lane] = !(mask as u32 >> lane) << 31;
+        index += 1;
+    }
+    // SAFETY: any bits are a valid vector.
+    unsafe { std::mem::transmute(table) }
+};
+
 /// Evaluates `$body` for the low and the high eight lanes.
 macro_rules! map_halves {
     (|$half:ident| $body:expr) => {
@@ -121,11 +134,8 @@ impl Lanes for Vector {
             Self(map_halves!(|half| _mm256_fmadd_ps(self.0[half], factor.0[half], addend.0[half])))
         }
         fn apply_signs(self, signs: u16) -> Self {
-            let shifts: [__m256i; 2] = cast(std::array::from_fn::<_, LANE_COUNT, _>(|lane| 31 - lane as u32));
-            Self(map_halves!(|half| {
-                let bits = _mm256_sllv_epi32(_mm256_set1_epi32(signs.into()), shifts[half]);
-                _mm256_xor_ps(self.0[half], _mm256_andnot_ps(cast(bits), _mm256_set1_ps(-0.0)))
-            }))
+            let bytes = signs.to_le_bytes();
+            Self(map_halves!(|half| _mm256_xor_ps(self.0[half], SIGN_MASKS[usize::from(bytes[half])])))
         }
         fn swap_lanes<const DISTANCE: usize>(self) -> Self {
             Self(map_halves!(|half| match DISTANCE {

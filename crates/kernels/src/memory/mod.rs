@@ -31,6 +31,18 @@ pub fn prefetch_address(address: *const u8, size_bytes: usize) {
     }
 }
 
+/// Starts loading one line of each page among `size_bytes` from `address`, which need not be valid.
+///
+/// A prefetch that misses the TLB blocks the instructions behind it, so only adjacent ones overlap
+/// their page walks. Call this for several ranges before prefetching any of them in full.
+#[inline(always)]
+pub fn prefetch_pages(address: *const u8, size_bytes: usize) {
+    const PAGE_BYTES: usize = 4096;
+    let last_offset = size_bytes.saturating_sub(1);
+    let offsets = (0..last_offset).step_by(PAGE_BYTES).chain([last_offset]);
+    offsets.for_each(|offset| prefetch_line(address.wrapping_add(offset)));
+}
+
 #[inline(always)]
 fn prefetch_line(address: *const u8) {
     #[cfg(target_arch = "x86_64")]

@@ -81,7 +81,7 @@ impl Table {
     /// Loads what reading the rows of `keys` needs, in stages whose cache misses overlap.
     pub fn prefetch_rows(&self, keys: &[RowKey]) {
         for slot in self.prefetch_ids(keys) {
-            self.slots.prefetch_vector(slot);
+            self.slots.prefetch_vector_start(slot);
         }
     }
 

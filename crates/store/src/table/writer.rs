@@ -223,7 +223,7 @@ impl TableWriter {
         });
         if let Some(&later_slot) = self.vacant_slots.iter().nth_back(PREFETCH_DISTANCE - 1) {
             self.slots.get_shared().prefetch_version(later_slot);
-            self.slots.get_shared().prefetch_vector(later_slot);
+            self.slots.get_shared().prefetch_vector_start(later_slot);
         }
         slot
     }

@@ -336,27 +336,44 @@ impl Slots {
         }
     }
 
+    /// Passes the address and the size of the vector in `slot` to `prefetch`. With `should_read_file`,
+    /// it also starts reading a vector that is in a file.
     #[inline]
-    pub fn prefetch_vector(&self, slot: u32) {
+    pub fn prefetch_vector(
+        &self,
+        slot: u32,
+        should_read_file: bool,
+        prefetch: impl FnOnce(*const u8, usize),
+    ) {
         if slot >= self.get_slot_count() {
             return;
         }
         let size_bytes = self.memory.dimension * size_of::<f32>();
         match &self.memory.vectors {
             Vectors::Inline(vectors) => {
-                prefetch_address(vectors.get_row_pointer(slot as usize), size_bytes)
+                prefetch(vectors.get_row_pointer(slot as usize), size_bytes)
             }
             Vectors::External(vectors) => {
                 let address = vectors.get_row(slot as usize)[0]
                     .address
                     .load(Ordering::Relaxed);
-                if address.addr() & MAPPED_FLAG != 0 {
+                if should_read_file && address.addr() & MAPPED_FLAG != 0 {
                     read_ahead::request_pages(address.cast(), size_bytes);
                 }
-                // The hardware prefetcher follows the rest of the vector.
-                prefetch_address(address.cast(), MAX_INLINE_DIMENSION * size_of::<f32>());
+                prefetch(address.cast(), size_bytes);
             }
         }
+    }
+
+    #[inline]
+    pub fn prefetch_vector_start(&self, slot: u32) {
+        // The hardware prefetcher follows the rest of a long vector.
+        self.prefetch_vector(slot, true, |address, size_bytes| {
+            prefetch_address(
+                address,
+                size_bytes.min(MAX_INLINE_DIMENSION * size_of::<f32>()),
+            )
+        });
     }
 
     #[inline]
