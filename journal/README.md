@@ -44,6 +44,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Placing rows in shards, and choosing the shards to ask](shard-placement.md)
 - [The shard map and its planner](shard-map.md)
 - [Searching several shards at one watermark](shard-search.md)
+- [Packets between log nodes, index nodes and clients](log-node-packets.md)
 - [Scaling out to 1,000 machines](scaling.md)
 - [Lagging replicas: waiting, rerouting, or both](lag-handling.md)
 - [Search latency while the leader changes](failover-latency.md)
