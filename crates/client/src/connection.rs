@@ -166,7 +166,7 @@ struct Driver {
     endpoint: Endpoint,
     authorization: Option<AsciiMetadataValue>,
     pacer: Pacer,
-    /// The minimum time between frames, as the node last requested it.
+    /// The node has asked for at most one frame in each such interval.
     frame_interval: Duration,
     /// The responder of each sent request, and whether the request is a search.
     in_flight: HashMap<u64, (Responder, bool)>,
@@ -265,8 +265,8 @@ impl Driver {
                     let (frame, is_full) = self.take_frame();
                     let now = Instant::now();
                     let next_time = self.pacer.record_frame(frame.requests.len(), now);
-                    let next_time = next_time.max(coalescing::get_next_tick());
-                    earliest_send_time = next_time.max(Some(now + self.frame_interval)).filter(|_| !is_full);
+                    let next_tick = coalescing::get_next_tick(self.frame_interval);
+                    earliest_send_time = next_tick.or(next_time).filter(|_| !is_full);
                     shared.health.lock().unanswered_since.get_or_insert(now);
                     permit.send(frame);
                 }
@@ -316,11 +316,7 @@ impl Driver {
         let mut health = self.shared.health.lock();
         health.unanswered_since = None;
         if let Some(state) = state {
-            let interval = Duration::from_millis(state.frame_interval_ms.into());
-            // A tick that is as long limits the frames already, and keeps the streams in step.
-            self.frame_interval = Some(interval)
-                .filter(|&interval| interval > coalescing::get_interval())
-                .unwrap_or_default();
+            self.frame_interval = Duration::from_millis(state.frame_interval_ms.into());
             health.report = Some((state, Instant::now()));
         }
     }

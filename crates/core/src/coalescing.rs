@@ -22,8 +22,12 @@ pub fn get_interval() -> Duration {
 }
 
 /// Returns the earliest time of a stream's next frame after one sent now, if that is limited.
-pub fn get_next_tick() -> Option<Instant> {
-    let interval = Some(get_interval()).filter(|interval| !interval.is_zero())?;
+///
+/// `peer_interval` is the interval that the receiver has requested. Unlike a fixed time after each
+/// frame, ticks do not delay requests that already arrive in batches of the same period.
+pub fn get_next_tick(peer_interval: Duration) -> Option<Instant> {
+    let interval =
+        Some(get_interval().max(peer_interval)).filter(|interval| !interval.is_zero())?;
     Some(*FIRST_TICK + find_next_multiple(FIRST_TICK.elapsed(), interval))
 }
 

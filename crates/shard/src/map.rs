@@ -11,8 +11,8 @@ use crate::{LayoutId, ShardKey};
 
 /// A log node's frame interval grows by 1 ms for this many index nodes.
 const INDEX_NODES_PER_INTERVAL_MS: usize = 10;
-/// A search after its session's write can wait for two frames to a log node.
-const MAX_FRAME_INTERVAL: Duration = Duration::from_millis(10);
+/// The longest tick of an index node. Own rows would wait for a longer interval, and so would their search.
+const MAX_FRAME_INTERVAL: Duration = Duration::from_millis(6);
 
 /// The most shards of a layout.
 pub const MAX_SHARD_COUNT: u32 = 1024;
@@ -143,8 +143,8 @@ impl ShardMap {
 
     /// Returns the minimum time between a caller's frames to one of `log_node_count` log nodes.
     ///
-    /// It holds a log node to about 10,000 frames a second from its index nodes, and is zero for fewer
-    /// than 10 of them. See `journal/log-node-packets.md`.
+    /// Up to 60 index nodes then send it 10,000 to 20,000 frames a second at most, and fewer than 10 are
+    /// not limited. See `journal/log-node-packets.md`.
     pub fn compute_frame_interval(&self, log_node_count: usize) -> Duration {
         let fan_out = self.nodes.len() / log_node_count.max(1);
         Duration::from_millis((fan_out / INDEX_NODES_PER_INTERVAL_MS) as u64)

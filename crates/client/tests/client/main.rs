@@ -272,7 +272,7 @@ async fn frames_keep_the_interval_that_the_node_requests() {
     cluster.nodes[0].lock().state.frame_interval_ms = 50;
     let connection = Connection::new(&cluster.urls[0], &ConnectionOptions::default()).unwrap();
     let started_at = std::time::Instant::now();
-    for _ in 0..3 {
+    for _ in 0..4 {
         connection.call(create_search()).await.unwrap();
     }
     assert!(started_at.elapsed().as_millis() >= 100);

@@ -273,7 +273,7 @@ impl http_body::Body for MultiplexStream {
         }
         self.is_holding = self.should_hold_responses(context);
         if !self.is_holding && (!self.in_flight.responses.is_empty() || self.is_state_requested) {
-            if let Some(tick) = coalescing::get_next_tick() {
+            if let Some(tick) = coalescing::get_next_tick(Duration::ZERO) {
                 self.next_tick.as_mut().reset(tick.into());
             }
             self.pending.record_frame();
