@@ -38,7 +38,7 @@ pub struct IndexStatus {
     pub backlog_rows: u64,
     /// The size of the main structure and its partial indexes.
     pub memory_bytes: u64,
-    /// How many frequently used filters have a partial index.
+    /// How many frequently used filters have a partial index that serves searches.
     pub partial_index_count: usize,
     /// The recall@10 that the last calibration measured at the effort that it chose.
     pub sampled_recall: Option<f32>,
@@ -115,13 +115,11 @@ pub(crate) fn get_status(engine: &EngineState) -> EngineStatus {
         };
         let calibration = Some(collection.vectors.structure.calibration.get_result())
             .filter(|result| result.row_count > 0);
+        let partial_indexes = collection.vectors.structure.partial_indexes.list_indexes();
         let vectors = IndexStatus {
-            partial_index_count: collection
-                .vectors
-                .structure
-                .partial_indexes
-                .list_indexes()
-                .len(),
+            partial_index_count: (partial_indexes.iter())
+                .filter_map(|index| index.get_effort())
+                .count(),
             sampled_recall: calibration.map(|result| result.recall),
             search_effort: calibration.map(|result| result.effort),
             ..describe(&*collection.vectors, "")

@@ -222,11 +222,10 @@ fn warm_up_filter<'a>(
     if !(MIN_PARTIAL_INDEX_ROWS..database.arguments.rows / 3).contains(&match_count) {
         return;
     }
-    run_searches(100 + match_count / 100);
-    let timeout = Duration::from_secs(2) + Duration::from_micros(10 * match_count);
+    let timeout = Duration::from_secs(4) + Duration::from_micros(10 * match_count);
     let start_time = Instant::now();
     while count_indexes() == previous_count && start_time.elapsed() < timeout {
-        std::thread::sleep(Duration::from_millis(10));
+        run_searches(100);
     }
     run_searches(300);
     std::thread::sleep(Duration::from_millis(500 + match_count / 1_000));

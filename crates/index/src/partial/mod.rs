@@ -70,6 +70,12 @@ impl PartialIndex {
         self.change_count.load(Ordering::Relaxed)
     }
 
+    /// Returns the calibrated effort, if there is one that reaches the recall. An uncalibrated search
+    /// would cost more than one without this index.
+    pub fn get_effort(&self) -> Option<f32> {
+        self.calibration.get_effort(self.get_row_count(), true)
+    }
+
     pub fn record_search(&self) {
         self.search_count.fetch_add(1, Ordering::Relaxed);
     }
@@ -165,10 +171,10 @@ impl PartialIndexes {
         {
             return false;
         }
-        // An index of the same shape may serve this filter too, so it is built first.
+        // An index of the same shape may serve this filter too, so it is built and calibrated first.
         let shape = compute_shape(filter);
         let is_building = (self.indexes.load().values())
-            .any(|index| index.shape == shape && !index.is_built.load(Ordering::Acquire));
+            .any(|index| index.shape == shape && index.get_effort().is_none());
         let mut requests = self.requests.lock();
         let is_new = !is_building
             && requests.len() < MAX_INDEX_COUNT

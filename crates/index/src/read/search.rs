@@ -145,7 +145,7 @@ impl Planner<'_> {
     }
 }
 
-/// Searches `partial` unless only an exact scan reaches the recall, and returns whether it did.
+/// Searches `partial` if it has an effort, and returns whether it did.
 pub(super) fn search_partial_index(
     indexes: &CollectionIndexes,
     partial: &PartialIndex,
@@ -157,10 +157,7 @@ pub(super) fn search_partial_index(
     partial
         .calibration
         .offer_query(hits.criteria.query.get_vector());
-    let Some(effort) = partial
-        .calibration
-        .get_effort(partial.get_row_count(), false)
-    else {
+    let Some(effort) = partial.get_effort() else {
         return false;
     };
     let effort = effort.max(MIN_UNSAMPLED_EFFORT) * PARTIAL_EFFORT_MARGIN;

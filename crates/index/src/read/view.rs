@@ -167,7 +167,7 @@ impl ReadView {
                 .structure
                 .partial_indexes
                 .find_index(filter)
-                .is_some()
+                .is_some_and(|index| index.get_effort().is_some())
         }) {
             return !is_cheap_search;
         }
