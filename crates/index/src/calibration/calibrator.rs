@@ -12,7 +12,7 @@ use tidegate_store::TableView;
 
 use super::progress::Urgency;
 use super::sampler::Sampler;
-use super::{Calibration, TableSize};
+use super::{Calibration, TableSize, is_calibrated_eagerly};
 use crate::collection::CollectionIndexes;
 use crate::engine::EngineState;
 use crate::partial::PartialIndex;
@@ -24,6 +24,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_STEP_PERIOD: Duration = Duration::from_secs(1);
 /// The share of a core for the routine steps of all indexes together.
 const ROUTINE_CPU_SHARE: f64 = 0.02;
+const UNCALIBRATED_CPU_SHARE: f64 = 1.0;
 const LOADING_CPU_SHARE: f64 = 0.05;
 /// The share at the full sampling rate: this much for each core, up to a maximum.
 const FULL_RATE_CPU_SHARE_PER_CORE: f64 = 0.08;
@@ -58,18 +59,15 @@ impl Target {
     /// Returns the share of a core that the next step deserves, or `None` if none is due.
     fn find_cpu_share(&self, engine: &EngineState, table: TableView<'_>) -> Option<f64> {
         let options = &engine.context.options;
-        let size = match self.partial {
-            Some(_) => TableSize::Medium,
-            None => TableSize::classify(table, options.exact_scan_bytes),
-        };
+        let is_eager = self.partial.is_none() && is_calibrated_eagerly(table, options);
         let (calibration, (row_count, change_count)) =
             (self.get_calibration(), self.get_counts(table));
         let mut progress = calibration.progress.lock();
         let max_share = (FULL_RATE_CPU_SHARE_PER_CORE * options.thread_count as f64)
             .min(MAX_FULL_RATE_CPU_SHARE);
-        let urgency = progress.find_urgency(calibration, row_count, change_count, size)?;
+        let urgency = progress.find_urgency(calibration, row_count, change_count, is_eager)?;
         Some(match urgency {
-            Urgency::Uncalibrated => 1.0,
+            Urgency::Uncalibrated => UNCALIBRATED_CPU_SHARE,
             Urgency::Loading => LOADING_CPU_SHARE,
             Urgency::Rate(rate) => (rate * max_share).max(ROUTINE_CPU_SHARE),
         })
@@ -156,7 +154,12 @@ pub(crate) fn run_calibrator(engine: &EngineState) {
     });
     let enqueue = |queues: &mut [Queue; 2], (target, share): (Target, f64)| {
         let queue = &mut queues[usize::from(share > ROUTINE_CPU_SHARE)];
-        queue.targets.push_back((target, share));
+        // Taking turns would keep all of many new indexes uncalibrated until the last one is done.
+        if share == UNCALIBRATED_CPU_SHARE {
+            queue.targets.push_front((target, share));
+        } else {
+            queue.targets.push_back((target, share));
+        }
     };
     let mut next_poll_time = Instant::now();
     while !engine.context.is_stopping() {

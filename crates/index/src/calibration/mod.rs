@@ -27,6 +27,7 @@ use self::curve::MAX_EFFORT;
 use self::progress::{MIN_ROW_COUNT, Progress};
 use self::queries::QueryQueue;
 use crate::collection::CollectionIndexes;
+use crate::context::EngineOptions;
 use crate::engine::EngineState;
 
 /// The `k` of the promised recall.
@@ -62,6 +63,12 @@ impl TableSize {
             _ => Self::Large,
         }
     }
+}
+
+/// Returns whether `table` is calibrated before it is searched, and then sampled until its margin is
+/// narrow. That includes the largest medium tables, whose first few hundred scans would cost more.
+fn is_calibrated_eagerly(table: TableView<'_>, options: &EngineOptions) -> bool {
+    TableSize::classify(table, options.exact_scan_bytes / 4) == TableSize::Large
 }
 
 /// What the samples say of an index.
@@ -153,7 +160,6 @@ impl Calibration {
 pub(crate) fn is_calibrated(engine: &EngineState) -> bool {
     let collections = engine.pipeline.load().feed.collections.load_full();
     engine.store.pin_latest().list_tables().all(|table| {
-        let size = TableSize::classify(table, engine.context.options.exact_scan_bytes);
         let is_pending = |indexes: &Arc<CollectionIndexes>| {
             let result = indexes.vectors.structure.calibration.get_result();
             let row_count = table.get_row_count();
@@ -161,7 +167,7 @@ pub(crate) fn is_calibrated(engine: &EngineState) -> bool {
                 && row_count >= MIN_ROW_COUNT * MAX_GROWTH
                 && result.is_outgrown(row_count)
         };
-        size != TableSize::Large
+        !is_calibrated_eagerly(table, &engine.context.options)
             || !collections
                 .get(&table.get_collection().id)
                 .is_some_and(is_pending)

@@ -11,7 +11,7 @@ use super::curve::MAX_EFFORT;
 use super::ladder::{CONVERGED_WEIGHT, EffortLadder};
 use super::queries::MAX_QUEUED_QUERIES;
 use super::sampler::Sampler;
-use super::{Calibration, CalibrationResult, TableSize};
+use super::{Calibration, CalibrationResult};
 use crate::pipeline::tracked_index::BATCH_ROWS;
 
 /// An index needs more rows than this for a meaningful sample.
@@ -99,19 +99,18 @@ impl Progress {
     }
 
     /// Returns how urgent a step is for an index of `row_count` rows after `change_count` changes,
-    /// or `None` if there is nothing to sample.
+    /// or `None` if there is nothing to sample. See [`super::is_calibrated_eagerly`] for `is_eager`.
     pub fn find_urgency(
         &mut self,
         calibration: &Calibration,
         row_count: usize,
         change_count: u64,
-        size: TableSize,
+        is_eager: bool,
     ) -> Option<Urgency> {
-        let is_large = size == TableSize::Large;
         let is_started = self.sample_count > 0 || self.source == Source::Checkpoint;
         // Until a small index has been searched often, its searches cost less than the samples.
         if row_count <= MIN_ROW_COUNT
-            || !(is_large || is_started || calibration.queries.is_request_filled())
+            || !(is_eager || is_started || calibration.queries.is_request_filled())
         {
             return None;
         }
@@ -122,7 +121,7 @@ impl Progress {
         }
         let weight = self.ladder.real.weight;
         let is_precise =
-            self.source == Source::Checkpoint || !is_large && weight >= MAX_QUEUED_QUERIES as f64;
+            self.source == Source::Checkpoint || !is_eager && weight >= MAX_QUEUED_QUERIES as f64;
         let rate = if is_precise {
             0.0
         } else {
@@ -285,14 +284,14 @@ mod tests {
 
     #[test]
     fn only_a_large_or_often_searched_index_is_sampled() {
-        let find_urgency = |size: TableSize, search_count: usize| {
+        let find_urgency = |is_eager: bool, search_count: usize| {
             let calibration = Calibration::default();
             (0..search_count).for_each(|_| calibration.offer_query(&[1.0]));
-            Progress::default().find_urgency(&calibration, 100_000, 0, size)
+            Progress::default().find_urgency(&calibration, 100_000, 0, is_eager)
         };
         let expected = Some(Urgency::Uncalibrated);
-        assert_eq!(find_urgency(TableSize::Large, 0), expected);
-        assert_eq!(find_urgency(TableSize::Medium, 100), None);
-        assert_eq!(find_urgency(TableSize::Medium, 1_000), expected);
+        assert_eq!(find_urgency(true, 0), expected);
+        assert_eq!(find_urgency(false, 100), None);
+        assert_eq!(find_urgency(false, 1_000), expected);
     }
 }
