@@ -74,6 +74,32 @@ inserted and 40% of the CPU idle. A plain TCP stream between those VMs was no fa
 writes took 45 s. A replica that is far behind could choose a state transfer (32 s here) even when the log
 is retained, or read from several followers. Neither was built, because the default retention already leads to a transfer.
 
+On a third set of VMs, one connection carried 200 MB/s, so the plan to stripe the log over several was dropped. There, 15.1M writes
+took 51 s while the others served about 67,000 searches/s. The apply thread used 30 s of CPU time, so it is now the limit: 2 µs a write,
+against 1.2 on a machine that replayed 13.9M writes in 26 s. Checkpoints took another 10 s, and are the next thing to defer.
+
+## 768 dimensions at 30,000 writes/s
+
+**Why overload lowered the rate.** Entries are relayed from 256 KiB, and 4 ms of these writes are about 280 KiB. As soon as the write
+limit cut the rate, the entries fell below the threshold and the leader sent 11 copies: 9,700 × 2.3 KB × 11 is 245 MB/s. That kept the
+entries small for good. We found this by arithmetic, after the interval had been cut from 10 ms without a look at the threshold.
+
+**The roofline.** Between idle VMs of the third set, one connection carried 200 MB/s, and one VM sent 450 MB/s to three others or 570 to
+eleven. The leader must receive 70 MB/s and send 210, and it writes 140 to its disk. At 16,700 writes/s its profile was: I/O threads
+17%, the tunnel 12% and its kernel workers 7%, the indexer 9%, the log 8%, calibration 7%, checkpoints 5%, apply 4%, and 24% idle.
+No function had over 6%. Without calibration that is 165 µs a write, so 30,000 need 4.9 of its 4 cores.
+
+| Attempt, one run each | Offered | Committed | Write p99 |
+|---|---|---|---|
+| Before, on the second set of VMs | 30,000 | 9,700 | 655 ms |
+| Relay every entry while the log grows by 16 MB/s (kept, at 20 MB/s) | 30,000 | 16,700 | 4,063 ms |
+| The same | 20,000 | 14,300, twice | 193 and 205 ms |
+| CUBIC instead of BBR, whose window follows the idle round trip | 20,000 | 16,800 | 163 ms |
+
+At 14,300 a second, a follower acknowledged a direct entry after a median of 18 ms and a relayed one after 24, of which fsync was 1 to 2.
+The write limit then holds the rate, although the leader has a core idle. CUBIC is Linux's default, so nothing was changed for it.
+The threshold rose to 20 MB/s because 56,000 writes/s of 64 dimensions crossed 16, and that run had few writes on time.
+
 ## A mistake in the method
 
 The first power-loss run reported 145,093 violations from `bench`, while the history checker beside it
@@ -83,3 +109,5 @@ fault. The run was repeated on a new cluster with one writer, and both reported 
 
 Ten later fault runs passed with no fault injected, because the replicas' side of the script was still
 waiting in an earlier run. They were discarded, and the published cases were run again.
+
+It happened again with three runs on the third set, which showed a write gap of 0.05 s. A machine that misses a run's start now says so and skips it.

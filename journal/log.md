@@ -99,7 +99,8 @@ not be compared on the saturated machine. TLS raised the mean log thread from 1.
 The queues were first bounded only in bytes. With 90,000 writes/s offered to a cluster that could commit
 75,000, the log kept committing behind a standing queue of 4 to 6 s, and no write was on time.
 
-Each node now limits its outstanding writes (`write_limit.rs`). It starts when even the fastest write
+Each node now limits its outstanding writes (`write_limit.rs` in `core`; [overload.md](overload.md#late-writes) has since
+lowered both delays and put the same limit in the client). It starts when even the fastest write
 of three consecutive 100 ms windows has queued for 45 ms, and aims for 25 ms. Starting at 25 ms was
 rejected on paper: a busy disk would then shed writes that still meet the 50 ms target. A byte floor of
 a few MiB for each node was rejected too, since 12 of them are several hundred milliseconds of queue.

@@ -135,11 +135,46 @@ has waited 5 ms, which halved the workers' wait for a core. Base rate 17,000 sea
 Writes stayed at 190% or more in the last six runs, but the noise is as large as the gain. Keeping reads off the I/O
 threads lost here too: at a base of 16,000, searches fell from 118% to 66%, while writes rose from 128% to 152%.
 
+## Late writes
+
+A third set of twelve VMs passed 140,000 searches/s and 28,000 writes/s. At twice that, all 56,000 writes/s
+were committed, and between 6% and 71% of the passing rate were on time, depending on which VM led.
+
+**The profile.** The leader had 7% of its CPU idle: I/O threads 29%, the tunnel 13%, the indexer 11%, the log 10% and read
+workers 10%. A write spent a median of 5 ms in the log's queue and 24 to 37 ms until its result, but the client measured 119 ms.
+The rest was in the tunnel and the leader's sockets, where the log's limit cannot see it. A write costs the leader about 70 µs
+in all, so 56,000 a second need all four cores.
+
+| Option | Verdict |
+|---|---|
+| Refuse writes while the leader's I/O thread has a backlog | Rejected on paper. Under a plain HTTP overload that thread always has one, and every write would be refused. |
+| Send the frame's time, so that the node can measure the delay before it | Not built. It misses the way back, and a refusal still costs the leader the transfer and the decoding. |
+| A fixed window of writes in each connection, as for searches | Rejected on paper. 24 connections need a window of 50 each, and one bulk loader needs thousands. |
+| The log's adaptive limit, in the client too | Kept. It sees the whole delay, and its refusals cost the cluster nothing. Both limits now start at 30 ms of queueing and aim for 15, instead of 45 and 25: the client's base latency is 10 ms, so the old target left no room below 50 ms. |
+| No reads on the leader while the client refuses writes | Kept, for five ready nodes or more. Of three, the reads cannot spare one. |
+
+On-time answers a second during 10 s of overload. Each row is one run; the first three have different leaders.
+
+| Build | Offered | Searches | Writes |
+|---|---|---|---|
+| Before | 240,000 + 48,000 | 156,000 | 38,700 |
+| Before | 280,000 + 56,000 | 109,000 | 20,000 |
+| Before, with tracing and 4 load threads instead of 3 | 280,000 + 56,000 | 120,000 | 1,800 |
+| Batched reads on the I/O threads; the client's limit switched off | 280,000 + 56,000 | 139,000 | 8,200 |
+| The same build and leader, with the limit | 280,000 + 56,000 | 172,000 | 20,800 |
+| The same, with a write counted as 0.6 reads instead of 0.3 | 280,000 + 56,000 | 193,000 | 27,600 |
+| With the limit, and no reads on an overloaded leader | 300,000 + 60,000 | 167,000; 221,000 | 39,400; 23,200 |
+
+The limit helps searches too, because no replica indexes a refused write. The higher cost of a write was a wrong guess, and its
+gain is noise: the leader served more reads than before, because the other nodes' queues weigh up to 8 times. In the last row
+the leader still got 6,000 to 13,000 reads a second. The rule applied only among five *eligible* nodes, and under overload most
+nodes are silent for 20 ms at a time. It now counts ready nodes.
+
+The limit has a cost. Offered 130,000 writes/s and nothing else, ten replicas committed 75,000, which may be below what they can do.
+
 ## What remains
 
-- The twelve machines have not run these changes, so the 45% for writes stands until they do.
-- When writes alone saturate the leader's I/O thread, they still queue in the stream and none is refused. At twice
-  24,000 + 19,200, a rate that did not pass, 9% to 14% were on time (0% to 20% before). Shedding writes by their delay in the stream was not tried.
+- The Python client and plain HTTP have no limit of their own, so their writes can still queue in the leader's sockets.
 - Plain HTTP needs a cheaper refusal, or fewer connections. The first one to four seconds of an overload,
   in which the client opens up to 2,000 connections, have the fewest answers on time. TLS handshakes no longer add to the
   collapse; see [lag-handling.md](lag-handling.md).

@@ -44,7 +44,31 @@ Seconds until the replica serves, alternating. The later versions also have othe
 | 1 to 4, as merged | 4.48, 4.13, 3.85, 3.37, 2.97, 4.24 | 3.61, 2.74, 3.95, 3.56, 3.88, 3.52 |
 
 The mean fell from 4.4 to 3.9 s and the worst run from 5.9 to 4.7, but three of the ten pairs went the other way.
-The VMs have not run this version.
+
+## On the VMs
+
+That version took 3.0, 4.3, 5.7 and 5.4 s on four of twelve VMs under load. A profile of the last showed 30% of the CPU idle:
+
+| Seconds | Step | Idle |
+|---|---|---|
+| 0 to 0.7 | Loading the rows | 30% to 60% |
+| 0.7 to 1.0 | Filling the id index, on one thread | 68% |
+| 1.0 to 2.1 | Reading the log's files and replaying them. The restore waited, because the index file was newer than the row checkpoint. | 20% to 66% |
+| 2.1 to 2.8 | Matching the index file's rows, stalled on the rows' versions and ids | 20% |
+| 2.8 to 4.7 | Encoding the lists | 13% |
+| 4.7 to 5.4 | Inserting the newer rows | 5% to 29% |
+
+These VMs drop idle page cache within a minute and return free memory to their host. So the log's 780 MB came from the disk,
+and zeroing new pages took a sixth of the CPU time.
+
+5. **Fill the id index while the segments load.** Each thread adds its blocks under one lock. That also removed the list of all keys.
+6. **Prefetch in three stages** when matching rows: bucket, version, id. That step fell from about 0.7 to 0.25 s, in one profile each.
+7. **Do not wait for the log.** A partitioned index of a million rows or more is restored against the row checkpoint at once. It
+   loses the rows of at most one checkpoint interval, which cost up to 0.7 s to insert again, and saves 1.1 s. A small index or a graph still waits.
+   Reading the log beside the rows was rejected on paper: both wait for the same disk.
+
+With all three, which were not timed apart, starts took 3.5, 3.5 and 3.7 s, the first two on the VMs that had taken 5.7 and 5.4.
+One more took 5.6 s under the profiler and on a loop device. Its page faults filled three quarters of the CPU during the first second, twice the earlier share.
 
 ## What remains
 
