@@ -31,6 +31,18 @@ Each change was made alone in a copy of the source, and one test of `faults_quic
 
 The first attempts at two of these proved nothing. Starting every node with the lowest fence broke founding, and ignoring expiry in the writer as well stopped the load. A test that fails is evidence only if it fails for the right reason.
 
+The four main removals were repeated at `69cc7bb`, as switches in one build. With every switch off, each of the four tests passed.
+
+| Removed | Failed | How |
+|---|---|---|
+| The gate | 3 of 3 | `Watermark` 113 to 118, `MonotonicSession` 76 to 82, `StrongRead` 17 to 18, `StalenessBound` 16 to 17 |
+| The expiry test in `Lifetime::contains` only, with and without reclamation | 0 of 6 | See below |
+| The expiry test there and in `PinRecord::covers`, with reclamation off | 3 of 3 | `NoStaleRow` 1,478 to 1,561, `Snapshot` 758 to 773, `Durability` over 38,000 |
+| The log's fsync | 3 of 3 | `Durability` 2,156 to 5,409, `NeverSilentlyOld` 212 to 226 |
+| The rejoin rule | 3 of 3 | `Durability` 4,215 to 4,302, `NoStaleRow` 356 to 380 |
+
+A reader tests expiry twice: for visibility, and again before it touches a row's memory. The second test alone kept that workload's answers right, so both had to go. A first removal of both also exposed vacant slots, and the cluster accepted no write; that run was not counted.
+
 The late fsync first failed 1 of 2 runs. Each file drew by itself whether to keep its unsynced writes, and one node that keeps a write saves it for all. Three quarters of power losses now keep nothing anywhere, and the test has six of them instead of four. It can still miss a window of 20 ms at 100 writes a second; longer runs have many more chances.
 
 ## What the runs found
