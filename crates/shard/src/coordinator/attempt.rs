@@ -142,11 +142,7 @@ impl Attempt<'_> {
     /// Returns whether a second round would cost more time than its score bound saves: on a busy node
     /// each round that leaves the node waits for a tick.
     fn should_merge_rounds(&self, first_shards: &[u32]) -> bool {
-        static IS_ON: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| {
-            tidegate_core::coalescing::read_experiment("EXPERIMENT_ONE_ROUND") == Some(1)
-        });
-        *IS_ON
-            && !self.batch.coalescing_interval.is_zero()
+        !self.batch.coalescing_interval.is_zero()
             && (first_shards.iter()).any(|&shard| !self.routes.shards[shard as usize].has_own_copy)
     }
 

@@ -6,7 +6,7 @@
 //! | `NOT_READY` | The next node, up to a limit | No |
 //! | `OVERLOADED` | The next node, up to a limit | Yes |
 //! | No answer to a cheap search | Hedge on the next node | Yes |
-//! | The same on a busy node | Hedge if the node has sent nothing else either | Yes |
+//! | The same on a busy node | Hedge once, early; again if the nodes have sent nothing else either | Yes |
 //! | No answer to a costly search | Ping, and hedge if that is unanswered too | Yes |
 
 use std::future::poll_fn;
@@ -32,6 +32,8 @@ const MAX_CONCURRENT_REQUESTS: usize = 3;
 const REFUSAL_TRANSIT_TIME: Duration = Duration::from_millis(5);
 /// A busy node that works sends frames more often than this.
 const MAX_BUSY_SILENCE: Duration = Duration::from_millis(20);
+/// A busy coordinator sends its early hedge at least this long after the request's latest frame.
+const EARLY_HEDGE_MARGIN: Duration = Duration::from_millis(7);
 /// A timer that fires later than this shows that the coordinator itself was stalled.
 const MAX_TIMER_DELAY: Duration = Duration::from_millis(3);
 /// After such a stall, the coordinator reads its sockets for this long before it suspects a node.
@@ -69,7 +71,10 @@ impl Attempt<'_> {
                 let route = &self.routes.shards[key.shard as usize];
                 (&route.copies, route.select_first_copy(Instant::now()))
             }
-            Part::OwnRows => (&self.routes.log_nodes, 0),
+            Part::OwnRows => (
+                &self.routes.log_nodes,
+                self.routes.select_first_log_node(Instant::now()),
+            ),
         };
         let call = Call {
             attempt: self,
@@ -92,7 +97,10 @@ impl<'a> Call<'a> {
         let check_interval = self.record_call();
         self.send_request(started_at);
         let (mut pinged_at, mut has_extended) = (None, false);
-        let mut timer = pin!(sleep_until(started_at + check_interval));
+        let mut early_delay = self.get_early_hedge_delay();
+        let mut timer = pin!(sleep_until(
+            started_at + early_delay.unwrap_or(check_interval)
+        ));
         while !self.pending.is_empty() {
             let event = poll_fn(|context| {
                 for index in 0..self.pending.len() {
@@ -105,11 +113,8 @@ impl<'a> Call<'a> {
             .await;
             let now = Instant::now();
             match event {
-                Some((_, Ok(result))) => {
-                    if self.is_cheap() && self.tried.len() == 1 {
-                        let mut state = self.attempt.coordinator.state.lock();
-                        state.hedge_delay.record_latency(now - started_at);
-                    }
+                Some((peer, Ok(result))) => {
+                    self.record_answer(peer, started_at, now);
                     return Ok(result);
                 }
                 Some((_, Err(error))) if is_answer(&error) => return Err(error),
@@ -117,13 +122,18 @@ impl<'a> Call<'a> {
                     if !self.handle_failure(peer, error, now) {
                         continue;
                     }
-                    pinged_at = None;
+                    (pinged_at, early_delay) = (None, None);
                 }
                 // Answers that arrived while this node was stalled are still in its socket buffers.
                 None if now > timer.deadline() + MAX_TIMER_DELAY
                     && !std::mem::replace(&mut has_extended, true) =>
                 {
                     timer.as_mut().reset(now + STALL_RECOVERY_TIME);
+                    continue;
+                }
+                None if early_delay.take().is_some() => {
+                    self.send_early_hedge(now);
+                    timer.as_mut().reset(now.max(started_at + check_interval));
                     continue;
                 }
                 None if self.has_expired(started_at, now) || self.is_stuck(pinged_at) => break,
@@ -155,12 +165,49 @@ impl<'a> Call<'a> {
     fn record_call(&self) -> Duration {
         let mut state = self.attempt.coordinator.state.lock();
         state.budget.record_request();
+        state.early_hedge_budget.record_request();
         match self.part {
             Part::Shard(_) => state.metrics.shard_requests += 1,
             Part::OwnRows => state.metrics.row_requests += 1,
         }
         (state.hedge_delay.get_delay())
             .max(self.attempt.wait + REFUSAL_TRANSIT_TIME + self.get_frame_interval())
+    }
+
+    /// Returns when to hedge although the node may only be slow. The usual check comes too late for
+    /// the latency target if each step waits for a tick.
+    fn get_early_hedge_delay(&self) -> Option<Duration> {
+        (self.is_cheap() && self.is_busy() && self.candidates.len() > 1).then(|| {
+            let usual_delay = (self.attempt.coordinator.state.lock().hedge_delay).get_delay();
+            (self.get_frame_interval() + EARLY_HEDGE_MARGIN).max(usual_delay * 2 / 3)
+        })
+    }
+
+    fn send_early_hedge(&mut self, now: Instant) {
+        let state = &self.attempt.coordinator.state;
+        let is_affordable = state.lock().early_hedge_budget.try_withdraw(now.into_std());
+        if is_affordable && self.send_request(now) {
+            state.lock().metrics.hedges += 1;
+        }
+    }
+
+    /// Learns from the answer of `peer`, and from the nodes that it has overtaken.
+    fn record_answer(&self, peer: &Peer, started_at: Instant, now: Instant) {
+        let first_peer = &*self.candidates[self.tried[0]];
+        let is_first = std::ptr::eq(peer, first_peer);
+        if self.is_cheap() && (is_first || !self.pending.is_empty()) {
+            let mut state = self.attempt.coordinator.state.lock();
+            state.hedge_delay.record_latency(now - started_at);
+        }
+        if is_first || self.pending.is_empty() || !self.is_busy() {
+            return;
+        }
+        if !first_peer.has_answered_since(started_at) {
+            first_peer.suspect();
+        }
+        if self.part == Part::OwnRows {
+            self.attempt.routes.record_slow_log_node(self.tried[0], now);
+        }
     }
 
     /// Sends the query to the best healthy node that has not had it, or else to any such node.

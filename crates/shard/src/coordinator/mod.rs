@@ -131,6 +131,8 @@ pub struct CoordinatorMetrics {
 
 struct State {
     budget: RetryBudget,
+    /// Separate, so that slow nodes leave credit for failed ones.
+    early_hedge_budget: RetryBudget,
     hedge_delay: HedgeDelay,
     watermarks: WatermarkChooser,
     metrics: CoordinatorMetrics,
@@ -151,6 +153,7 @@ impl Default for Coordinator {
             collections: RwLock::default(),
             state: Mutex::new(State {
                 budget: RetryBudget::new(Instant::now().into_std()),
+                early_hedge_budget: RetryBudget::new(Instant::now().into_std()),
                 hedge_delay: HedgeDelay::default(),
                 watermarks: WatermarkChooser::new(Instant::now()),
                 metrics: CoordinatorMetrics::default(),

@@ -21,6 +21,8 @@ use crate::{CopyState, IndexNode, Layout, Prober, ShardMap};
 const ALTERNATIVE_COUNTS: (usize, usize) = (2, 8);
 /// A single follower that took over the leader's index nodes could become busier than the leader was.
 const MIN_RELIEVING_FOLLOWERS: usize = 2;
+/// How long own rows avoid the nearest log node after it was slow.
+const LOG_NODE_AVOIDANCE_TIME: Duration = Duration::from_secs(3);
 
 /// Where a coordinator is.
 #[derive(Clone, Debug)]
@@ -41,9 +43,21 @@ pub struct Routes {
     /// How long a request to a log node can wait for its frame.
     pub(super) frame_interval: Duration,
     fallback_connection: Once,
+    /// Until then, the second log node is asked before the first.
+    return_time: Mutex<Option<Instant>>,
 }
 
 impl Routes {
+    /// Returns the index of the log node to ask first.
+    pub(super) fn select_first_log_node(&self, now: Instant) -> usize {
+        usize::from(self.return_time.lock().is_some_and(|time| now < time))
+    }
+
+    /// Notes that a hedge has overtaken the log node at `index`.
+    pub(super) fn record_slow_log_node(&self, index: usize, now: Instant) {
+        *self.return_time.lock() = (index == 0).then(|| now + LOG_NODE_AVOIDANCE_TIME);
+    }
+
     /// Connects to the second choice for each part, so that a hedge does not wait for a handshake.
     ///
     /// The first search does this, because a connection stays on the thread that opens it.
@@ -206,6 +220,7 @@ impl RouteBuilder {
             shards,
             frame_interval,
             fallback_connection: Once::new(),
+            return_time: Mutex::default(),
             log_nodes: log_nodes.map(|(id, url)| get_peer(&id, &url)).collect(),
         })
     }

@@ -17,6 +17,13 @@ fn at_ms(milliseconds: u64) -> Timestamp {
     Timestamp::from_unix_millis(milliseconds)
 }
 
+fn create_busy_request() -> Request {
+    Request {
+        coalescing_interval: Duration::from_millis(6),
+        ..Request::default()
+    }
+}
+
 /// Returns the answer, after checking it against the exact one at its watermark.
 async fn search_and_check(cluster: &Cluster, request: &Request) -> Answer {
     let answer = cluster.search(request).await.unwrap();
@@ -227,25 +234,49 @@ async fn a_slow_search_on_live_nodes_is_neither_hedged_nor_abandoned() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_busy_coordinator_hedges_only_when_a_copy_is_silent() {
-    let cluster = Cluster::start_hashed(2);
-    let request = Request {
-        coalescing_interval: Duration::from_millis(6),
-        ..Request::default()
-    };
-    cluster.set_behavior("replica0-shard0", Behavior::Slow(Duration::from_millis(40)));
-    // The answers to earlier searches show that the copy works.
-    let searches = (0..20).map(|index| {
+async fn a_busy_coordinator_hedges_early_around_one_slow_copy_but_seldom_if_all_are_slow() {
+    let cluster = Cluster::start_hashed(1);
+    let request = create_busy_request();
+    let slow = Behavior::Slow(Duration::from_millis(40));
+    search_and_check(&cluster, &request).await;
+    cluster.set_behavior("replica0-shard0", slow);
+    let started_at = Instant::now();
+    search_and_check(&cluster, &request).await;
+    assert!(started_at.elapsed() < Duration::from_millis(20));
+
+    cluster.set_shard_behavior(0, slow);
+    let searches = (0..3000).map(|index| {
         let (cluster, request) = (&cluster, &request);
         async move {
-            sleep(Duration::from_millis(5) * index).await;
-            search_and_check(cluster, request).await;
-            cluster.coordinator.get_metrics().hedges
+            sleep(Duration::from_micros(200) * index).await;
+            cluster.search(request).await.unwrap();
         }
     });
-    let hedge_counts = futures::future::join_all(searches).await;
-    assert_eq!(hedge_counts[8], hedge_counts[19]);
+    futures::future::join_all(searches).await;
+    let hedge_count = cluster.coordinator.get_metrics().hedges;
+    assert!(hedge_count < 600, "{hedge_count} hedges");
+}
 
+#[tokio::test(start_paused = true)]
+async fn a_busy_coordinator_leaves_a_slow_log_node_and_returns_later() {
+    let cluster = Cluster::start_hashed(1);
+    let request = Request {
+        id: Some("row-7"),
+        ..create_busy_request()
+    };
+    cluster.set_behavior("r0", Behavior::Slow(Duration::from_millis(40)));
+    for (delay_ms, expected_count) in [(0, 1), (500, 1), (500, 1), (3000, 2)] {
+        sleep(Duration::from_millis(delay_ms)).await;
+        let started_at = Instant::now();
+        cluster.search(&request).await.unwrap();
+        assert!(started_at.elapsed() < Duration::from_millis(20));
+        assert_eq!(cluster.count_calls("r0"), expected_count);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_busy_coordinator_replaces_a_paused_or_lagging_copy() {
+    let request = create_busy_request();
     let cluster = Cluster::start_hashed(2);
     cluster.set_behavior("replica0-shard0", Behavior::Paused);
     let started_at = Instant::now();
