@@ -17,6 +17,9 @@ pub(super) const JOIN_DELAY: Duration = Duration::from_secs(1);
 const REPAIR_DELAY: Duration = Duration::from_secs(60);
 /// The time between rounds of relief for hot nodes.
 const RELIEF_INTERVAL: Duration = Duration::from_secs(2);
+/// Relief proceeds in at most one of this many replicas at a time. A node that builds a copy serves
+/// its others slowly, and every replica would choose a node of the same shard.
+const REPLICAS_PER_RELIEF: usize = 6;
 /// The time for every node to receive a map and finish the searches that used the previous one.
 pub(super) const DRAIN_DELAY: Duration = Duration::from_secs(3);
 /// The share of a node's memory that its copies may take.
@@ -100,7 +103,8 @@ impl Round<'_> {
                 && self
                     .timers
                     .measure(Condition::ReplicaStable(replica.number))
-                    >= RELIEF_INTERVAL;
+                    >= RELIEF_INTERVAL
+                && self.count_building_replicas() < replicas.len().div_ceil(REPLICAS_PER_RELIEF);
             let mut pool = self.create_pool(layout, replica);
             // If memory runs out, the replicas together still cover every shard.
             let mut shards: Vec<_> = (0..live_counts.len()).collect();
@@ -248,6 +252,14 @@ impl Round<'_> {
         let live_nodes = self.map.nodes.iter().filter(|node| !node.is_down);
         (live_nodes.flat_map(|node| &node.copies))
             .any(|copy| copy.key.layout == layout.id && copy.is_outgoing)
+    }
+
+    fn count_building_replicas(&self) -> usize {
+        let is_building = |node: &&IndexNode| {
+            !node.is_down && (node.copies.iter()).any(|copy| copy.state == CopyState::Building)
+        };
+        let nodes = self.map.nodes.iter().filter(is_building);
+        nodes.map(|node| node.replica).collect::<HashSet<_>>().len()
     }
 
     fn count_live_copies(&self, layout: &LayoutSummary) -> Vec<usize> {

@@ -7,9 +7,12 @@ use crate::{LayoutId, LayoutSummary, ShardMap};
 
 /// Gives a share within about 3%.
 const MIN_SEARCHES_PER_SHARD: f64 = 1000.0;
-const MIN_WINDOW: Duration = Duration::from_secs(3);
+/// A copy takes tens of seconds to build, so shorter changes of the load are not worth following.
+const MIN_WINDOW: Duration = Duration::from_secs(60);
+/// A cluster without searches for this long is idle.
+const IDLE_WINDOW: Duration = Duration::from_secs(3);
 /// A shard that needs longer for its searches is not hot.
-const MAX_WINDOW: Duration = Duration::from_secs(60);
+const MAX_WINDOW: Duration = Duration::from_secs(120);
 
 /// Keeps the last measurement while the cluster is idle, so a pause in the traffic moves nothing.
 #[derive(Default)]
@@ -46,7 +49,7 @@ impl LoadMeter {
         }
         let total: f64 = self.search_counts.iter().sum();
         let window = now - self.window_start;
-        self.is_informed |= window >= MIN_WINDOW && total == 0.0;
+        let is_idle = window >= IDLE_WINDOW && total == 0.0;
         if window >= MIN_WINDOW && total >= MIN_SEARCHES_PER_SHARD * f64::from(active.shard_count) {
             self.shares = Some(
                 self.search_counts
@@ -54,7 +57,7 @@ impl LoadMeter {
                     .map(|count| count / total)
                     .collect(),
             );
-        } else if window < MAX_WINDOW {
+        } else if window < MAX_WINDOW && !is_idle {
             return;
         }
         self.is_informed = true;

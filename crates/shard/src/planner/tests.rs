@@ -388,7 +388,7 @@ fn hot_shards_get_copies_from_spare_or_cold_nodes_and_keep_them_while_idle() {
     ] {
         let mut cluster = Cluster::start(node_count, 4, copy_count);
         cluster.search_rates = vec![7000.0, 1000.0, 1000.0, 1000.0];
-        cluster.run_for(120);
+        cluster.run_for(240);
         assert_eq!(cluster.count_copies(0), expected);
         let map_count = cluster.map_count;
         cluster.change_leader();
@@ -398,10 +398,38 @@ fn hot_shards_get_copies_from_spare_or_cold_nodes_and_keep_them_while_idle() {
         assert_eq!(cluster.map_count, map_count);
 
         cluster.search_rates = vec![2500.0; 4];
-        cluster.run_for(120);
+        cluster.run_for(240);
         let even_count = copy_count.map_or(node_count / 4, |count| count as usize);
         assert_eq!(cluster.count_copies(0), [even_count; 4]);
     }
+}
+
+#[test]
+fn a_short_burst_on_one_shard_moves_nothing() {
+    let mut cluster = Cluster::start(3, 3, None);
+    let map_count = cluster.map_count;
+    for (hot_rate, seconds) in [(1000.0, 20), (2000.0, 10), (1000.0, 120)] {
+        cluster.search_rates = vec![hot_rate, 1000.0, 1000.0];
+        cluster.run_for(seconds);
+    }
+    assert_eq!(cluster.map_count, map_count);
+}
+
+#[test]
+fn hot_shards_are_relieved_in_one_replica_at_a_time() {
+    let mut cluster = Cluster::start(3, 3, None);
+    cluster.search_rates = vec![3000.0, 1000.0, 1000.0];
+    for _ in 0..240 {
+        cluster.run_for(1);
+        let building_nodes = cluster
+            .map
+            .nodes
+            .iter()
+            .filter(|node| (node.copies.iter()).any(|copy| copy.state == CopyState::Building));
+        let replicas: HashSet<_> = building_nodes.map(|node| node.replica).collect();
+        assert!(replicas.len() <= 1, "{replicas:?} are building");
+    }
+    assert!((0..3).all(|replica| cluster.count_copies(replica)[0] > 1));
 }
 
 #[test]
@@ -409,7 +437,7 @@ fn uneven_searches_level_out_in_a_large_replica() {
     let mut cluster = Cluster::start(84, 28, None);
     let rates = Vec::from_iter((1..=28).map(|rank| 30_000.0 / (rank as f32).sqrt()));
     cluster.search_rates = rates.clone();
-    cluster.run_for(30);
+    cluster.run_for(120);
     let copy_rates =
         (rates.iter().zip(cluster.count_copies(0))).map(|(rate, count)| rate / count as f32);
     let peak_ratio = copy_rates.fold(0.0, f32::max) * 84.0 / rates.iter().sum::<f32>();
