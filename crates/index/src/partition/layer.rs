@@ -280,6 +280,15 @@ impl Layer {
         );
     }
 
+    /// Sets `words` to the entry at `location`, as [`Self::set_entry`] takes it.
+    pub fn read_entry(&self, location: Location, words: &mut Vec<u32>) {
+        words.clear();
+        let blocks = self.get_blocks(location.get_list());
+        self.layout.read(blocks, location.get_position(), words);
+        let refinement = self.get_refinement(location).iter();
+        words.extend(refinement.map(|word| word.load(Ordering::Relaxed)));
+    }
+
     pub fn clear_entry(&self, location: Location) {
         self.layout.clear(
             self.get_blocks(location.get_list()),

@@ -12,6 +12,7 @@
 //! A search is bound by memory traffic; `journal/partitioned-index.md` has the arithmetic.
 
 pub mod clustering;
+mod compaction;
 mod contrast;
 mod exact_matches;
 mod filtering;

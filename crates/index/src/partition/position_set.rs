@@ -2,7 +2,7 @@
 
 use super::layer::MAX_CAPACITY;
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) struct PositionSet([u128; MAX_CAPACITY / 128]);
 
 impl PositionSet {

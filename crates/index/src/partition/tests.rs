@@ -207,3 +207,42 @@ fn load_rejects_another_dimension() {
         PartitionIndex::new(64, Metric::Cosine).load(&mut &saved[..], &[], fixture.get_context());
     assert!(result.unwrap_err().to_string().contains("expected [2, 64]"));
 }
+
+#[test]
+fn removals_move_the_last_entries_of_a_list_into_its_vacancies() {
+    // Codes are split at this dimension, so an entry also has a refinement to move.
+    let (rows, queries) = generate_data(512, 1_500, |_, _| {});
+    let mut fixture = Fixture::<PartitionIndex>::build(Metric::Cosine, rows);
+    let read_entries = |index: &PartitionIndex| {
+        let state = &index.writer_state.lock().layers[0];
+        let slots = (0..1_500).filter(|slot| slot % 4 != 0);
+        let entries = slots.flat_map(|slot| {
+            let locations = state.get_locations(slot).into_iter();
+            locations
+                .filter(|&location| location != Location::NONE)
+                .map(move |location| {
+                    let mut words = Vec::new();
+                    index.tree.layers[0].read_entry(location, &mut words);
+                    (slot, location.get_list(), words)
+                })
+        });
+        entries.collect::<Vec<_>>()
+    };
+    let expected = read_entries(&fixture.index);
+    for slot in (0..1_500).step_by(4) {
+        fixture.hide(&[slot]);
+        fixture.index.remove(&[slot], fixture.get_context());
+    }
+    assert!(read_entries(&fixture.index) == expected);
+    fixture.assert_recall(&queries);
+
+    let state = &fixture.index.writer_state.lock().layers[0];
+    for list in state.live_lists.iter() {
+        let length = fixture.index.tree.layers[0].get_length(list);
+        let list_state = state.lists[list as usize];
+        assert!(
+            list_state.is_small || length <= list_state.size + 17,
+            "list {list}"
+        );
+    }
+}

@@ -416,10 +416,11 @@ impl Writer<'_> {
             for &location in &locations {
                 self.prefetch_clearing(0, location);
             }
-            for location in locations {
+            for &location in &locations {
                 self.detach_entry(0, location, layer.get_min_size());
                 self.clear_entry(0, location);
             }
+            self.compact_lists(locations.into_iter().map(Location::get_list));
         }
     }
 
