@@ -28,6 +28,11 @@ use super::peer::{Part, Peer};
 /// After this many nodes have refused, the cause is more likely the watermark than the nodes.
 const MAX_REFUSALS: usize = 3;
 const MAX_CONCURRENT_REQUESTS: usize = 3;
+/// A busy coordinator uses this many nodes for a part, apart from those that are down. Each further
+/// one would add a stream, whose packets make still more nodes slow.
+const MAX_BUSY_CANDIDATES: usize = 2;
+/// A node that is this far behind counts as down. The others no longer keep its watermark.
+const MAX_LAG: Duration = Duration::from_secs(1);
 /// A node that waits in vain is expected to have refused this much later.
 const REFUSAL_TRANSIT_TIME: Duration = Duration::from_millis(5);
 /// A busy node that works sends frames more often than this.
@@ -136,7 +141,7 @@ impl<'a> Call<'a> {
                     timer.as_mut().reset(now.max(started_at + check_interval));
                     continue;
                 }
-                None if self.has_expired(started_at, now) || self.is_stuck(pinged_at) => break,
+                None if self.has_expired(started_at, now) || self.is_stuck(pinged_at, now) => break,
                 None => self.handle_delay(pinged_at.replace(now), now),
             }
             timer.as_mut().reset(now + check_interval);
@@ -210,17 +215,38 @@ impl<'a> Call<'a> {
         }
     }
 
-    /// Sends the query to the best healthy node that has not had it, or else to any such node.
-    /// Returns false if there is none.
-    fn send_request(&mut self, now: Instant) -> bool {
+    /// Returns the index of the best healthy node that has not had the query, or else of any such node.
+    fn select_candidate(&self, now: Instant) -> Option<usize> {
+        let is_limited = self.is_busy() || !self.attempt.routes.frame_interval.is_zero();
+        let mut remaining_count = if is_limited {
+            MAX_BUSY_CANDIDATES
+        } else {
+            usize::MAX
+        };
         let indexes = 0..self.candidates.len();
         let first = indexes.clone().skip(self.first_index).take(1);
-        let mut untried = first
-            .chain(indexes)
-            .filter(|index| !self.tried.contains(index));
-        let is_healthy =
-            |&index: &usize| self.candidates[index].check_health(self.attempt.usual_watermark, now);
-        let Some(index) = untried.clone().find(is_healthy).or_else(|| untried.next()) else {
+        let mut suspected_indexes = [None; 2];
+        for index in first.chain(indexes.filter(|&index| index != self.first_index)) {
+            let (peer, is_untried) = (&self.candidates[index], !self.tried.contains(&index));
+            if peer.check_health(self.attempt.usual_watermark, now) && is_untried {
+                return Some(index);
+            }
+            let is_down = peer.is_down(now);
+            if is_untried {
+                suspected_indexes[usize::from(is_down)].get_or_insert(index);
+            }
+            remaining_count -= usize::from(!is_down);
+            if remaining_count == 0 {
+                break;
+            }
+        }
+        let [slow_index, down_index] = suspected_indexes;
+        slow_index.or(down_index)
+    }
+
+    /// Sends the query to the next candidate. Returns false if there is none.
+    fn send_request(&mut self, now: Instant) -> bool {
+        let Some(index) = self.select_candidate(now) else {
             return false;
         };
         let remaining = self.attempt.batch.deadline.saturating_duration_since(now);
@@ -243,7 +269,10 @@ impl<'a> Call<'a> {
         let is_current = error.watermark.is_some_and(|watermark| {
             (self.attempt.usual_watermark..self.attempt.watermark).contains(&watermark.0)
         });
-        if !is_overloaded && !is_current {
+        let oldest = self.attempt.usual_watermark.saturating_sub(MAX_LAG);
+        if !is_overloaded && (error.watermark).is_none_or(|watermark| !watermark.covers(oldest)) {
+            peer.mark_failed();
+        } else if !is_overloaded && !is_current {
             peer.suspect();
         }
         self.refusal_count += usize::from(is_overloaded || error.code == ErrorCode::NotReady);
@@ -280,7 +309,7 @@ impl<'a> Call<'a> {
         let state = &self.attempt.coordinator.state;
         if should_hedge
             && self.pending.len() < MAX_CONCURRENT_REQUESTS
-            && self.tried.len() < self.candidates.len()
+            && self.select_candidate(now).is_some()
             && state.lock().budget.try_withdraw(now.into_std())
         {
             state.lock().metrics.hedges += 1;
@@ -290,8 +319,8 @@ impl<'a> Call<'a> {
 
     /// Returns whether the call depends on nodes that have ignored a ping. A new attempt avoids
     /// them, and asks again those that refused.
-    fn is_stuck(&self, pinged_at: Option<Instant>) -> bool {
-        let is_exhausted = self.failure.is_some() && self.tried.len() == self.candidates.len();
+    fn is_stuck(&self, pinged_at: Option<Instant>, now: Instant) -> bool {
+        let is_exhausted = self.failure.is_some() && self.select_candidate(now).is_none();
         (is_exhausted || self.pending.len() == MAX_CONCURRENT_REQUESTS)
             && pinged_at.is_some_and(|time| self.is_silent_since(time))
     }

@@ -14,6 +14,8 @@ use crate::ShardKey;
 
 /// A suspected node is pinged at most this often, and only while searches would prefer it.
 const PING_INTERVAL: Duration = Duration::from_millis(100);
+/// A node that has ignored pings for this long is down rather than slow.
+const MAX_SILENCE: Duration = Duration::from_millis(500);
 
 /// What a node is asked for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,6 +52,8 @@ pub trait Link: Send + Sync {
 #[derive(Clone, Copy)]
 struct Ping {
     sent_at: Instant,
+    /// When the first of the pings since the node's last message was sent.
+    first_sent_at: Instant,
     /// A node that answers with this watermark is healthy. `None` if it has failed since.
     expected: Option<Timestamp>,
 }
@@ -58,6 +62,8 @@ pub(super) struct Peer {
     pub node_id: String,
     pub link: Arc<dyn Link>,
     is_suspected: AtomicBool,
+    /// Whether it has failed, in a way that load does not explain, since it was last healthy.
+    has_failed: AtomicBool,
     last_ping: Mutex<Option<Ping>>,
 }
 
@@ -67,6 +73,7 @@ impl Peer {
             node_id,
             link,
             is_suspected: AtomicBool::new(false),
+            has_failed: AtomicBool::new(false),
             last_ping: Mutex::default(),
         }
     }
@@ -78,6 +85,22 @@ impl Peer {
         {
             ping.expected = None;
         }
+    }
+
+    /// Suspects the node, and counts it as down until it has recovered.
+    pub fn mark_failed(&self) {
+        self.has_failed.store(true, Ordering::Relaxed);
+        self.suspect();
+    }
+
+    /// Returns whether the node has failed or stayed silent, rather than only been slow.
+    pub fn is_down(&self, now: Instant) -> bool {
+        let is_ignored = |ping: Ping| {
+            now >= ping.first_sent_at + MAX_SILENCE && !self.has_answered_since(ping.first_sent_at)
+        };
+        self.is_suspected.load(Ordering::Relaxed)
+            && (self.has_failed.load(Ordering::Relaxed)
+                || self.last_ping.lock().is_some_and(is_ignored))
     }
 
     /// Returns whether the node is free of suspicion. If not, tests whether it has reached
@@ -96,11 +119,14 @@ impl Peer {
             });
             if has_recovered || now < ping.sent_at + PING_INTERVAL {
                 self.is_suspected.store(!has_recovered, Ordering::Relaxed);
+                self.has_failed.fetch_and(!has_recovered, Ordering::Relaxed);
                 return has_recovered;
             }
         }
+        let unanswered = last_ping.filter(|ping| !self.has_answered_since(ping.first_sent_at));
         *last_ping = Some(Ping {
             sent_at: now,
+            first_sent_at: unanswered.map_or(now, |ping| ping.first_sent_at),
             expected: Some(usual_watermark),
         });
         self.link.send_ping();

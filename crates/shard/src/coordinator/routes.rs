@@ -253,6 +253,14 @@ fn sort_copies<'a>(
         .count();
     let first_choice = turn.checked_rem(nearest.len()).map(|index| nearest[index]);
     ranked.sort_by_key(|copy| Some(copy.2) != first_choice);
+    // The second choice follows another log node, if the zone has one, so the two seldom lag together.
+    let is_independent = |&((is_last_resort, _), _, index): &((bool, _), _, usize)| {
+        let node = &map.nodes[index];
+        !is_last_resort && node.zone == location.zone && node.replica != location.replica
+    };
+    if let Some(position @ 1..) = ranked.iter().position(is_independent) {
+        ranked[1..=position].rotate_right(1);
+    }
     let nodes: Vec<_> = ranked.iter().map(|copy| &map.nodes[copy.2]).collect();
 
     let serving = &nodes[..ranked.partition_point(|&((is_last_resort, _), ..)| !is_last_resort)];

@@ -265,7 +265,8 @@ async fn a_busy_coordinator_leaves_a_slow_log_node_and_returns_later() {
         ..create_busy_request()
     };
     cluster.set_behavior("r0", Behavior::Slow(Duration::from_millis(40)));
-    for (delay_ms, expected_count) in [(0, 1), (500, 1), (500, 1), (3000, 2)] {
+    // After the 3 s, one search pings the node and the next one asks it.
+    for (delay_ms, expected_count) in [(0, 1), (500, 1), (500, 1), (3000, 1), (10, 2)] {
         sleep(Duration::from_millis(delay_ms)).await;
         let started_at = Instant::now();
         cluster.search(&request).await.unwrap();
@@ -491,4 +492,29 @@ async fn a_stall_of_the_coordinator_causes_no_hedge() {
     let stall = tokio::time::advance(Duration::from_millis(40));
     join(search_and_check(&cluster, &request), stall).await;
     assert_eq!(cluster.coordinator.get_metrics().hedges, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_busy_coordinator_uses_a_third_copy_only_if_one_of_the_others_is_down() {
+    let behaviors = [
+        (Behavior::At(at_ms(NEWEST_MS - 300)), false),
+        (Behavior::Slow(Duration::from_millis(200)), false),
+        (Behavior::At(at_ms(NEWEST_MS - 3000)), true),
+        (Behavior::Dead, true),
+        (Behavior::Paused, true),
+    ];
+    for (behavior, is_down) in behaviors {
+        let cluster = Cluster::start_hashed(1);
+        let request = Request {
+            minimum: at_ms(NEWEST_MS),
+            ..create_busy_request()
+        };
+        let routes = cluster.coordinator.routes.load_full().unwrap();
+        let [first, second, third] = [0, 1, 2].map(|index| &routes.shards[0].copies[index].node_id);
+        cluster.set_behavior(first, behavior);
+        cluster.set_behavior(second, behavior);
+        let result = cluster.search(&request).await;
+        assert!(result.is_ok() || !is_down, "{behavior:?}");
+        assert_eq!(cluster.count_calls(third) > 0, is_down, "{behavior:?}");
+    }
 }
