@@ -228,7 +228,10 @@ impl Progress {
         let efforts = [result.effort, self.get_reference_effort(result)];
         let (reference, curve) = sampler.measure_query(vector, excluded_slot, efforts);
         let distance = reference.distance_bound;
-        self.audit.add_reference(sampler.table, reference);
+        // Easy stored rows would dilute the miss rate of the real queries, which decide.
+        if !(is_stored_row_due && self.ladder.has_real_queries()) {
+            self.audit.add_reference(sampler.table, reference);
+        }
         self.ladder
             .add_curve(real_query.is_some(), &curve, sampler.row_count);
         if real_query.is_some()
