@@ -32,8 +32,10 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Bulk load](bulk-load.md)
 - [Searching the partitioned index](partitioned-search.md)
 - [The cost of a search in the serving process](search-in-process.md)
+- [Fewer lines a search: stopping, vacancies and page walks](search-stopping.md)
 - [Choosing the default index, and comparing it with other libraries](index-comparison.md)
 - [Recall calibration](recall-calibration.md)
+- [Calibrating in small steps](continual-calibration.md)
 - [Filters](filters.md)
 - [Filters that no search has used before](filter-codes.md)
 

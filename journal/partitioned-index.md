@@ -88,7 +88,7 @@ bytes a row.
 
 Its search cost could not be compared with a fresh build's at first: consecutive measurements gave ratios from 1.03
 to 1.26 at 3M rows, and from 0.83 to 1.52 at 600,000. Alternating the two indexes every 250 searches gave 0.95 to 0.97
-at 500,000 rows. That has not been repeated at 3M.
+at 500,000 rows. At 3M rows, after 11 turnovers, it gave 1.06 to 1.08, with 92 bytes a row against 81.
 
 ## Two entries for each row
 

@@ -1,5 +1,7 @@
 # Recall calibration
 
+The rounds described here have since become [continual steps](continual-calibration.md).
+
 ## Problem
 
 Recall@10 must be at least 0.95 on unseen data with nothing to tune, in every sample of 1,000 queries.

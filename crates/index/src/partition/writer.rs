@@ -65,7 +65,7 @@ pub(super) struct LayerState {
     /// Lists that wait for a new centroid.
     pub stale_lists: VecDeque<u32>,
     /// The new entries that have not yet paid for a new centroid. Lists of the same age go stale
-    /// together, and would otherwise double the cost of an insert in waves.
+    /// together, and would otherwise raise the cost of an insert in waves.
     pub rebuild_credit: f32,
     /// The current entries of each item, in no order. They are in different lists.
     locations: Vec<[Location; 2]>,
