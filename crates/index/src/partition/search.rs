@@ -20,6 +20,10 @@ const LIST_COUNT_FACTOR: f32 = 4.0;
 /// The number of lists grows with this power of the rank of the last hit.
 const RANK_EXPONENT: f32 = 0.35;
 
+/// Where matching rows are rarer near the query than elsewhere, the hits lie in lists whose centroids
+/// rank badly, so the number of lists also grows with this power of that ratio.
+const SCARCITY_EXPONENT: f32 = 0.15;
+
 /// Even the least effort typically scans this many lists.
 const MIN_LIST_COUNT: f32 = 8.0;
 
@@ -207,7 +211,10 @@ impl Search<'_> {
         let list_count = LIST_COUNT_FACTOR
             * self.query.effort
             * total_list_count.powf(0.25)
-            * (rank.max(4.0) / 10.0).powf(RANK_EXPONENT);
+            * (rank.max(4.0) / 10.0).powf(RANK_EXPONENT)
+            * (self.query.match_fraction / self.match_fraction)
+                .max(1.0)
+                .powf(SCARCITY_EXPONENT);
         (list_count * (hit_count / self.query.k as f32).powf(RETRY_EXPONENT) + rank / 64.0)
             .clamp(MIN_LIST_COUNT, MIN_LIST_COUNT + 8.0 * total_list_count)
     }
