@@ -40,3 +40,36 @@ Brute force dominates: each exact search, count and recall sample visits all row
 | Scans checked in parallel, scores vectorized | 32 to 46 s | 97 to 123 s |
 
 Three runs each, not alternated, on a busy machine. The two changes were not timed apart. The CPU time did not fall, so the gain is from the parallel scans; scoring was only a quarter of the profile. The peak memory is 0.8 GB.
+
+## Second list of the promises
+
+A second reviewer, a model that wrote none of the product or of the checker before this, listed the promises in the brief, the API contract and `docs/`, and compared them with the checker's code.
+
+| Promise | Source | Checked in histories by |
+|---|---|---|
+| An acknowledged write survives a minority's crashes, lost disks and partitions, and a power loss on all nodes | Brief, P1, operations | `Durability`, and every read before the read-back |
+| No deleted or overwritten row; every committed row is eligible | Brief, P2, P3 | `NoStaleRow`, `Eligibility`, `NeverSilentlyOld` |
+| W is reported and covers T, also for `NOT_FOUND` | Brief, P4 | `Watermark` |
+| No silent answer from an old index, also after a restart; `on_lag` is obeyed | Brief, P5, indexes | `NeverSilentlyOld`, `Snapshot` |
+| A session's watermarks never decrease; tokens work on any node and can be merged | Brief, P6 | `MonotonicSession` |
+| One snapshot, across shards, batches and changes of the layout; atomic writes | P7, sharding | `Snapshot`, `Eligibility` |
+| Own rows, at most once, commit order | P8 to P10 | `OwnWrite`, `AtMostOnce`, `CommitOrder` |
+| `strong`, `max_staleness_ms` | API | `StrongRead`, `StalenessBound` |
+| Refused, `OVERLOADED` and `UNAVAILABLE` writes change nothing | API | `RefusedWrite` |
+| Conditions, updates, deletes by filter, scans, counts | API | `Precondition`, `Snapshot`, `CompleteScan` |
+| Exact scores; `get` returns the written vector; error codes and fields | API | `Snapshot`, `Contract` |
+| Recall@10 of 0.95; rows are found by their own vector | Indexes | `Recall`, and `bench` |
+| Unaided recovery; a restart never founds a second cluster | Rejoin, deployment | The read-back from every node; tokens of two clusters do not merge |
+
+The table of guarantees in `docs/testing.md` covers those that no random history shows. Four promises were in neither place under faults:
+
+| Gap | Change |
+|---|---|
+| Every write had a `request_id`. Without one, nothing deduplicates a copy that a node sends again on its way to the leader. | Half of the writes with a receipt row have none, and are sent once. A second application breaks `AtMostOnce`, and one after `UNAVAILABLE` breaks `RefusedWrite`. |
+| `Dump`, on which backups rest, was tested only under writes. | Every 5 s a dump must equal the model at its watermark. A dump that fails is not judged. |
+| The list of collections is gated like any read. | It is read around each drop and creation. |
+| No filter was frequent enough for a partial index. | Two filters in seven are one range with a moving bound. |
+
+The last change is not enough at the sizes that brute force allows, because codes under 1 MiB are scanned instead: that takes about 290,000 ids a collection at 64 dimensions. So a build with that limit at 4 KiB and a counter was run once (seed 11004, 158,573 operations, 88 faults). It made over 400 searches through the partial-index path and broke no promise. In an unmodified build, the checker's histories probably reach no partial index.
+
+Still unchecked in histories: that `REQUEST_EXPIRED` is given only outside the window, which clock jumps make undecidable, and that `/readyz` agrees with the answers.
