@@ -53,6 +53,7 @@ pub(crate) struct PartialIndex {
     shape: u64,
     pub calibration: Calibration,
     subset: SubsetIndex,
+    creation_time: Instant,
     is_built: AtomicBool,
     is_maintenance_due: AtomicBool,
     search_count: AtomicU64,
@@ -82,6 +83,13 @@ impl PartialIndex {
 
     pub fn search(&self, query: &IndexQuery<'_>, reranker: &mut dyn Reranker) {
         self.subset.search(query, reranker);
+    }
+
+    /// Returns whether the index is being built, or is new and awaits its calibration. One that gets
+    /// few searches may never be calibrated.
+    fn is_pending(&self) -> bool {
+        !self.is_built.load(Ordering::Acquire)
+            || self.get_effort().is_none() && self.creation_time.elapsed() < REVIEW_INTERVAL
     }
 
     fn is_worth_keeping(&self, now: Instant) -> bool {
@@ -173,8 +181,8 @@ impl PartialIndexes {
         }
         // An index of the same shape may serve this filter too, so it is built and calibrated first.
         let shape = compute_shape(filter);
-        let is_building = (self.indexes.load().values())
-            .any(|index| index.shape == shape && index.get_effort().is_none());
+        let is_building =
+            (self.indexes.load().values()).any(|index| index.shape == shape && index.is_pending());
         let mut requests = self.requests.lock();
         let is_new = !is_building
             && requests.len() < MAX_INDEX_COUNT
@@ -322,6 +330,7 @@ impl PartialIndexes {
                 IndexKind::Partitioned,
                 table.get_collection().settings,
             )),
+            creation_time: Instant::now(),
             is_built: AtomicBool::new(false),
             is_maintenance_due: AtomicBool::new(false),
             search_count: AtomicU64::new(0),
