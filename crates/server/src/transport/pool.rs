@@ -251,20 +251,21 @@ mod tests {
         let mut socket = MigratingSocket::new(listener.accept().await.unwrap().0);
         let echo = async move {
             while let Ok(byte) = socket.read_u8().await {
+                // A connection moves only between polls, and a read whose data is ready ends none.
+                tokio::task::yield_now().await;
                 let thread_index = get_current_thread_index().unwrap() as u8;
                 socket.write_all(&[byte, thread_index]).await.unwrap();
             }
         };
         pool.clone().assign_connection(1, Box::pin(echo));
 
-        let mut thread_indexes = std::collections::HashSet::new();
         for byte in 0..200 {
             let active_count = 1 + usize::from(byte / 4 % 2);
             pool.active_count.store(active_count, Ordering::Relaxed);
             client.write_u8(byte).await.unwrap();
             assert_eq!(client.read_u8().await.unwrap(), byte);
-            thread_indexes.insert(client.read_u8().await.unwrap());
+            let thread_index = usize::from(client.read_u8().await.unwrap());
+            assert_eq!(thread_index, 1 % active_count);
         }
-        assert_eq!(thread_indexes.len(), 2);
     }
 }
