@@ -29,6 +29,7 @@ mod writes;
 pub use config::{NodeConfig, NodeRole};
 pub use counters::NodeMetrics;
 pub use dump::Dump;
+pub use executor::Arrival;
 pub use index_node::IndexNode;
 pub use log_node::LogNode;
 pub use node::{Node, NodeFaults, wrap_result};

@@ -8,7 +8,7 @@ use tidegate_core::{Error, Result};
 use tidegate_log::{LogFaults, ReplicatedLog, format_node_id};
 use tidegate_proto::{NodeState, Operation, StatusResponse, request, response};
 
-use crate::{IndexNode, LogNode, NodeConfig, NodeMetrics, NodeRole};
+use crate::{Arrival, IndexNode, LogNode, NodeConfig, NodeMetrics, NodeRole};
 
 /// A running node. Its methods may be called from any tokio runtime.
 #[derive(Clone)]
@@ -63,8 +63,8 @@ impl Node {
     }
 
     /// Returns `OVERLOADED`, and counts a shed read, if the node has no time for it.
-    pub fn check_read_capacity(&self) -> Result<()> {
-        dispatch!(self, node => node.reader.check_read_capacity())
+    pub fn check_read_capacity(&self, arrival: Arrival) -> Result<()> {
+        dispatch!(self, node => node.reader.check_read_capacity(arrival))
     }
 
     /// Returns whether the node is caught up and within the default staleness bound.

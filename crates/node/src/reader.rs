@@ -16,7 +16,7 @@ use crate::executor::{Executor, Shed, Throttle};
 use crate::forwarding::Forwarder;
 use crate::gate::{Gate, GateSource, WAIT_QUEUE_CAPACITY};
 use crate::sharded::LinkSettings;
-use crate::{NodeConfig, NodeMetrics, ResponseCharge};
+use crate::{Arrival, NodeConfig, NodeMetrics, ResponseCharge};
 
 const SHED_RETRY_AFTER_MS: std::ops::Range<u32> = 20..100;
 /// Forwarded reads that each other node may have in flight here. At a round trip of 10 ms this
@@ -107,8 +107,8 @@ impl<S: GateSource> Reader<S> {
     }
 
     /// Sheds a read that has not been decoded yet, if the node has no time for it.
-    pub(crate) fn check_read_capacity(&self) -> Result<()> {
-        if self.executor.should_refuse_read() {
+    pub(crate) fn check_read_capacity(&self, arrival: Arrival) -> Result<()> {
+        if self.executor.should_refuse_read(arrival) {
             return Err(self.shed_read());
         }
         Ok(())

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, ready};
 use prost::Message;
 use tidegate_core::{Error, Result};
-use tidegate_node::{Node, PreparedWrite, wrap_result};
+use tidegate_node::{Arrival, Node, PreparedWrite, wrap_result};
 use tidegate_proto::{SearchRequest, WriteRequest, request, response};
 use tokio_util::sync::CancellationToken;
 
@@ -44,11 +44,11 @@ impl Service {
     }
 
     /// Refuses a search before any work is spent on it, if the node is overloaded.
-    fn check_capacity(&self, kind: OperationKind) -> Result<()> {
+    pub(crate) fn check_capacity(&self, kind: OperationKind, arrival: Arrival) -> Result<()> {
         if !matches!(kind, OperationKind::Search | OperationKind::BatchSearch) {
             return Ok(());
         }
-        (self.node.check_read_capacity())
+        (self.node.check_read_capacity(arrival))
             .inspect_err(|error| self.metrics.record_refusal(kind, error.code))
     }
 
@@ -77,7 +77,7 @@ impl Service {
         finish: impl FnOnce(response::Body) -> T + Send + 'static,
     ) -> BoxFuture<'static, T> {
         let kind = OperationKind::from_body(body.as_ref());
-        if let Some(Err(error)) = kind.map(|kind| self.check_capacity(kind)) {
+        if let Some(Err(error)) = kind.map(|kind| self.check_capacity(kind, Arrival::Framed)) {
             return Box::pin(ready(finish(response::Body::Error(error.into()))));
         }
         let is_direct = matches!(self.node, Node::Log(_))
@@ -125,7 +125,7 @@ impl Service {
         decode: impl FnOnce(&[u8]) -> Result<E> + Send + 'static,
         encode: impl FnOnce(E::Response) -> Bytes + Send + 'static,
     ) -> Result<Bytes> {
-        self.check_capacity(E::KIND)?;
+        self.check_capacity(E::KIND, Arrival::Single)?;
         let pool = payload.is_large().then(|| self.pool.clone());
         let run = async move {
             let request = decode(payload.as_slice())?;

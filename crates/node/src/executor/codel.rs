@@ -4,24 +4,50 @@ use std::time::{Duration, Instant};
 
 /// Queueing delay that is tolerated under sustained overload.
 const TARGET_DELAY: Duration = Duration::from_millis(10);
-/// Under overload, arrivals are refused while the oldest job has waited this long. At twice the
-/// capacity, an accepted job then waits about [`TARGET_DELAY`].
-const ADMISSION_DELAY: Duration = Duration::from_millis(5);
 /// The queue is overloaded once every job of this period has exceeded [`TARGET_DELAY`].
 const DETECTION_INTERVAL: Duration = Duration::from_millis(100);
+/// An overload continues while an interval has at most this many jobs for each refused arrival.
+/// Otherwise it would end as soon as refusals keep the queue short, and the queue would grow again.
+const MAX_JOBS_PER_REFUSAL: u32 = 2;
+
+/// How a search reached the node.
+#[derive(Clone, Copy, Debug)]
+pub enum Arrival {
+    /// In a frame of a `Multiplex` stream.
+    Framed,
+    /// As an HTTP request or a unary gRPC call.
+    Single,
+}
+
+impl Arrival {
+    /// Under overload, such arrivals are refused while the oldest job has waited this long.
+    fn get_admission_delay(self) -> Duration {
+        match self {
+            // Frames are milliseconds apart, so a shorter queue would run empty between them.
+            Self::Framed => Duration::from_millis(5),
+            // Each waiting request occupies a connection. With more of them in use, their state
+            // leaves the CPU's caches and every request costs more. See `journal/overload.md`.
+            Self::Single => Duration::from_micros(500),
+        }
+    }
+}
 
 /// Decides which jobs to shed as they leave a first-in, first-out queue.
 #[derive(Debug, Default)]
 pub(super) struct Codel {
     /// Start of the current run of jobs that exceeded the target.
     delayed_since: Option<Instant>,
-    /// Shedding continues until this time, which each shed job extends.
+    /// Shedding continues until this time, which a shed job and frequent refusals extend.
     shedding_until: Option<Instant>,
+    /// The jobs that left the queue and the refused arrivals, since the last extension.
+    job_count: u32,
+    refusal_count: u32,
 }
 
 impl Codel {
     /// Returns whether to shed a job that leaves the queue at `now` after `delay`.
     pub(super) fn should_shed(&mut self, now: Instant, delay: Duration) -> bool {
+        self.job_count = self.job_count.saturating_add(1);
         if delay <= TARGET_DELAY {
             self.delayed_since = None;
             return false;
@@ -29,19 +55,38 @@ impl Codel {
         let delayed_since = *self.delayed_since.get_or_insert(now);
         let is_overloaded = self.is_shedding(now) || now - delayed_since >= DETECTION_INTERVAL;
         if is_overloaded {
-            self.shedding_until = Some(now + DETECTION_INTERVAL);
+            self.extend_overload(now);
         }
         is_overloaded
     }
 
     /// Returns whether to refuse a job that arrives at `now`, when the oldest queued one has waited
-    /// for `oldest_delay`. A refusal does not extend the overload, or a queue that stays just below
-    /// the target would never leave it.
-    pub(super) fn should_refuse(&self, now: Instant, oldest_delay: Duration) -> bool {
-        oldest_delay > ADMISSION_DELAY && self.is_shedding(now)
+    /// for `oldest_delay`. Rare refusals do not extend the overload, or a queue that stays just
+    /// below the target would never leave it.
+    pub(super) fn should_refuse(
+        &mut self,
+        now: Instant,
+        oldest_delay: Duration,
+        arrival: Arrival,
+    ) -> bool {
+        if oldest_delay <= arrival.get_admission_delay() || !self.is_shedding(now) {
+            return false;
+        }
+        self.refusal_count += 1;
+        if !self.is_shedding(now + DETECTION_INTERVAL / 2)
+            && self.job_count / MAX_JOBS_PER_REFUSAL < self.refusal_count
+        {
+            self.extend_overload(now);
+        }
+        true
     }
 
-    /// Returns whether a job was shed recently.
+    fn extend_overload(&mut self, now: Instant) {
+        self.shedding_until = Some(now + DETECTION_INTERVAL);
+        (self.job_count, self.refusal_count) = (0, 0);
+    }
+
+    /// Returns whether the queue is overloaded.
     pub(super) fn is_shedding(&self, now: Instant) -> bool {
         self.shedding_until.is_some_and(|until| now < until)
     }
@@ -49,6 +94,7 @@ impl Codel {
 
 #[cfg(test)]
 mod tests {
+    use super::Arrival::{Framed, Single};
     use super::*;
 
     const LONG_DELAY: Duration = Duration::from_millis(30);
@@ -78,15 +124,40 @@ mod tests {
         assert!(!codel.should_shed(at(301), LONG_DELAY));
     }
 
+    /// Returns a queue whose overload began 100 ms after `start`.
+    fn create_overloaded_codel(start: Instant) -> Codel {
+        let mut codel = Codel::default();
+        codel.should_shed(start, LONG_DELAY);
+        assert!(!codel.should_refuse(start + DETECTION_INTERVAL / 2, LONG_DELAY, Framed));
+        assert!(codel.should_shed(start + DETECTION_INTERVAL, LONG_DELAY));
+        codel
+    }
+
     #[test]
     fn arrivals_are_refused_only_under_overload_and_behind_a_queue() {
-        let (mut codel, start) = (Codel::default(), Instant::now());
+        let start = Instant::now();
+        let mut codel = create_overloaded_codel(start);
         let at = |millis| start + Duration::from_millis(millis);
-        codel.should_shed(at(0), LONG_DELAY);
-        assert!(!codel.should_refuse(at(50), LONG_DELAY));
-        assert!(codel.should_shed(at(100), LONG_DELAY));
-        assert!(!codel.should_refuse(at(101), ADMISSION_DELAY));
-        assert!(codel.should_refuse(at(199), TARGET_DELAY));
-        assert!(!codel.should_refuse(at(200), TARGET_DELAY));
+        let short_delay = Framed.get_admission_delay();
+        assert!(!codel.should_refuse(at(101), short_delay, Framed));
+        assert!(codel.should_refuse(at(101), short_delay, Single));
+        assert!(codel.should_refuse(at(102), TARGET_DELAY, Framed));
+        assert!(!codel.should_refuse(at(200), TARGET_DELAY, Framed));
+    }
+
+    #[test]
+    fn only_frequent_refusals_extend_an_overload() {
+        let is_extended = |jobs_per_refusal| {
+            let start = Instant::now();
+            let mut codel = create_overloaded_codel(start);
+            (101..1000).all(|millis| {
+                let now = start + Duration::from_millis(millis);
+                for _ in 0..jobs_per_refusal {
+                    codel.should_shed(now, TARGET_DELAY);
+                }
+                codel.should_refuse(now, TARGET_DELAY, Framed)
+            })
+        };
+        assert_eq!([0, 1, 3, 50].map(is_extended), [true, true, false, false]);
     }
 }

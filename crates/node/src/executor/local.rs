@@ -9,9 +9,9 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 
-use super::TIME_SLICE;
 use super::pool::PoolHandle;
 use super::queue::{Job, JobQueue, run_batch};
+use super::{Arrival, TIME_SLICE};
 
 /// After a batch, the remaining reads move to the pool if the oldest has waited this long.
 pub(super) const MAX_LOCAL_DELAY: Duration = Duration::from_millis(5);
@@ -44,8 +44,8 @@ impl LocalQueue {
     }
 
     /// Returns whether a job that arrives at `now` would most likely be shed.
-    pub(super) fn should_refuse(&self, now: Instant) -> bool {
-        self.0.lock().jobs.should_refuse(now)
+    pub(super) fn should_refuse(&self, now: Instant, arrival: Arrival) -> bool {
+        self.0.lock().jobs.should_refuse(now, arrival)
     }
 }
 

@@ -17,6 +17,7 @@ use futures::TryFutureExt;
 use thread_local::ThreadLocal;
 use tokio::runtime::{Handle, RuntimeFlavor};
 
+pub use self::codel::Arrival;
 use self::local::LocalQueue;
 use self::pool::Pool;
 use self::queue::{Job, JobQueue};
@@ -91,10 +92,10 @@ impl Executor {
 
     /// Returns whether to shed a new ordinary read at once, because the calling I/O thread or the
     /// pool is overloaded.
-    pub(crate) fn should_refuse_read(&self) -> bool {
+    pub(crate) fn should_refuse_read(&self, arrival: Arrival) -> bool {
         let now = Instant::now();
-        (self.local_queues.get()).is_some_and(|queue| queue.should_refuse(now))
-            || self.cheap_pool.should_refuse(now)
+        (self.local_queues.get()).is_some_and(|queue| queue.should_refuse(now, arrival))
+            || self.cheap_pool.should_refuse(now, arrival)
     }
 
     /// Returns whether ordinary reads are being shed.
@@ -134,12 +135,12 @@ mod tests {
         const TASK_DURATION: Duration = Duration::from_millis(20);
         let executor = Executor::start(1).unwrap();
         let run = || executor.run(false, Instant::now() + LONG_TIMEOUT, || ());
-        assert!(!executor.should_refuse_read());
+        assert!(!executor.should_refuse_read(Arrival::Framed));
         let mut is_refused = false;
         for _ in 0..100 {
             let output = run();
             thread::sleep(TASK_DURATION);
-            is_refused = executor.should_refuse_read();
+            is_refused = executor.should_refuse_read(Arrival::Framed);
             let _ = output.await;
             if is_refused {
                 break;
@@ -147,6 +148,6 @@ mod tests {
         }
         assert!(is_refused);
         // The queue is empty now.
-        assert!(!executor.should_refuse_read());
+        assert!(!executor.should_refuse_read(Arrival::Framed));
     }
 }

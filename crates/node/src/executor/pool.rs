@@ -8,6 +8,7 @@ use std::{io, thread};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tidegate_core::priority::ThreadPriority;
 
+use super::Arrival;
 use super::queue::{Dequeued, Job, JobQueue, run_batch};
 
 struct State {
@@ -77,9 +78,9 @@ impl Pool {
     }
 
     /// Returns whether a job that arrives at `now` would most likely be shed.
-    pub(super) fn should_refuse(&self, now: Instant) -> bool {
+    pub(super) fn should_refuse(&self, now: Instant, arrival: Arrival) -> bool {
         self.lock_if_shedding()
-            .is_some_and(|state| state.jobs.should_refuse(now))
+            .is_some_and(|mut state| state.jobs.should_refuse(now, arrival))
     }
 
     fn lock_if_shedding(&self) -> Option<MutexGuard<'_, State>> {

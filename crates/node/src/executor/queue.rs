@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use tokio::sync::oneshot;
 
-use super::codel::Codel;
+use super::codel::{Arrival, Codel};
 
 trait Task: Send {
     fn execute(&mut self);
@@ -125,8 +125,9 @@ impl JobQueue {
     }
 
     /// Returns whether a job that arrives at `now` would most likely be shed.
-    pub(super) fn should_refuse(&self, now: Instant) -> bool {
-        (self.codel.as_ref()).is_some_and(|codel| codel.should_refuse(now, self.measure_delay(now)))
+    pub(super) fn should_refuse(&mut self, now: Instant, arrival: Arrival) -> bool {
+        let delay = self.measure_delay(now);
+        (self.codel.as_mut()).is_some_and(|codel| codel.should_refuse(now, delay, arrival))
     }
 }
 
@@ -195,10 +196,10 @@ mod tests {
         let at = |millis| start + Duration::from_millis(millis);
         let _receivers = [(); 3].map(|()| push_job(&mut queue, start));
         assert!(matches!(queue.pop_job(at(20)), Some(Dequeued::Admitted(_))));
-        assert!(!queue.should_refuse(at(20)));
+        assert!(!queue.should_refuse(at(20), Arrival::Framed));
         assert!(matches!(queue.pop_job(at(120)), Some(Dequeued::Shed(_))));
-        assert!(queue.should_refuse(at(120)));
+        assert!(queue.should_refuse(at(120), Arrival::Framed));
         queue.pop_job(at(120));
-        assert!(queue.is_shedding(at(121)) && !queue.should_refuse(at(121)));
+        assert!(queue.is_shedding(at(121)) && !queue.should_refuse(at(121), Arrival::Framed));
     }
 }

@@ -26,6 +26,7 @@ use tidegate_core::{Error, ErrorCode};
 use utoipa_axum::router::OpenApiRouter;
 
 pub(crate) use self::error::HttpError;
+pub(crate) use self::search::is_search_path;
 use crate::service::Service;
 
 type ApiRouter = OpenApiRouter<Arc<Service>>;

@@ -19,6 +19,13 @@ pub(super) fn create_routes() -> ApiRouter {
         .routes(routes!(search_batch))
 }
 
+/// Returns whether `path` is that of [`search`].
+pub(crate) fn is_search_path(path: &str) -> bool {
+    (path.strip_prefix("/v1/collections/"))
+        .and_then(|rest| rest.split_once('/'))
+        .is_some_and(|(_, operation)| operation == "search")
+}
+
 /// Defines the two types that have the fields of one search.
 macro_rules! define_search_types {
     ($($fields:tt)*) => {

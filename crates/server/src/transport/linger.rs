@@ -8,6 +8,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use http_body::{Body, Frame, SizeHint};
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
@@ -57,8 +58,11 @@ impl Drop for LingeringBody {
         if let Some(mut body) = self.0.take().filter(|body| !body.is_end_stream())
             && let Ok(runtime) = tokio::runtime::Handle::try_current()
         {
-            let discard = async move { while let Some(Ok(_)) = body.frame().await {} };
-            runtime.spawn(tokio::time::timeout(LINGER_TIMEOUT, discard));
+            let mut discard =
+                Box::pin(async move { while let Some(Ok(_)) = body.frame().await {} });
+            if (&mut discard).now_or_never().is_none() {
+                runtime.spawn(tokio::time::timeout(LINGER_TIMEOUT, discard));
+            }
         }
     }
 }
