@@ -38,6 +38,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Calibrating in small steps](continual-calibration.md)
 - [Filters](filters.md)
 - [Filters that no search has used before](filter-codes.md)
+- [Broad filters and conjunctions](filter-columns.md)
 
 ## Serving
 

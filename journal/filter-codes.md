@@ -82,7 +82,9 @@ dates in strings. Instead, filters that differ only in their bounds count togeth
 for one of them. A later filter searches that index, and scans the codes of the difference between the two.
 The index need not be a superset, so the bound may move either way.
 
-**The target is still missed** from about 7% to 30% for the first several hundred searches of a range, and for
+[filter-columns.md](filter-columns.md) has later work on both misses below.
+
+**The target was still missed** from about 7% to 30% for the first several hundred searches of a range, and for
 ranges that keep jumping so far that the budget of partial indexes cannot cover them. There the scan is at
 its roofline, and the index needs (1 / share)^0.35 times the lists and 1 / share times the exact scores. The next
 step would be to order each 16,000 postings by a coarse cluster and scan only the near clusters. It needs a
