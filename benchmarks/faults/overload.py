@@ -1,10 +1,13 @@
 """The load rises from 60% to 200% of the highest passing rate, and falls back.
 
-Give the highest passing rate as --search-rate. Targets: on-time searches and writes stay above 80%
-of that rate, memory stays bounded, and recovery_s <= 5. `recovery_s` runs from the end of the
-overload to the end of the last second that missed the latency or failure target.
+Give the highest passing rate as --search-rate, or a higher one with --find-rate. Targets: on-time
+searches and writes stay above 80% of that rate, memory stays bounded, and recovery_s <= 5.
+`recovery_s` runs from the end of the overload to the end of the last second that missed the latency
+or failure target.
 """
 
+import os
+import subprocess
 from statistics import mean
 
 from harness import Cluster, Json, create_parser, get_rates, print_table
@@ -12,6 +15,8 @@ from harness import Cluster, Json, create_parser, get_rates, print_table
 NORMAL_FRACTION = 0.6
 SECONDS_BEFORE = 5
 SECONDS_AFTER = 12
+TRIAL_SECONDS = 4
+TRIAL_COUNT = 5
 
 
 def meets_targets(second: Json) -> bool:
@@ -19,9 +24,35 @@ def meets_targets(second: Json) -> bool:
     return p99_ms <= 50 and float(second["failure_fraction"]) <= 0.001
 
 
+def pin_nodes(cluster: Cluster, core_count: int) -> None:
+    """Move the nodes to the first `core_count` cores, and later load generators to the others."""
+    cores = sorted(os.sched_getaffinity(0))
+    for node in cluster.nodes:
+        command = ["taskset", "-apc", ",".join(map(str, cores[:core_count])), str(node.pid)]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+    os.sched_setaffinity(0, cores[core_count:])
+
+
+def find_passing_rates(cluster: Cluster, protocol: str) -> tuple[float, float]:
+    """Bisect between an eighth of the rates on the command line and those rates."""
+    search_rate, write_rate = get_rates(cluster.arguments)
+    passing, failing = 1 / 8, 1.0
+    for _ in range(TRIAL_COUNT):
+        factor = (passing * failing) ** 0.5
+        rates = (factor * search_rate, factor * write_rate)
+        bench = cluster.start_bench(
+            cluster.nodes, "--protocol", protocol, rates=rates, duration=TRIAL_SECONDS
+        )
+        is_passing = meets_targets(bench.finish(f"trial {protocol} {rates[0]:.0f}"))
+        passing, failing = (factor, failing) if is_passing else (passing, factor)
+    return passing * search_rate, passing * write_rate
+
+
 def measure_case(cluster: Cluster, protocol: str) -> Json:
     arguments = cluster.arguments
-    search_rate, write_rate = get_rates(arguments)
+    search_rate, write_rate = (
+        find_passing_rates(cluster, protocol) if arguments.find_rate else get_rates(arguments)
+    )
     overload_end = SECONDS_BEFORE + arguments.duration
     burst = f"{SECONDS_BEFORE},{arguments.duration},{arguments.factor / NORMAL_FRACTION}"
     bench = cluster.start_bench(
@@ -41,6 +72,7 @@ def measure_case(cluster: Cluster, protocol: str) -> Json:
     missed_seconds = [index + 1 for index, second in enumerate(after) if not meets_targets(second)]
     return {
         "client": protocol,
+        "passing_rate": round(search_rate),
         "on_time_searches_%": 100
         * mean(second["on_time_searches_per_second"] for second in during)
         / search_rate,
@@ -58,8 +90,13 @@ def main() -> None:
     parser = create_parser(__doc__)
     parser.add_argument("--factor", type=float, default=2.0, help="overload over the passing rate")
     parser.add_argument("--protocols", nargs="+", default=["grpc"])
+    parser.add_argument("--find-rate", action="store_true", help="search for the passing rate")
+    parser.add_argument("--node-cores", type=int, help="cores that only the nodes use")
     arguments = parser.parse_args()
-    with Cluster(arguments) as cluster:
+    serve_flags = ["--threads", arguments.node_cores] if arguments.node_cores else []
+    with Cluster(arguments, serve_flags) as cluster:
+        if arguments.node_cores:
+            pin_nodes(cluster, arguments.node_cores)
         rows = [measure_case(cluster, protocol) for protocol in arguments.protocols]
     print_table(rows)
 
