@@ -26,7 +26,6 @@ HEALTHY_SECONDS = 10
 ZONE_FAULT_DELAY_SECONDS = 20
 ZONE_FAULT_SECONDS = 30
 FAULT_PREPARATION_SECONDS = 12
-LAYOUT_TIMEOUT_SECONDS = 180
 MIN_READY_FRACTION = 0.98
 # A load machine that loses more cores to its hypervisor adds its own delays to the latencies.
 MAX_STOLEN_CORES = 1.8
@@ -123,7 +122,7 @@ class Procedure:
             return bool(is_settled and status["ready_count"] >= min_ready_count)
 
         with contextlib.suppress(TimeoutError):
-            wait_until(is_ready, LAYOUT_TIMEOUT_SECONDS, 1)
+            wait_until(is_ready, self.arguments.setup_seconds, 1)
         self.print_line(f"the layout of {ladder.shards} shards is ready: {is_ready()}")
         self.measure("warmup", ladder, ladder.first_search_rate / FIRST_RATE_FACTOR, STEP_SECONDS)
 

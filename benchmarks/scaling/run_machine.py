@@ -34,7 +34,7 @@ def parse_arguments() -> argparse.Namespace:
         help="SHARDS may be auto, and WRITE_RATE fifth; without ladders the machine is cleared",
     )
     add("--faults", action="store_true", help="end with the fault case")
-    add("--setup-seconds", type=int, default=90, help="time allowed for the first layout")
+    add("--setup-seconds", type=int, default=90, help="time allowed for building a layout")
     add("--long-seconds", type=int, default=30, help="duration of a ladder's last run; 0 omits it")
     add("--binary", default="tidegate")
     add("--listen-host", default="0.0.0.0")

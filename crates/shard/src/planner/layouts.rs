@@ -13,6 +13,8 @@ use crate::{CopyState, LayoutId, LayoutSummary, MAX_SHARD_COUNT, PlacementPolicy
 const RESIZE_DELAY: Duration = Duration::from_secs(10);
 /// The automatic shard count changes only by at least this factor.
 const RESIZE_RATIO: f64 = 1.5;
+/// Each copy of a shard repeats its indexing, and its change stream from the replica's log node.
+const MAX_AUTOMATIC_COPY_COUNT: u32 = 9;
 /// A collection is trained again when it has grown by this factor, until its sample is full.
 const GROWTH_RATIO: u64 = 4;
 const GROWTH_REASON: &str = "a collection has grown";
@@ -172,20 +174,23 @@ impl Round<'_> {
         })
     }
 
-    /// Each further shard adds probes and streams to every node. Each further copy repeats the
-    /// indexing and the log node's change stream. The sum is lowest with about as many copies as
-    /// shards (journal/shard-map.md).
+    /// Each further shard adds probes, streams and waiting to a search, so this is the least count
+    /// that the memory and [`MAX_AUTOMATIC_COPY_COUNT`] allow (journal/shard-map.md).
     fn choose_shard_count(&self, node_count: u32) -> u32 {
-        let copy_count = self.map.settings.copy_count.unwrap_or(node_count.isqrt());
         let limits = self.observation.nodes.values();
         let limits = limits.map(|node| node.report.memory_limit_bytes);
-        // A copy leaves room for one of the next layout.
+        // A copy leaves room for one of the next layout, and for the cache of its vector files.
+        let collections = self.observation.collections.iter();
+        let required_bytes: u64 = collections
+            .map(|collection| 2 * collection.memory_bytes + collection.vector_file_bytes)
+            .sum();
         let count_for_memory = limits.filter(|&bytes| bytes > 0).min().map_or(1, |bytes| {
-            let copy_bytes = bytes as f64 * MEMORY_FRACTION / 2.0;
-            (self.observation.sum_memory_bytes() as f64 / copy_bytes).ceil() as u32
+            (required_bytes as f64 / (bytes as f64 * MEMORY_FRACTION)).ceil() as u32
         });
         let max_count = node_count.min(MAX_SHARD_COUNT);
         let min_count = count_for_memory.clamp(1, max_count);
+        let copy_count = (self.map.settings.copy_count)
+            .unwrap_or(node_count / min_count.max(node_count.div_ceil(MAX_AUTOMATIC_COPY_COUNT)));
         let best_count = (node_count / copy_count).clamp(min_count, max_count);
         let is_adequate = |&count: &u32| {
             let ratio = f64::from(count.max(best_count)) / f64::from(count.min(best_count));

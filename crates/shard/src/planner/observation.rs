@@ -41,6 +41,8 @@ pub(crate) struct CollectionObservation {
     pub row_count: u64,
     /// The estimated memory of all its rows on index nodes.
     pub memory_bytes: u64,
+    /// The size of its vectors if they are read from files, and otherwise 0.
+    pub vector_file_bytes: u64,
     /// Whether its rows no longer fit the cells of the active layout.
     pub has_drifted: bool,
 }

@@ -81,6 +81,7 @@ impl Cluster {
             id: CollectionId(Timestamp(1)),
             row_count,
             memory_bytes,
+            vector_file_bytes: 0,
             has_drifted: false,
         }];
     }
@@ -263,8 +264,8 @@ fn a_thousand_nodes_join_in_a_few_maps_and_get_replicas_in_their_zones() {
     assert_eq!(cluster.list_node_sizes(), [1].into());
     for replica in 0..12 {
         let counts = cluster.count_copies(replica);
-        assert_eq!(counts.len(), 9);
-        assert!(counts.iter().all(|count| (9..=10).contains(count)));
+        assert_eq!(counts.len(), 10);
+        assert!(counts.iter().all(|count| (8..=9).contains(count)));
     }
     let is_in_zone = |node: &IndexNode| node.zone == format!("z{}", node.replica % 3);
     assert!(cluster.map.nodes.iter().all(is_in_zone));
@@ -362,13 +363,13 @@ fn new_nodes_take_copies_from_crowded_ones() {
 #[test]
 fn the_shard_count_follows_the_nodes_and_the_operator() {
     let mut cluster = Cluster::new(3, None, None);
-    for (added_count, expected_shard_count) in [(6, 2), (6, 2), (3, 2), (9, 4)] {
+    for (added_count, expected_shard_count) in [(6, 1), (21, 1), (3, 2), (24, 2), (6, 3)] {
         cluster.add_nodes(added_count);
         cluster.wait_until_settled();
         assert_eq!(cluster.get_active().shard_count, expected_shard_count);
     }
     for (shards, copies, expected) in [
-        (4, None, [2; 4]),
+        (4, None, [5; 4]),
         (4, Some(1), [1; 4]),
         (4, Some(3), [3; 4]),
     ] {
@@ -376,6 +377,19 @@ fn the_shard_count_follows_the_nodes_and_the_operator() {
         cluster.map.settings.copy_count = copies;
         cluster.wait_until_settled();
         assert_eq!(cluster.count_copies(1), expected);
+    }
+}
+
+#[test]
+fn the_automatic_shard_count_leaves_memory_for_two_layouts_and_the_vector_files() {
+    for (row_nodes, file_nodes, expected) in [(0.3, 0.0, 1), (0.6, 0.0, 2), (0.6, 3.0, 6)] {
+        let convert = |node_count: f64| (node_count * (4 * GIB) as f64) as u64;
+        let mut cluster = Cluster::new(3, None, None);
+        cluster.set_collection(1000, convert(row_nodes));
+        cluster.observation.collections[0].vector_file_bytes = convert(file_nodes);
+        cluster.add_nodes(18);
+        cluster.wait_until_settled();
+        assert_eq!(cluster.get_active().shard_count, expected);
     }
 }
 

@@ -111,10 +111,14 @@ impl Term {
     fn observe_cluster(&self, shared: &Shared) -> Observation {
         let observe_collection = |table: TableView<'_>| {
             let (collection, row_count) = (table.get_collection(), table.get_row_count() as u64);
+            let dimension = collection.settings.dimension;
+            let file_bytes_per_row =
+                usize::from(has_external_vectors(dimension)) * dimension * size_of::<f32>();
             CollectionObservation {
                 id: collection.id,
                 row_count,
                 memory_bytes: row_count * estimate_row_bytes(table),
+                vector_file_bytes: row_count * file_bytes_per_row as u64,
                 has_drifted: self.drifted_collections.contains(&collection.id),
             }
         };
