@@ -59,6 +59,14 @@ fn compute_precise_dot(a: &[f32], b: &[f32]) -> f64 {
         .sum()
 }
 
+#[cold]
+fn compute_precise_squared_l2(a: &[f32], b: &[f32]) -> f64 {
+    a.iter()
+        .zip(b)
+        .map(|(&a, &b)| (f64::from(a) - f64::from(b)).powi(2))
+        .sum()
+}
+
 /// Returns the dot product of `a` and `b`. Panics if their lengths differ.
 pub fn compute_dot(a: &[f32], b: &[f32]) -> f32 {
     run_vectorized(
@@ -162,6 +170,18 @@ impl ExactQuery {
             #[inline(always)]
             || self.compute_distance_inline(row),
         )
+    }
+
+    /// Like [`compute_distance`](Self::compute_distance), but also right where float32 products underflow.
+    #[inline]
+    pub fn compute_precise_distance(&self, row: &[f32]) -> f64 {
+        let distance = self.compute_distance(row);
+        match self.metric {
+            _ if distance.abs() >= MIN_ACCURATE_SQUARED_NORM => distance.into(),
+            Metric::Cosine => distance.into(),
+            Metric::Dot => 0.0 - compute_precise_dot(&self.vector, row),
+            Metric::L2 => compute_precise_squared_l2(&self.vector, row),
+        }
     }
 
     /// Writes the distance to each of the contiguous `rows` into `distances`.

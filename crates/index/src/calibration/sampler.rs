@@ -63,7 +63,7 @@ impl Sampler<'_> {
         };
         let reference_level = get_level(reference_effort).ceil();
         let hits = search(get_effort(reference_level));
-        let distance_bound = (hits.get(PROMISED_K - 1)).map_or(f32::INFINITY, |hit| hit.distance);
+        let distance_bound = (hits.get(PROMISED_K - 1)).map_or(f64::INFINITY, |hit| hit.distance);
         // Rows in the tail are always found, and say nothing about the main structure.
         let miss_weight = 1.0 + tail.len() as f64 / self.row_count as f64;
         let curve = Curve::measure(current_effort, reference_level as usize, |effort| {
@@ -74,7 +74,7 @@ impl Sampler<'_> {
         let reference = Reference {
             query,
             timestamp: table.get_timestamp(),
-            distance_bound,
+            distance_bound: distance_bound as f32,
             known_slots: (hits.iter().map(|hit| hit.slot).chain(excluded_slot)).collect(),
         };
         (reference, curve)

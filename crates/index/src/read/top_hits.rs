@@ -19,7 +19,7 @@ const FILTER_BATCH_LENGTH: usize = 64;
 /// A row and its distance from the query. The nearer row is the lesser.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Neighbor {
-    pub distance: f32,
+    pub distance: f64,
     pub slot: u32,
 }
 
@@ -57,7 +57,7 @@ pub(crate) struct TopHits<'a> {
     hits: BinaryHeap<Neighbor>,
     /// Every slot that has been a hit, and the excluded slot.
     seen_slots: FxHashSet<u32>,
-    distance_bound: f32,
+    distance_bound: f64,
     /// Candidates that were invisible, or near enough but failed the filter.
     rejected_count: usize,
     max_rejected_count: usize,
@@ -73,7 +73,7 @@ impl<'a> TopHits<'a> {
             criteria,
             hits: BinaryHeap::with_capacity(criteria.k),
             seen_slots,
-            distance_bound: f32::INFINITY,
+            distance_bound: f64::INFINITY,
             rejected_count: 0,
             max_rejected_count: usize::MAX,
             max_rank: f32::INFINITY,
@@ -82,13 +82,13 @@ impl<'a> TopHits<'a> {
     }
 
     /// Declares that `k` rows outside this table are nearer than `distance`.
-    pub fn set_distance_bound(&mut self, distance: f32) {
+    pub fn set_distance_bound(&mut self, distance: f64) {
         self.distance_bound = distance;
     }
 
     /// Returns whether `k` rows are known, here or elsewhere.
     pub fn is_full(&self) -> bool {
-        self.distance_bound < f32::INFINITY
+        self.distance_bound < f64::INFINITY
     }
 
     /// Runs `search`, and returns whether it rejected at most `max_count` candidates. Beyond that,
@@ -117,13 +117,19 @@ impl<'a> TopHits<'a> {
     #[inline]
     pub fn submit(&mut self, slot: u32) {
         let Criteria { table, filter, .. } = self.criteria;
-        match self.compute_distance(slot) {
+        match self.compute_precise_distance(slot) {
             Some(distance) if distance >= self.distance_bound => {}
             Some(distance) if filter.is_none_or(|filter| is_match(table, slot, filter)) => {
                 self.insert(Neighbor { distance, slot });
             }
             _ => self.rejected_count += 1,
         }
+    }
+
+    #[inline]
+    fn compute_precise_distance(&self, slot: u32) -> Option<f64> {
+        let Criteria { table, query, .. } = self.criteria;
+        Some(query.compute_precise_distance(table.get_vector(slot)?))
     }
 
     /// Scores the visible rows that have `keys`.
@@ -180,7 +186,7 @@ impl Reranker for TopHits<'_> {
         let mut nearer_rows = SmallVec::<[Neighbor; FILTER_BATCH_LENGTH]>::new();
         while slots.peek().is_some() {
             for slot in slots.by_ref().take(FILTER_BATCH_LENGTH) {
-                match self.compute_distance(slot) {
+                match self.compute_precise_distance(slot) {
                     Some(distance) if distance >= self.distance_bound => {}
                     Some(distance) => {
                         table.prefetch_row(slot);
@@ -216,16 +222,13 @@ impl Reranker for TopHits<'_> {
         if self.rejected_count > self.max_rejected_count {
             f32::NEG_INFINITY
         } else {
-            self.distance_bound
+            self.distance_bound as f32
         }
     }
 
     #[inline]
     fn compute_distance(&self, slot: u32) -> Option<f32> {
-        let Criteria { table, query, .. } = self.criteria;
-        table
-            .get_vector(slot)
-            .map(|vector| query.compute_distance(vector))
+        Some(self.compute_precise_distance(slot)? as f32)
     }
 }
 

@@ -347,19 +347,19 @@ fn validate_query<'a>(
     Ok((vector, slot))
 }
 
-fn get_score(metric: Metric, distance: f32) -> f32 {
+fn get_score(metric: Metric, distance: f64) -> f32 {
     match metric {
         // Subtracting from zero never gives negative zero.
-        Metric::Cosine | Metric::Dot => 0.0 - distance,
-        Metric::L2 => distance.sqrt(),
+        Metric::Cosine | Metric::Dot => 0.0 - distance as f32,
+        Metric::L2 => distance.sqrt() as f32,
     }
 }
 
 /// Returns a distance just above that of every row with `score`.
-fn get_distance_above(metric: Metric, score: f32) -> f32 {
+fn get_distance_above(metric: Metric, score: f32) -> f64 {
     match metric {
-        Metric::Cosine | Metric::Dot => (-score).next_up(),
-        Metric::L2 => score.next_up().powi(2).next_up(),
+        Metric::Cosine | Metric::Dot => (-score).next_up().into(),
+        Metric::L2 => f64::from(score.next_up()).powi(2),
     }
 }
 

@@ -247,3 +247,22 @@ fn a_recreated_collection_shares_nothing_with_its_predecessor() {
         fixture.list_index_files().is_empty().then_some(())
     });
 }
+
+#[test]
+fn hits_keep_their_order_when_float32_products_underflow() {
+    let scale = |vector: &[f32], factor| Vec::from_iter(vector.iter().map(|value| value * factor));
+    for metric in [Metric::Dot, Metric::L2] {
+        let [expected, actual] = [1.0, 2f32.powi(-90)].map(|factor| {
+            let mut fixture = Fixture::new(IndexKind::default(), metric);
+            let create_row = |number| TestRow::new(number, scale(&generate_vector(number), factor));
+            fixture.load(&Vec::from_iter((0..200).map(create_row)));
+            let vector = scale(&generate_queries(1)[0], factor);
+            let query = SearchQuery {
+                is_exact: true,
+                ..build_query(&vector, 10)
+            };
+            search_numbers(&fixture.open_view(), &query)
+        });
+        assert_eq!(actual, expected, "{metric}");
+    }
+}
