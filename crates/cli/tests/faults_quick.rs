@@ -21,6 +21,7 @@ fn create_workload_options(seed: u64) -> WorkloadOptions {
         dimension: 64,
         collection_prefix: "check".into(),
         recorder: 0,
+        has_version_1_nodes: false,
     }
 }
 

@@ -35,6 +35,9 @@ const _: () = assert!(MAX_BINARY_BYTES.div_ceil(3) * 4 <= MAX_TOKEN_BYTES);
 
 /// A token keeps the rows that were written this long before its newest row.
 const OWN_ROW_WINDOW: Duration = Duration::from_secs(2);
+/// It also keeps this many rows from before its newest write, within [`EARLIER_ROW_WINDOW`].
+const MIN_EARLIER_ROWS: usize = 8;
+const EARLIER_ROW_WINDOW: Duration = Duration::from_secs(60);
 
 /// Identifies the history to which a timestamp belongs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -205,7 +208,7 @@ impl SessionToken {
         Some(token)
     }
 
-    /// Keeps the newest version of each key, within the window and the count limit.
+    /// Keeps the newest version of each key, within the windows and the count limit.
     fn trim_own_rows(&mut self) {
         let rows = &mut self.own_rows;
         rows.sort_unstable_by_key(|row| (row.key, Reverse(row.commit_timestamp)));
@@ -213,9 +216,17 @@ impl SessionToken {
         rows.sort_unstable_by_key(|row| (Reverse(row.commit_timestamp), row.key));
         rows.truncate(MAX_OWN_ROWS);
         if let Some(newest) = rows.first().map(|row| row.commit_timestamp) {
-            rows.retain(|row| {
-                newest.saturating_duration_since(row.commit_timestamp) <= OWN_ROW_WINDOW
-            });
+            let count_rows_within = |window| {
+                rows.partition_point(|row| {
+                    newest.saturating_duration_since(row.commit_timestamp) <= window
+                })
+            };
+            let newest_count = rows.partition_point(|row| row.commit_timestamp == newest);
+            let kept_count = (newest_count + MIN_EARLIER_ROWS).clamp(
+                count_rows_within(OWN_ROW_WINDOW),
+                count_rows_within(EARLIER_ROW_WINDOW),
+            );
+            rows.truncate(kept_count);
         }
     }
 }
@@ -339,6 +350,22 @@ mod tests {
         token.record_write(Timestamp::from_unix_millis(61_000), []);
         assert!(token.iter_own_rows().eq([RowKey(2), RowKey(1)]));
         token.record_write(Timestamp::from_unix_millis(62_000), [RowKey(3)]);
-        assert!(token.iter_own_rows().eq([RowKey(3)]));
+        assert!(token.iter_own_rows().eq([RowKey(3), RowKey(2)]));
+    }
+
+    #[test]
+    fn eight_rows_of_the_minute_before_the_latest_write_are_kept() {
+        let mut token = SessionToken::new(IDENTITY, Timestamp::ZERO);
+        for index in 0..12 {
+            token.record_write(Timestamp::from_unix_millis(3000 * index), [RowKey(index)]);
+        }
+        assert!(token.iter_own_rows().eq((3..12).rev().map(RowKey)));
+        token.record_write(Timestamp::from_unix_millis(40_000), (20..23).map(RowKey));
+        let expected = (20..23).chain((4..12).rev());
+        assert!(token.iter_own_rows().eq(expected.map(RowKey)));
+        for index in 100..120 {
+            token.record_write(Timestamp::from_unix_millis(50_000 + index), [RowKey(index)]);
+        }
+        assert!(token.iter_own_rows().eq((104..120).rev().map(RowKey)));
     }
 }

@@ -62,6 +62,9 @@ pub struct WorkloadOptions {
     /// Distinguishes processes that record one run together
     #[arg(long, default_value_t = 0)]
     pub recorder: u8,
+    /// Check only what release 0.1.0 promises, because some nodes run it
+    #[arg(long = "version-1-nodes")]
+    pub has_version_1_nodes: bool,
 }
 
 impl WorkloadOptions {

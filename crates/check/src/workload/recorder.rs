@@ -75,7 +75,9 @@ pub(super) struct Recorder {
 impl Recorder {
     pub(super) fn new(options: WorkloadOptions) -> Result<Self> {
         Ok(Self {
-            sessions: (0..options.sessions).map(|_| Mutex::default()).collect(),
+            sessions: (0..options.sessions)
+                .map(|_| Mutex::new(SessionState::new(options.has_version_1_nodes)))
+                .collect(),
             options,
             targets: RwLock::default(),
             operations: Mutex::default(),

@@ -11,6 +11,9 @@ use crate::rows::{Key, format_id};
 const MAX_OWN_ROWS: usize = 16;
 /// Just inside the promised 2 s, so that rounding at the boundary is not judged.
 const OWN_ROW_WINDOW: Duration = Duration::from_millis(1998);
+/// This many rows from before the latest write are named for [`EARLIER_ROW_WINDOW`].
+const MIN_EARLIER_ROWS: usize = 8;
+const EARLIER_ROW_WINDOW: Duration = Duration::from_millis(59_998);
 
 /// What a session knows. Cloning it hands the token to another session or request.
 #[derive(Clone, Default)]
@@ -18,6 +21,8 @@ pub(super) struct SessionState {
     pub token: Option<SessionToken>,
     /// The upserting writes that may still be named, newest first.
     upserts: Vec<OwnUpsert>,
+    /// Whether a node of release 0.1.0, which names no earlier rows, may handle the token.
+    has_version_1_nodes: bool,
 }
 
 #[derive(Clone)]
@@ -28,11 +33,19 @@ struct OwnUpsert {
 }
 
 impl SessionState {
+    pub(super) fn new(has_version_1_nodes: bool) -> Self {
+        Self {
+            has_version_1_nodes,
+            ..Self::default()
+        }
+    }
+
     /// Replaces the token with one that a response returned for it.
     pub(super) fn with_token(&self, token: SessionToken) -> Self {
         Self {
             token: Some(token),
             upserts: self.upserts.clone(),
+            ..*self
         }
     }
 
@@ -60,21 +73,16 @@ impl SessionState {
         Ok(())
     }
 
-    /// Keeps the writes inside the window, through the first that does not fit in the token.
+    /// Keeps the newest writes, through the first that does not fit in the token.
     fn trim_upserts(&mut self) {
         self.upserts
             .sort_unstable_by_key(|upsert| Reverse(upsert.commit));
         self.upserts.dedup_by_key(|upsert| upsert.commit);
-        let Some(newest) = self.upserts.first().map(|upsert| upsert.commit) else {
-            return;
-        };
         let mut newer_row_count = 0;
         self.upserts.retain(|upsert| {
-            let age = tidegate_core::Timestamp(newest)
-                .saturating_duration_since(tidegate_core::Timestamp(upsert.commit));
             let has_room = newer_row_count <= MAX_OWN_ROWS;
             newer_row_count += upsert.keys.len();
-            has_room && age <= OWN_ROW_WINDOW
+            has_room
         });
     }
 
@@ -85,7 +93,13 @@ impl SessionState {
         let mut row_count = 0;
         self.upserts.iter().take_while(move |upsert| {
             row_count += upsert.keys.len();
-            row_count <= MAX_OWN_ROWS
+            let newest = &self.upserts[0];
+            let age = tidegate_core::Timestamp(newest.commit)
+                .saturating_duration_since(tidegate_core::Timestamp(upsert.commit));
+            let is_earlier_row = row_count <= newest.keys.len() + MIN_EARLIER_ROWS
+                && age <= EARLIER_ROW_WINDOW
+                && !self.has_version_1_nodes;
+            row_count <= MAX_OWN_ROWS && (age <= OWN_ROW_WINDOW || is_earlier_row)
         })
     }
 
@@ -127,8 +141,17 @@ mod tests {
         state.record_upsert(at_millis(2600), 1, vec![3]);
         assert_eq!(state.list_own_keys(0), [2, 1]);
         state.record_upsert(at_millis(3500), 0, vec![4]);
-        assert_eq!(state.list_own_keys(0), [4, 2]);
+        assert_eq!(state.list_own_keys(0), [4, 2, 1]);
         state.record_upsert(at_millis(3000), 0, (10..30).collect());
         assert_eq!(state.list_own_keys(0), [4]);
+    }
+
+    #[test]
+    fn requires_eight_rows_of_the_minute_before_the_latest_write() {
+        let mut state = SessionState::default();
+        (0..12).for_each(|key| state.record_upsert(at_millis(3000 * key), 0, vec![key]));
+        assert_eq!(state.list_own_keys(0), [11, 10, 9, 8, 7, 6, 5, 4, 3]);
+        state.record_upsert(at_millis(89_000), 0, vec![12]);
+        assert_eq!(state.list_own_keys(0), [12, 11, 10]);
     }
 }
