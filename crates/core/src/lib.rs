@@ -13,6 +13,7 @@ mod retry_budget;
 mod timestamp;
 mod token;
 pub mod validation;
+mod version;
 mod write_limit;
 
 pub use collection::{CollectionId, CollectionSettings, IndexKind, Metric};
@@ -22,4 +23,5 @@ pub use hedge_delay::HedgeDelay;
 pub use retry_budget::RetryBudget;
 pub use timestamp::{Timestamp, Watermark};
 pub use token::{ClusterIdentity, RowKey, SessionToken};
+pub use version::{ClusterVersion, RELEASE_VERSION, UnsupportedVersion};
 pub use write_limit::WriteLimit;

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::{join_all, try_join_all};
 use openraft::Membership;
-use tidegate_core::{Error, ErrorCode, Result, Timestamp};
+use tidegate_core::{ClusterVersion, Error, ErrorCode, Result, Timestamp};
 use tokio::time::sleep;
 
 use crate::config::{Member, ReplicaId, format_node_id, parse_socket_address};
@@ -101,6 +101,7 @@ pub(crate) async fn initialize_cluster(
         .identity
         .get_cluster_id()
         .unwrap_or_else(rand::random);
+    context.required_version.raise(ClusterVersion::CURRENT);
     consensus.adopt_cluster_id(context, cluster_id);
     let nodes: BTreeMap<_, _> = members.into_iter().map(|m| (m.replica, m)).collect();
     let membership = Membership::from(nodes);

@@ -28,6 +28,7 @@ use crate::service;
 use crate::status::{LogStatus, RecoveryCause, TransferProgress};
 use crate::transfer::CheckpointLeases;
 use crate::transport::{Lane, Peer, PeerError, PeerPool, PeerTls, Request, RequestError, Response};
+use crate::version::RequiredVersion;
 use crate::view::ClusterView;
 
 /// How long a replaced leader may still deliver the results of what it has committed.
@@ -41,6 +42,7 @@ pub(crate) struct Context {
     pub(crate) tls: Option<PeerTls>,
     pub(crate) faults: watch::Sender<LogFaults>,
     pub(crate) identity: Identity,
+    pub(crate) required_version: RequiredVersion,
     pub(crate) clock: ClusterClock,
     pub(crate) view: watch::Sender<ClusterView>,
     pub(crate) gossip: Gossip,
@@ -72,7 +74,10 @@ impl Context {
         let tls = config.cluster_secret.as_ref().map(PeerTls::new).transpose();
         let faults = watch::Sender::default();
         let view = watch::Sender::default();
+        let required_version = RequiredVersion::default();
+        required_version.raise(store.get_cluster_version());
         Ok(Self {
+            required_version,
             store,
             tls: tls.map_err(io::Error::other)?,
             identity: Identity::default(),

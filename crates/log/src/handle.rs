@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tidegate_core::command::Operation;
-use tidegate_core::{ClusterIdentity, Command, Error, Result, Timestamp};
+use tidegate_core::{ClusterIdentity, ClusterVersion, Command, Error, Result, Timestamp};
 use tidegate_store::StoreWriter;
 
 use crate::config::{LogConfig, Member, ReplicaId};
@@ -101,6 +101,26 @@ impl ReplicatedLog {
     /// write acknowledged longer ago.
     pub fn get_newest_confirmation(&self) -> Option<(Timestamp, Duration)> {
         self.context.freshness.get_newest()
+    }
+
+    /// Returns the version whose commands, messages and formats this node may use. A command that
+    /// is proposed after this call is applied at that version or a later one.
+    ///
+    /// It can be too low until the node has heard from its cluster; see
+    /// [`Self::resolve_cluster_version`].
+    pub fn get_cluster_version(&self) -> ClusterVersion {
+        self.context.required_version.get()
+    }
+
+    /// Returns [`Self::get_cluster_version`] once that is [`ClusterVersion::CURRENT`] or the node
+    /// knows a leader, or `UNAVAILABLE` at `deadline`.
+    pub async fn resolve_cluster_version(&self, deadline: Instant) -> Result<ClusterVersion> {
+        if self.get_cluster_version() < ClusterVersion::CURRENT {
+            // Boxed, so that the future of a write stays small.
+            let leader = tokio::time::timeout_at(deadline.into(), self.context.wait_for_leader());
+            (Box::pin(leader).await).map_err(|_| Error::unavailable("the node knows no leader"))?;
+        }
+        Ok(self.get_cluster_version())
     }
 
     /// Returns the applied epoch starts, oldest first.

@@ -48,6 +48,7 @@ mod state_machine;
 mod status;
 mod transfer;
 mod transport;
+mod version;
 mod view;
 mod wal;
 
@@ -58,6 +59,7 @@ pub use handle::ReplicatedLog;
 pub use identity::{EpochStart, Identity};
 pub use status::{LogStatus, NodeReport, PeerReport, RecoveryCause, TransferProgress};
 pub use transport::PEER_PREAMBLE;
+pub use version::RequiredVersion;
 
 /// The `tracing` target of the events, at level `trace`, that time each stage of each entry.
 const TIMING_TARGET: &str = "write_timing";

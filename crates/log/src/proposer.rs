@@ -19,6 +19,7 @@ use crate::host::read_boot_time;
 use crate::queue::Pending;
 use crate::raft_types::{CommandResults, Proposal};
 use crate::transport::{Connection, Lane, PeerError, Request, RequestError, Response};
+use crate::version::build_version_batch;
 
 /// An idle leader appends a tick this often, so that watermarks follow the clock.
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
@@ -173,7 +174,20 @@ fn find_earliest_deadline(items: &[Pending]) -> Option<Instant> {
     waiting.map(|item| item.deadline).min()
 }
 
+/// Appends `batch` after the log has recorded the cluster version for which it may be encoded.
 async fn append_batch(context: &Context, batch: CommandBatch) -> Outcome {
+    while let Some(version_batch) = build_version_batch(context) {
+        if !matches!(
+            append_entry(context, version_batch).await,
+            Outcome::Applied(_)
+        ) {
+            return Outcome::Refused;
+        }
+    }
+    append_entry(context, batch).await
+}
+
+async fn append_entry(context: &Context, batch: CommandBatch) -> Outcome {
     let Some(consensus) = context.consensus.load_full() else {
         return Outcome::Refused;
     };

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidegate_core::{Error, Result};
+use tidegate_core::{ClusterVersion, Error, Result};
 use tidegate_log::{LogFaults, ReplicatedLog, format_node_id};
 use tidegate_proto::{NodeState, Operation, StatusResponse, request, response};
 
@@ -70,6 +70,14 @@ impl Node {
     /// Returns whether the node is caught up and within the default staleness bound.
     pub fn is_ready(&self) -> bool {
         dispatch!(self, node => node.is_ready())
+    }
+
+    /// Returns the version whose commands, messages and formats the node may use.
+    pub fn get_cluster_version(&self) -> ClusterVersion {
+        match self {
+            Self::Log(node) => node.replica.log.get_cluster_version(),
+            Self::Index(node) => node.get_cluster_version(),
+        }
     }
 
     /// Returns the state that accompanies every response frame.

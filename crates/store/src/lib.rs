@@ -18,6 +18,7 @@
 mod catalog;
 mod changes;
 mod checkpoint;
+mod cluster_version;
 mod deduplication;
 mod error;
 pub mod file;

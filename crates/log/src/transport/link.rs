@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures::{Stream, StreamExt, TryStreamExt};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tidegate_core::ClusterVersion;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use tokio::sync::mpsc;
@@ -88,9 +89,7 @@ impl Link {
             .new_codec();
         FramedRead::with_capacity(reader, codec, READ_BUFFER_BYTES)
             .map(move |frame| {
-                let envelope = frame.and_then(|frame| {
-                    postcard::from_bytes::<Envelope<T>>(&frame).map_err(io::Error::other)
-                });
+                let envelope = frame.and_then(|frame| self.decode_envelope(&frame));
                 let hold = self.hold_incoming();
                 async move {
                     hold.await;
@@ -114,7 +113,8 @@ impl Link {
                 .await;
             let mut next = Some(first);
             while let Some((id, body)) = next.take() {
-                encode_frame(&mut buffer, &self.wrap(id, body))?;
+                let version = self.context.required_version.get();
+                encode_frame(&mut buffer, &(self.wrap(id, body), version.to_number()))?;
                 if buffer.len() < WRITE_BUFFER_BYTES / 2 {
                     next = queue.try_recv().ok();
                 }
@@ -132,6 +132,18 @@ impl Link {
     pub(super) fn is_from_own_cluster<T>(&self, envelope: &Envelope<T>) -> bool {
         envelope.cluster_id.is_some()
             && envelope.cluster_id == self.context.identity.get_cluster_id()
+    }
+
+    /// Decodes an envelope and adopts the sender's required version, which follows it. Release 0.1
+    /// sends no version, and ignores the bytes after an envelope.
+    fn decode_envelope<T: DeserializeOwned>(&self, frame: &[u8]) -> io::Result<Envelope<T>> {
+        let (envelope, rest) = postcard::take_from_bytes(frame).map_err(io::Error::other)?;
+        if !rest.is_empty() && self.is_from_own_cluster(&envelope) {
+            let number = postcard::from_bytes(rest).map_err(io::Error::other)?;
+            let version = ClusterVersion::from_number(number).map_err(io::Error::other)?;
+            self.context.required_version.raise(version);
+        }
+        Ok(envelope)
     }
 
     fn wrap<T>(&self, id: u64, body: T) -> Envelope<T> {

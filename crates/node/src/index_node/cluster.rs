@@ -6,8 +6,10 @@ use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use futures::future::BoxFuture;
-use tidegate_core::{ClusterIdentity, Error, Result, SessionToken, Timestamp, Watermark};
-use tidegate_log::{EpochStart, Freshness, Identity};
+use tidegate_core::{
+    ClusterIdentity, ClusterVersion, Error, Result, SessionToken, Timestamp, Watermark,
+};
+use tidegate_log::{EpochStart, Freshness, Identity, RequiredVersion};
 use tidegate_proto::{HeartbeatResponse, LogNode, PullChangesRequest, PullChangesResponse};
 use tidegate_shard::{ChangeSource, ShardMap};
 use tokio::sync::watch;
@@ -31,6 +33,7 @@ pub(super) struct Membership {
 
 pub(super) struct ClusterView {
     pub identity: Identity,
+    pub required_version: RequiredVersion,
     pub freshness: Freshness,
     pub membership: watch::Sender<Membership>,
     pub leader_id: ArcSwap<Option<String>>,
@@ -49,6 +52,7 @@ impl ClusterView {
         let create_link = |url: &String| links.get_link("", url);
         Self {
             identity: Identity::default(),
+            required_version: RequiredVersion::default(),
             freshness: Freshness::default(),
             membership: watch::Sender::default(),
             leader_id: ArcSwap::default(),
@@ -118,6 +122,9 @@ impl ClusterView {
             let message = format!("it belongs to another cluster, {:016x}", answer.cluster_id);
             return Err(Error::unavailable(message));
         }
+        let version = ClusterVersion::from_number(answer.cluster_version);
+        (self.required_version)
+            .raise(version.map_err(|error| Error::unavailable(error.to_string()))?);
         let epoch = answer.epoch_starts.last().map_or(0, |start| start.epoch);
         let known_epoch = self.identity.get_applied_epoch();
         if epoch < known_epoch {
@@ -244,5 +251,12 @@ impl CoordinatorSource for SearchSource {
 
     fn get_cluster_identity(&self) -> Option<ClusterIdentity> {
         self.cluster.identity.get()
+    }
+}
+
+impl super::IndexNode {
+    /// Returns the highest cluster version that a log node has reported.
+    pub fn get_cluster_version(&self) -> ClusterVersion {
+        self.cluster.required_version.get()
     }
 }

@@ -147,6 +147,7 @@ impl Topology {
             log_nodes: self.shared.list_log_nodes(),
             leader_replica: log.get_leader(),
             applied_timestamp: store.get_applied_timestamp().0,
+            cluster_version: log.get_cluster_version().to_number(),
         })
     }
 
