@@ -26,6 +26,7 @@ use tidegate_store::file::{
 use crate::calibration::CalibrationResult;
 use crate::engine::EngineState;
 use crate::managed_vector_index::{ManagedVectorIndex, create_index};
+use crate::pipeline::Pipeline;
 use crate::slot_set::SlotSet;
 use crate::vector_index::{REMOVED_SLOT, UpdateContext, VectorIndex};
 
@@ -69,6 +70,8 @@ type RowIdentity = [[u8; 8]; 2];
 pub(crate) struct CheckpointSchedule {
     saved_change_count: u64,
     polled_change_count: u64,
+    /// The change count when a purge last replaced the file.
+    purged_change_count: Option<u64>,
     /// The end and the duration of the last attempt.
     last_save: Option<(Instant, Duration)>,
 }
@@ -240,44 +243,82 @@ pub(crate) fn load(
     Ok((index, slots))
 }
 
+/// Passes each vector index that is still maintained to `visit`, with a snapshot of its slots.
+fn visit_indexes(
+    engine: &EngineState,
+    pipeline: &Pipeline,
+    mut visit: impl FnMut(&ManagedVectorIndex, TableView<'_>),
+) {
+    for (&id, indexes) in pipeline.feed.collections.load_full().iter() {
+        let snapshot = engine.store.pin_latest();
+        let is_current = pipeline.subscription.pin_retained().is_some()
+            && (pipeline.feed.collections.load().get(&id))
+                .is_some_and(|current| Arc::ptr_eq(current, indexes));
+        if let Some(table) = snapshot.get_table(id).filter(|_| is_current) {
+            visit(&indexes.vectors.structure, table);
+        }
+    }
+}
+
+/// Saves the index and updates its schedule. Returns whether it succeeded.
+fn attempt_save(managed: &ManagedVectorIndex, table: TableView<'_>) -> bool {
+    let (change_count, start_time) = (managed.get_change_count(), Instant::now());
+    let result = save(managed, table);
+    let mut schedule = managed.checkpoint_schedule.lock();
+    schedule.last_save = Some((Instant::now(), start_time.elapsed()));
+    match &result {
+        Ok(()) => schedule.saved_change_count = change_count,
+        Err(error) => {
+            tracing::warn!(collection = %table.get_collection().name, %error, "could not save an index")
+        }
+    }
+    result.is_ok()
+}
+
+pub(crate) fn purge_files(engine: &EngineState) -> io::Result<()> {
+    let _file_guard = engine.file_lock.lock();
+    let pipeline = engine.pipeline.load_full();
+    if engine.context.is_stopping() || !pipeline.is_ready() {
+        return Err(io::Error::other("the indexes are not ready"));
+    }
+    let mut outdated_paths = Vec::new();
+    visit_indexes(engine, &pipeline, |managed, table| {
+        let change_count = Some(managed.get_change_count());
+        let is_purged = managed.checkpoint_schedule.lock().purged_change_count == change_count;
+        if is_purged || engine.context.is_sharded() || !managed.checkpoint_path.exists() {
+            return;
+        }
+        if table.get_row_count() as u64 >= MIN_CHANGE_COUNT && attempt_save(managed, table) {
+            managed.checkpoint_schedule.lock().purged_change_count = change_count;
+        } else {
+            outdated_paths.push(managed.checkpoint_path.clone());
+        }
+    });
+    outdated_paths.iter().try_for_each(std::fs::remove_file)?;
+    remove_orphaned_files(engine)
+}
+
 /// Saves the indexes that have changed enough, until the engine stops and once more then.
 pub(crate) fn run_checkpointer(engine: &EngineState) {
     let mut collection_ids = None;
     loop {
         engine.context.checkpointer_signal.wait_for(POLL_INTERVAL);
+        let _file_guard = engine.file_lock.lock();
         let is_final = engine.context.is_stopping();
         let pipeline = engine.pipeline.load_full();
         let collections = pipeline.feed.collections.load_full();
-        for (&id, indexes) in collections.iter() {
-            let managed = &indexes.vectors.structure;
-            let change_count = managed.get_change_count();
-            let mut schedule = managed.checkpoint_schedule.lock();
-            let snapshot = engine.store.pin_latest();
-            // The snapshot describes the slots of an index only if the index is still maintained.
-            let is_current = pipeline.subscription.pin_retained().is_some()
-                && pipeline
-                    .feed
-                    .collections
-                    .load()
-                    .get(&id)
-                    .is_some_and(|current| Arc::ptr_eq(current, indexes));
-            let Some(table) = snapshot.get_table(id).filter(|_| is_current) else {
-                continue;
-            };
-            if !(is_final || pipeline.is_ready())
-                || !schedule.is_save_due(change_count, table.get_row_count(), is_final)
+        visit_indexes(engine, &pipeline, |managed, table| {
+            let (change_count, row_count) = (managed.get_change_count(), table.get_row_count());
+            if (is_final || pipeline.is_ready())
+                && (managed.checkpoint_schedule.lock()).is_save_due(
+                    change_count,
+                    row_count,
+                    is_final,
+                )
             {
-                continue;
+                attempt_save(managed, table);
             }
-            let start_time = Instant::now();
-            match save(managed, table) {
-                Ok(()) => schedule.saved_change_count = change_count,
-                Err(error) => {
-                    tracing::warn!(collection = %table.get_collection().name, %error, "could not save an index")
-                }
-            }
-            schedule.last_save = Some((Instant::now(), start_time.elapsed()));
-        }
+        });
         let indexed = collections
             .iter()
             .filter(|(_, indexes)| indexes.has_vectors);

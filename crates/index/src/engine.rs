@@ -16,7 +16,7 @@ use tokio::sync::watch;
 
 use crate::attribute::run_compactor;
 use crate::calibration::run_calibrator;
-use crate::checkpoint::{read_timestamps, run_checkpointer};
+use crate::checkpoint::{purge_files, read_timestamps, run_checkpointer};
 use crate::context::{EngineContext, EngineOptions};
 use crate::pipeline::Pipeline;
 use crate::pipeline::indexer::run_indexer;
@@ -34,6 +34,8 @@ pub(crate) struct EngineState {
     pub context: Arc<EngineContext>,
     pub pipeline: ArcSwap<Pipeline>,
     pub catch_up: CatchUpTracker,
+    /// Held while index files are written or removed.
+    pub file_lock: Mutex<()>,
 }
 
 impl IndexEngine {
@@ -60,6 +62,7 @@ impl IndexEngine {
                 store,
                 context,
                 catch_up: CatchUpTracker::default(),
+                file_lock: Mutex::new(()),
             }),
             threads: Mutex::default(),
         };
@@ -149,6 +152,15 @@ impl IndexEngine {
     /// Injects a fault: indexes cover each change only `delay` after the store applied it.
     pub fn set_indexing_delay(&self, delay: Duration) {
         self.state.context.set_indexing_delay(delay);
+    }
+
+    /// Replaces every index file that may describe a row which the indexes have removed. It blocks.
+    ///
+    /// # Errors
+    ///
+    /// Fails if an index is being built, or such a file can be neither replaced nor removed.
+    pub fn purge_files(&self) -> io::Result<()> {
+        purge_files(&self.state)
     }
 
     /// Stops the threads, after saving the indexes that have changed. Dropping the engine does too.

@@ -338,6 +338,12 @@ impl Protection {
         timestamp <= self.open_range_start
     }
 
+    /// Returns a timestamp such that no reader can reach a version that expired at or before it.
+    pub fn get_oldest_timestamp(&self) -> Timestamp {
+        let pinned = self.pins.iter().map(|pin| pin.first);
+        pinned.fold(self.open_range_start, Ord::min)
+    }
+
     pub fn contains_pin(&self, id: PinId) -> bool {
         self.pins.binary_search_by_key(&id, |pin| pin.id).is_ok()
     }

@@ -7,7 +7,7 @@ use arc_swap::ArcSwapOption;
 use tidegate_core::Timestamp;
 use tokio::sync::watch;
 
-use crate::checkpoint::Checkpointer;
+use crate::checkpoint::{Checkpointer, StorageHandle};
 use crate::pins::PinRegistry;
 use crate::state::State;
 use crate::{ChangeListener, Checkpoint, Snapshot, StoreError, StoreWriter, Subscription};
@@ -32,6 +32,7 @@ impl Default for StoreOptions {
 pub struct Store {
     pub(crate) registry: Arc<PinRegistry>,
     pub(crate) checkpoint: Arc<ArcSwapOption<Checkpoint>>,
+    pub(crate) storage: StorageHandle,
     pub(crate) metadata_sender: watch::Sender<()>,
 }
 
@@ -63,6 +64,8 @@ impl Store {
         let store = Arc::new(Self {
             registry,
             checkpoint,
+            storage: (checkpointer.as_ref().map(Checkpointer::get_storage_handle))
+                .unwrap_or_default(),
             metadata_sender: watch::Sender::new(()),
         });
         (
@@ -98,7 +101,7 @@ impl Store {
         self.metadata_sender.subscribe()
     }
 
-    /// Returns the newest durable checkpoint. Its files exist for as long as the result does.
+    /// Returns the newest durable checkpoint. Its files stay intact for as long as the result does.
     pub fn get_checkpoint(&self) -> Option<Arc<Checkpoint>> {
         self.checkpoint.load_full()
     }

@@ -109,6 +109,7 @@ impl StoreWriter {
             self.store.metadata_sender.send_replace(());
         }
         if let Some(checkpointer) = &mut self.checkpointer {
+            checkpointer.record_deletes(&effects.changes);
             checkpointer.record_write(
                 (BATCH_OVERHEAD_BYTES + size_bytes + effects.derived_bytes) as u64,
                 effects.external_vector_bytes as u64,

@@ -136,6 +136,11 @@ impl CheckpointDirectory {
         self.current.store(Some(Arc::clone(checkpoint)));
     }
 
+    /// Returns whether anything but this directory refers to a published checkpoint.
+    pub fn is_any_checkpoint_held(&self) -> bool {
+        self.published.iter().map(Weak::strong_count).sum::<usize>() > 1
+    }
+
     /// Moves the files of `manifest` from `source` into this directory, durably.
     pub fn move_files(&self, source: &Path, id: FileId, manifest: &Manifest) -> io::Result<()> {
         let names = manifest
@@ -154,6 +159,12 @@ impl CheckpointDirectory {
     /// Removes the store's files that belong to no checkpoint in use. A failure only wastes space
     /// until the next call.
     pub fn remove_obsolete_files(&mut self) {
+        if let Err(error) = self.try_remove_obsolete_files() {
+            tracing::warn!(%error, "cannot remove obsolete checkpoint files");
+        }
+    }
+
+    pub fn try_remove_obsolete_files(&mut self) -> io::Result<()> {
         self.published
             .retain(|checkpoint| checkpoint.strong_count() > 0);
         let published = self.published.iter().filter_map(Weak::upgrade);
@@ -164,15 +175,12 @@ impl CheckpointDirectory {
             let committed_name = name.strip_suffix(TEMPORARY_SUFFIX).unwrap_or(name);
             FileKind::parse_name(committed_name).is_some() && !used_names.contains(name.as_str())
         };
-        let result = list_file_names(&self.path).and_then(|names| {
+        list_file_names(&self.path).and_then(|names| {
             let mut paths = names
                 .iter()
                 .filter(is_obsolete)
                 .map(|name| self.path.join(name));
             paths.try_for_each(|path| fs::remove_file(&path).map_err(add_path(&path)))
-        });
-        if let Err(error) = result {
-            tracing::warn!(%error, "cannot remove obsolete checkpoint files");
-        }
+        })
     }
 }

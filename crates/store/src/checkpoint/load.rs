@@ -13,7 +13,7 @@ use tidegate_core::{CollectionId, RowKey};
 
 use super::manifest::{FileKind, Manifest, SegmentRecord};
 use super::save::{REQUESTS_FORMAT, SavedState};
-use super::segment::{Block, DEAD_ROW, SEGMENT_FORMAT, Segment, decode_block};
+use super::segment::{Block, DEAD_ROW, ERASED_TIMESTAMP, SEGMENT_FORMAT, Segment, decode_block};
 use crate::deduplication::DeduplicationWindow;
 use crate::file::{FileFormat, FileReader, FileSummary, create_corruption_error};
 use crate::parallel::map_in_parallel;
@@ -94,7 +94,7 @@ pub(super) fn load_checkpoint(
         timestamp: manifest.timestamp,
         segments,
         request_files: manifest.request_files.clone(),
-        unsaved_requests: Vec::new(),
+        ..SavedState::default()
     };
     Ok((state, saved_state))
 }
@@ -157,13 +157,18 @@ fn load_segment(
             let (block, first_slot) = (record.blocks.get(blocks.len())?, first_slots[blocks.len()]);
             let mut slots = vec![DEAD_ROW; block.row_count as usize];
             let mut keys = Vec::with_capacity(slots.len());
+            let mut erased_row_count = 0;
             // The blocks of a dropped collection have no table and no live rows.
             if let Some(table) = tables.get(&block.collection) {
                 let vector_bytes = table.collection.settings.dimension * size_of::<f32>();
                 for (row_index, row) in decode_block(payload, slots.len(), vector_bytes).enumerate()
                 {
                     let (row, timestamp) = row?;
-                    if block.is_live(row_index) {
+                    if timestamp >= ERASED_TIMESTAMP || timestamp.0 == 0 {
+                        // The file was erased for a later manifest if the row is live in this one.
+                        (!block.is_live(row_index)).then_some(())?;
+                        erased_row_count += 1;
+                    } else if block.is_live(row_index) {
                         slots[row_index] = first_slot + keys.len() as u32;
                         let location = file.as_ref().map(|file| MappedVector {
                             file,
@@ -176,10 +181,14 @@ fn load_segment(
                     }
                 }
                 table.id_index.lock().insert_consecutive(first_slot, &keys);
+            } else if payload.iter().skip(size_of::<u32>()).all(|&byte| byte == 0) {
+                erased_row_count = slots.len();
             }
             blocks.push(Block {
                 collection: block.collection,
+                offset: offset as u64,
                 size_bytes: payload.len(),
+                erased_row_count,
                 slots,
             });
             Some(())

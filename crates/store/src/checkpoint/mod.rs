@@ -1,6 +1,6 @@
 //! Incremental checkpoints.
 //!
-//! A checkpoint is a manifest and the immutable files that it lists. Each checkpoint writes the rows
+//! A checkpoint is a manifest and the files that it lists. Each checkpoint writes the rows
 //! and deduplication entries since the previous one, rewrites the live rows of the emptiest
 //! segments, and shares all other files with its predecessor. The manifest has one bit for each
 //! stored row, so deletions need no tombstones and segments have no order.
@@ -9,10 +9,13 @@
 //! new files are durable, and old files are removed only after that.
 
 mod directory;
+mod erasure;
 mod load;
 mod manifest;
+mod purge;
 mod save;
 mod segment;
+mod stored_sizes;
 
 use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
@@ -21,21 +24,27 @@ use std::sync::{Arc, Weak, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use arc_swap::ArcSwapOption;
+use arc_swap::{ArcSwap, ArcSwapOption};
 use directory::{CheckpointDirectory, find_manifest};
+use erasure::finish_erasure;
 use load::load_checkpoint;
 use manifest::{FileKind, Manifest};
 use parking_lot::Mutex;
+pub(crate) use purge::StorageHandle;
 use save::SavedState;
 pub(crate) use segment::VectorMoves;
+use stored_sizes::StoredSizes;
 use tidegate_core::Timestamp;
 
 use crate::deduplication::RequestChunk;
 use crate::state::State;
-use crate::{Snapshot, StoreError, StoreOptions};
+use crate::{ChangeBatch, Snapshot, StoreError, StoreOptions};
 
 /// A checkpoint examines every slot, so at least this many bytes a slot are written between two.
 const MIN_INTERVAL_BYTES_PER_SLOT: u64 = 32;
+
+/// Deleting a quarter of the stored bytes makes a checkpoint due, if that is at least this much.
+const MIN_DELETED_BYTES: u64 = 1 << 20;
 
 /// Beyond this many bytes of vectors that wait for the next checkpoint, the writer is slowed.
 const MAX_UNSAVED_VECTOR_BYTES: u64 = 128 << 20;
@@ -54,10 +63,20 @@ pub struct Checkpoint {
     pub files: Vec<CheckpointFile>,
 }
 
-/// An immutable file of a checkpoint.
+impl Checkpoint {
+    fn get_manifest_path(&self) -> &Path {
+        &self
+            .files
+            .last()
+            .expect("the manifest is the last file")
+            .path
+    }
+}
+
+/// A file of a checkpoint. It changes only when dead rows are erased.
 #[derive(Clone, Debug)]
 pub struct CheckpointFile {
-    /// The file name. Files with equal names have equal content, on every replica.
+    /// The file name. Files with equal names differ only in erased rows, on every replica.
     pub name: String,
     /// The location on this replica.
     pub path: PathBuf,
@@ -99,9 +118,17 @@ struct Shared {
     storage: Mutex<Storage>,
     /// Only changed by the checkpoint thread while it holds `storage`.
     vector_moves: Mutex<VecDeque<VectorMoves>>,
+    stored_sizes: ArcSwap<StoredSizes>,
+    /// Makes a checkpoint due, however little was written.
+    is_requested: AtomicBool,
 }
 
 impl Shared {
+    fn record_saved_state(&self, saved_state: &SavedState) {
+        (self.stored_sizes).store(Arc::new(StoredSizes::measure(&saved_state.segments)));
+        (self.is_requested).store(saved_state.is_compaction_pending, Ordering::Relaxed);
+    }
+
     fn run_job(
         &self,
         job: CheckpointJob,
@@ -111,11 +138,13 @@ impl Shared {
             directory,
             saved_state,
         } = &mut *self.storage.lock();
+        finish_erasure(&directory.path)?;
         let result =
             saved_state
                 .save(job, directory, &cancellation)
                 .map(|(checkpoint, vector_moves)| {
                     self.vector_moves.lock().extend(vector_moves);
+                    self.record_saved_state(saved_state);
                     checkpoint
                 });
         directory.remove_obsolete_files();
@@ -132,6 +161,8 @@ pub(crate) struct Checkpointer {
     jobs: Vec<Weak<Cancellation>>,
     interval_bytes: u64,
     written_bytes: u64,
+    /// The estimated size of the stored rows that were deleted since the last checkpoint.
+    deleted_bytes: u64,
     /// The part of `written_bytes` that occupies the heap until the next checkpoint.
     external_vector_bytes: u64,
 }
@@ -145,6 +176,7 @@ impl Checkpointer {
         let (mut directory, manifest_id) = CheckpointDirectory::open(path, current)?;
         let (mut state, mut saved_state) = (State::default(), SavedState::default());
         if let Some(id) = manifest_id {
+            finish_erasure(path)?;
             let manifest = Manifest::read(&id.get_path(FileKind::Manifest, path))?;
             (state, saved_state) = load_checkpoint(path, &manifest)?;
             directory.publish(&directory.describe(id, manifest)?);
@@ -159,6 +191,8 @@ impl Checkpointer {
         let mut checkpointer = Self {
             options,
             shared: Arc::new(Shared {
+                stored_sizes: ArcSwap::from_pointee(StoredSizes::measure(&saved_state.segments)),
+                is_requested: AtomicBool::new(false),
                 storage: Mutex::new(Storage {
                     directory,
                     saved_state,
@@ -169,6 +203,7 @@ impl Checkpointer {
             jobs: Vec::new(),
             interval_bytes: 0,
             written_bytes: 0,
+            deleted_bytes: 0,
             external_vector_bytes: 0,
         };
         checkpointer.start_interval(state.count_slots());
@@ -183,6 +218,8 @@ impl Checkpointer {
             .max(slot_count * MIN_INTERVAL_BYTES_PER_SLOT);
         self.interval_bytes = (mean_bytes as f64 * rand::random_range(0.75..1.25)) as u64;
         self.written_bytes = 0;
+        self.deleted_bytes = 0;
+        self.shared.is_requested.store(false, Ordering::Relaxed);
         self.external_vector_bytes = 0;
     }
 
@@ -212,8 +249,20 @@ impl Checkpointer {
         }
     }
 
+    pub fn record_deletes(&mut self, changes: &ChangeBatch) {
+        self.deleted_bytes += (self.shared.stored_sizes.load()).estimate_deleted_bytes(changes);
+    }
+
+    pub fn get_storage_handle(&self) -> StorageHandle {
+        StorageHandle(Arc::downgrade(&self.shared))
+    }
+
     pub fn is_due(&self) -> bool {
-        self.written_bytes >= self.interval_bytes && self.iter_running_jobs().next().is_none()
+        let stored_bytes = self.shared.stored_sizes.load().total_bytes;
+        let is_needed = self.written_bytes + self.deleted_bytes >= self.interval_bytes
+            || self.deleted_bytes >= MIN_DELETED_BYTES.max(stored_bytes / 4)
+            || self.shared.is_requested.load(Ordering::Relaxed);
+        is_needed && self.iter_running_jobs().next().is_none()
     }
 
     pub fn submit(&mut self, job: CheckpointJob, slot_count: u64, on_done: Completion) {
@@ -254,11 +303,13 @@ impl Checkpointer {
         self.wait_for_jobs();
         let mut storage = self.shared.storage.lock();
         let directory = &mut storage.directory;
+        finish_erasure(&directory.path)?;
         let result = directory
             .move_files(source, id, &manifest)
             .and_then(|()| directory.commit(id, manifest));
         directory.remove_obsolete_files();
         let checkpoint = result?;
+        self.shared.record_saved_state(&saved_state);
         storage.saved_state = saved_state;
         self.shared.vector_moves.lock().clear();
         drop(storage);

@@ -37,6 +37,8 @@ pub(super) struct SavedState {
     pub request_files: Vec<RequestFileRecord>,
     /// Deduplication entries that failed checkpoints did not save.
     pub unsaved_requests: Vec<RequestChunk>,
+    /// Whether the last checkpoint left compaction to the next one.
+    pub is_compaction_pending: bool,
 }
 
 impl SavedState {
@@ -192,9 +194,11 @@ impl SavedState {
                 .sum::<u64>();
         let mut budget_bytes = BASE_COMPACTION_BYTES + 2 * new_bytes;
         let mut retained_count = segments.len();
+        self.is_compaction_pending = false;
         for (live_bytes, segment) in segments.iter().rev() {
             let is_needed = *live_bytes < MIN_LIVE_BYTES || total_bytes > max_total_bytes;
             if !is_needed || (budget_bytes == 0 && *live_bytes > 0) {
+                self.is_compaction_pending = is_needed;
                 break;
             }
             budget_bytes = budget_bytes.saturating_sub(*live_bytes);

@@ -32,10 +32,20 @@ const SEGMENT_BYTES: u64 = 64 << 20;
 /// Replaces the slot of a stored row that is no longer live.
 pub(super) const DEAD_ROW: u32 = u32::MAX;
 
+/// An erased row has at least this commit timestamp, which no write reaches.
+pub(super) const ERASED_TIMESTAMP: Timestamp = Timestamp(u64::MAX << 32);
+
+/// The commit timestamp and the two lengths.
+pub(super) const RECORD_HEADER_BYTES: usize = 16;
+
 /// What the checkpoint thread remembers of a stored block.
 pub(super) struct Block {
     pub collection: CollectionId,
+    /// The position in the file.
+    pub offset: u64,
     pub size_bytes: usize,
+    /// The dead rows that have been overwritten with zeros.
+    pub erased_row_count: usize,
     /// The slot of each row, or [`DEAD_ROW`].
     pub slots: Vec<u32>,
 }
@@ -108,6 +118,19 @@ impl VectorMoves {
     }
 }
 
+/// Removes the first record from `records`, and returns its commit timestamp, id and attributes.
+pub(super) fn decode_record<'a>(records: &mut &'a [u8]) -> Option<(Timestamp, &'a str, &'a str)> {
+    let timestamp = Timestamp(bytemuck::pod_read_unaligned(records.split_off(..8)?));
+    let [id_bytes, attribute_bytes]: [u32; 2] =
+        bytemuck::pod_read_unaligned(records.split_off(..8)?);
+    if id_bytes as usize > MAX_ID_BYTES || attribute_bytes as usize > MAX_ATTRIBUTES_BYTES {
+        return None;
+    }
+    let id = str::from_utf8(records.split_off(..id_bytes as usize)?).ok()?;
+    let attributes = str::from_utf8(records.split_off(..attribute_bytes as usize)?).ok()?;
+    Some((timestamp, id, attributes))
+}
+
 /// Returns the rows of a block with their commit timestamps. A malformed row is `None`.
 pub(super) fn decode_block(
     block: &[u8],
@@ -116,15 +139,7 @@ pub(super) fn decode_block(
 ) -> impl Iterator<Item = Option<(Upsert<'_>, Timestamp)>> {
     let mut records = block.get(row_count * vector_bytes..);
     (0..row_count).map(move |row_index| {
-        let records = records.as_mut()?;
-        let timestamp = Timestamp(bytemuck::pod_read_unaligned(records.split_off(..8)?));
-        let [id_bytes, attribute_bytes]: [u32; 2] =
-            bytemuck::pod_read_unaligned(records.split_off(..8)?);
-        if id_bytes as usize > MAX_ID_BYTES || attribute_bytes as usize > MAX_ATTRIBUTES_BYTES {
-            return None;
-        }
-        let id = str::from_utf8(records.split_off(..id_bytes as usize)?).ok()?;
-        let attributes = str::from_utf8(records.split_off(..attribute_bytes as usize)?).ok()?;
+        let (timestamp, id, attributes) = decode_record(records.as_mut()?)?;
         let vector = &block[row_index * vector_bytes..][..vector_bytes];
         Some((
             Upsert {
@@ -229,7 +244,9 @@ impl<'a> SegmentWriter<'a> {
         }
         segment.blocks.push(Block {
             collection: collection.id,
+            offset,
             size_bytes,
+            erased_row_count: 0,
             slots: self.slots.clone(),
         });
         self.vectors.clear();

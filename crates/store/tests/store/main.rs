@@ -4,5 +4,6 @@ mod checkpoints;
 mod commands;
 mod concurrency;
 mod model;
+mod purge;
 mod retention;
 mod support;

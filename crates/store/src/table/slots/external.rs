@@ -22,7 +22,8 @@ pub(crate) struct MappedFile(Mmap);
 impl MappedFile {
     pub fn open(path: &Path) -> io::Result<Arc<Self>> {
         let file = File::open(path).map_err(add_path(path))?;
-        // SAFETY: a committed checkpoint file is never modified, only unlinked.
+        // SAFETY: a committed checkpoint file keeps its length, and a row in it is overwritten
+        // only when no pin covers it.
         let mapping = unsafe { Mmap::map(&file) }.map_err(add_path(path))?;
         // Read-ahead would evict useful pages. It is only advice, so a refusal is ignored.
         let _ = mapping.advise(memmap2::Advice::Random);

@@ -1,0 +1,131 @@
+//! Removes deleted and overwritten rows from the store's files.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use parking_lot::MutexGuard;
+use tidegate_core::{CollectionId, Timestamp};
+
+use super::erasure::{Erasure, finish_erasure};
+use super::manifest::{Manifest, SegmentRecord};
+use super::{Shared, Storage};
+use crate::Store;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The readers' access to the files, which ends when the writer is dropped.
+#[derive(Default)]
+pub(crate) struct StorageHandle(pub(super) Weak<Shared>);
+
+impl StorageHandle {
+    /// Calls `poll` until it returns a value. `cause` says why it might not.
+    fn wait_for<T>(
+        &self,
+        cause: &str,
+        mut poll: impl FnMut(Arc<Shared>) -> Option<T>,
+    ) -> io::Result<T> {
+        let deadline = Instant::now() + Store::PURGE_WAIT_TIMEOUT;
+        while Instant::now() < deadline {
+            let shared = self.0.upgrade();
+            match poll(shared.ok_or_else(|| io::Error::other("the row store is closed"))?) {
+                Some(value) => return Ok(value),
+                None => std::thread::sleep(POLL_INTERVAL),
+            }
+        }
+        let message = format!("timeout after {:?}: {cause}", Store::PURGE_WAIT_TIMEOUT);
+        Err(io::Error::new(io::ErrorKind::TimedOut, message))
+    }
+}
+
+impl Store {
+    /// How long a purge waits for each of its preconditions. It outlasts a finished transfer's lease.
+    pub const PURGE_WAIT_TIMEOUT: Duration = Duration::from_secs(45);
+
+    /// Makes [`is_checkpoint_due`](crate::StoreWriter::is_checkpoint_due) true until one starts.
+    pub fn request_checkpoint(&self) {
+        if let Some(shared) = self.storage.0.upgrade() {
+            shared.is_requested.store(true, Ordering::Relaxed);
+        }
+    }
+
+    /// Removes from the files every row version that expired at or before `timestamp`. It blocks.
+    ///
+    /// The writer must write a checkpoint when one is due.
+    pub fn purge_expired_rows(&self, timestamp: Timestamp) -> io::Result<()> {
+        let handle = &self.storage;
+        let checkpoint = handle.wait_for("no row checkpoint was written", |_| {
+            let checkpoint = self.get_checkpoint();
+            let checkpoint = checkpoint.filter(|checkpoint| checkpoint.timestamp >= timestamp);
+            if checkpoint.is_none() && self.get_applied_timestamp() >= timestamp {
+                self.request_checkpoint();
+            }
+            checkpoint
+        })?;
+        let manifest = Manifest::read(checkpoint.get_manifest_path())?;
+        drop(checkpoint);
+        // Readers get long vectors from the files.
+        handle.wait_for(
+            "a backup, an export or an index still reads deleted rows",
+            |_| {
+                let oldest_timestamp = self.registry.get_protection().get_oldest_timestamp();
+                (oldest_timestamp >= manifest.timestamp).then_some(())
+            },
+        )?;
+        let vector_bytes = (manifest.collections.iter())
+            .map(|collection| {
+                (
+                    collection.id,
+                    collection.settings.dimension * size_of::<f32>(),
+                )
+            })
+            .collect();
+        // The lock is released after each segment, so that checkpoints continue.
+        for record in manifest.segments.iter().map(Some).chain([None]) {
+            handle.wait_for("a peer is downloading the row checkpoint", |shared| {
+                let mut storage = shared.storage.lock();
+                if storage.directory.is_any_checkpoint_held() {
+                    return None;
+                }
+                let result = finish_erasure(&storage.directory.path).and_then(|()| match record {
+                    Some(record) => storage.erase_dead_rows(record, &vector_bytes),
+                    None => storage.directory.try_remove_obsolete_files(),
+                });
+                MutexGuard::unlock_fair(storage);
+                Some(result)
+            })??;
+        }
+        Ok(())
+    }
+}
+
+impl Storage {
+    fn erase_dead_rows(
+        &mut self,
+        record: &SegmentRecord,
+        vector_bytes: &HashMap<CollectionId, usize>,
+    ) -> io::Result<()> {
+        let mut segments = self.saved_state.segments.iter_mut();
+        let Some(segment) = segments.find(|segment| segment.file.id == record.file.id) else {
+            return Ok(());
+        };
+        let blocks: Vec<_> = (segment.blocks.iter_mut().zip(&record.blocks))
+            .map(|(block, record)| (block.slots.len() - record.count_live_rows(), block, record))
+            .filter(|(dead_row_count, block, _)| *dead_row_count > block.erased_row_count)
+            .collect();
+        if blocks.is_empty() {
+            return Ok(());
+        }
+        let mut erasure = Erasure::open(&self.directory.path, record.file.id)?;
+        for (_, block, record) in &blocks {
+            erasure.add_block(block, record, vector_bytes.get(&block.collection).copied())?;
+        }
+        erasure.commit()?;
+        for (dead_row_count, block, _) in blocks {
+            block.erased_row_count = dead_row_count;
+        }
+        Ok(())
+    }
+}

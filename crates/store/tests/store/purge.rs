@@ -1,0 +1,113 @@
+//! Deleted rows leave the files.
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use tidegate_core::command::Operation;
+use tidegate_core::{Command, Timestamp};
+use tidegate_store::StoreWriter;
+
+use crate::support::*;
+
+const LIVE_VALUE: u32 = 1_111_111;
+const DELETED_VALUE: u32 = 7_654_321;
+/// Enough for a segment that is not compacted for being small.
+const ROW_COUNT: u32 = 30_000;
+
+fn is_value_stored(directory: &Path, value: u32) -> bool {
+    let vector = (value as f32).to_le_bytes().repeat(2);
+    fs::read_dir(directory).unwrap().any(|entry| {
+        let content = fs::read(entry.unwrap().path()).unwrap();
+        let contains = |marker: &[u8]| memchr::memmem::find(&content, marker).is_some();
+        contains(&vector) || contains(value.to_string().as_bytes())
+    })
+}
+
+fn write_checkpoint(writer: &mut StoreWriter) -> Timestamp {
+    writer.write_checkpoint(Vec::new()).unwrap().timestamp
+}
+
+#[test]
+fn deleted_overwritten_and_dropped_rows_are_erased_in_place() {
+    for dimension in DIMENSIONS {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut store, mut writer) = open_store(directory.path());
+        let redirect = |command: Vec<u8>| {
+            let mut command = Command::decode(&command).unwrap();
+            command.collection = "other";
+            command.encode()
+        };
+        apply(&mut writer, &encode_creation(dimension)).unwrap();
+        apply(&mut writer, &redirect(encode_creation(dimension))).unwrap();
+        let other_row = redirect(encode_upsert("a", DELETED_VALUE + 2, dimension));
+        apply(&mut writer, &other_row).unwrap();
+        upsert_rows(&mut writer, 0..1, DELETED_VALUE, dimension);
+        upsert_rows(&mut writer, 1..2, DELETED_VALUE + 1, dimension);
+        upsert_rows(&mut writer, 2..ROW_COUNT, LIVE_VALUE, dimension);
+        let segment = writer.write_checkpoint(Vec::new()).unwrap().files[0].clone();
+
+        for (value, command) in (DELETED_VALUE..).zip([
+            encode_delete("0"),
+            encode_upsert("1", LIVE_VALUE, dimension),
+            redirect(encode(Operation::DropCollection)),
+        ]) {
+            apply(&mut writer, &command).unwrap();
+            let timestamp = write_checkpoint(&mut writer);
+            assert!(is_value_stored(directory.path(), value));
+            store.purge_expired_rows(timestamp).unwrap();
+            assert!(!is_value_stored(directory.path(), value));
+            assert!(segment.path.exists());
+
+            let expected = store.pin_latest().compute_digest();
+            drop(writer);
+            (store, writer) = open_store(directory.path());
+            assert_eq!(store.pin_latest().compute_digest(), expected);
+        }
+    }
+}
+
+#[test]
+fn a_purge_waits_for_snapshots_and_transfers() {
+    let (directory, dimension) = (tempfile::tempdir().unwrap(), DIMENSIONS[1]);
+    let (store, mut writer) = open_store(directory.path());
+    apply(&mut writer, &encode_creation(dimension)).unwrap();
+    upsert_rows(&mut writer, 0..1, DELETED_VALUE, dimension);
+    upsert_rows(&mut writer, 1..2000, LIVE_VALUE, dimension);
+    let transferred_checkpoint = writer.write_checkpoint(Vec::new()).unwrap();
+    let snapshot = store.pin_latest();
+    apply(&mut writer, &encode_delete("0")).unwrap();
+    let timestamp = write_checkpoint(&mut writer);
+    std::thread::scope(|scope| {
+        scope.spawn(|| store.purge_expired_rows(timestamp).unwrap());
+        drop(transferred_checkpoint);
+        std::thread::sleep(Duration::from_millis(200));
+        assert_eq!(find_value(&snapshot, "0"), Some(DELETED_VALUE));
+        let transferred_checkpoint = store.get_checkpoint();
+        drop(snapshot);
+        std::thread::sleep(Duration::from_millis(200));
+        assert!(is_value_stored(directory.path(), DELETED_VALUE));
+        drop(transferred_checkpoint);
+    });
+    assert!(!is_value_stored(directory.path(), DELETED_VALUE));
+}
+
+#[test]
+fn deletes_make_a_checkpoint_due_that_releases_their_disk_space() {
+    let (directory, dimension) = (tempfile::tempdir().unwrap(), DIMENSIONS[1]);
+    let (_, mut writer) = open_store(directory.path());
+    apply(&mut writer, &encode_creation(dimension)).unwrap();
+    upsert_rows(&mut writer, 0..10_000, LIVE_VALUE, dimension);
+    write_checkpoint(&mut writer);
+    let deletes = Vec::from_iter((2000..10_000).map(|id| encode_delete(&id.to_string())));
+    let drops = vec![encode(Operation::DropCollection)];
+    for (commands, max_bytes) in [(deletes, 2_300_000), (drops, 1000)] {
+        assert!(!writer.is_checkpoint_due());
+        writer.apply_batch(START, &commands);
+        assert!(writer.is_checkpoint_due());
+        write_checkpoint(&mut writer);
+        let files = fs::read_dir(directory.path()).unwrap();
+        let sizes = files.map(|file| file.unwrap().metadata().unwrap().len());
+        assert!(sizes.sum::<u64>() < max_bytes);
+    }
+}
