@@ -10,6 +10,8 @@ pub const MAX_ID_BYTES: usize = 512;
 pub const MAX_COLLECTION_NAME_BYTES: usize = 255;
 /// Largest attributes object of one row, in bytes of compact JSON.
 pub const MAX_ATTRIBUTES_BYTES: usize = 64 << 10;
+/// Deepest nesting of the objects and arrays of one row's attributes.
+pub const MAX_ATTRIBUTES_DEPTH: usize = 127;
 /// Most ids in one write or `get`.
 pub const MAX_IDS_PER_REQUEST: usize = 10_000;
 /// Largest request body or gRPC request, in bytes.

@@ -2,16 +2,17 @@
 //!
 //! `field` parameters take any [`Display`] value, so `format_args!` costs nothing on success.
 
-use std::borrow::Cow;
+mod attributes;
+
 use std::fmt::Display;
 use std::time::Duration;
 
-use serde_json::{Map, Value};
 use uuid::Uuid;
 
+pub use self::attributes::{normalize_attributes, normalize_attributes_to_depth};
 use crate::limits::{
-    MAX_ATTRIBUTES_BYTES, MAX_COLLECTION_NAME_BYTES, MAX_COMPONENT_MAGNITUDE, MAX_DIMENSION,
-    MAX_ID_BYTES, MAX_TIMEOUT_MS, MIN_COSINE_COMPONENT,
+    MAX_COLLECTION_NAME_BYTES, MAX_COMPONENT_MAGNITUDE, MAX_DIMENSION, MAX_ID_BYTES,
+    MAX_TIMEOUT_MS, MIN_COSINE_COMPONENT,
 };
 use crate::{CollectionSettings, Error, Metric, Result, SessionToken};
 
@@ -119,44 +120,6 @@ pub fn validate_vector_for_collection(
     Ok(())
 }
 
-/// Checks that `json` is a JSON object within the size limit, and returns its compact form.
-///
-/// Empty text stands for `{}`. Of repeated keys, the last one is kept.
-pub fn normalize_attributes<'a>(field: impl Display, json: &'a str) -> Result<Cow<'a, str>> {
-    if json.is_empty() || json == "{}" {
-        return Ok(Cow::Borrowed("{}"));
-    }
-    let validate_length = |length: usize| {
-        validate_range(
-            format_args!("{field} size in bytes"),
-            length,
-            0,
-            MAX_ATTRIBUTES_BYTES,
-        )
-    };
-    // The parsed form is many times larger than the text, so text that cannot shrink to the limit
-    // is refused first. An escape sequence shrinks by a factor of at most 6.
-    if json.len() > MAX_ATTRIBUTES_BYTES {
-        let significant_bytes = json
-            .bytes()
-            .filter(|byte| !byte.is_ascii_whitespace())
-            .count();
-        if significant_bytes > 6 * MAX_ATTRIBUTES_BYTES {
-            validate_length(significant_bytes)?;
-        }
-    }
-    let object: Map<String, Value> = serde_json::from_str(json).map_err(|error| {
-        Error::invalid_argument(format!(
-            "{field} must be a JSON object, got {} ({:.200})",
-            quote(json),
-            error.to_string()
-        ))
-    })?;
-    let compact = Value::Object(object).to_string();
-    validate_length(compact.len())?;
-    Ok(Cow::Owned(compact))
-}
-
 /// Parses a `request_id`, which must be a UUIDv7.
 pub fn parse_request_id(text: &str) -> Result<Uuid> {
     Uuid::try_parse(text)
@@ -216,28 +179,6 @@ mod tests {
                 validate_vector_for_collection("vector", [0.0, 1e-30].into_iter(), settings);
             assert_eq!(result.is_ok(), expected);
         }
-    }
-
-    #[test]
-    fn attributes_are_compacted() {
-        let normalize = |json| normalize_attributes("attributes", json).map(Cow::into_owned);
-        assert_eq!(normalize("").unwrap(), "{}");
-        assert_eq!(
-            normalize(r#"{ "a": 1, "a": "\u0041" }"#).unwrap(),
-            r#"{"a":"A"}"#
-        );
-        for json in ["[]", "null", "{", r#"{"a":1e999}"#] {
-            assert!(normalize(json).is_err(), "{json}");
-        }
-    }
-
-    #[test]
-    fn attribute_size_limit_applies_to_the_compact_form() {
-        let build = |length: usize| format!("{{ \"a\": \"{}\" }}", "x".repeat(length - 8));
-        assert!(normalize_attributes("attributes", &build(MAX_ATTRIBUTES_BYTES)).is_ok());
-        let error =
-            normalize_attributes("attributes", &build(MAX_ATTRIBUTES_BYTES + 1)).unwrap_err();
-        assert!(error.message.contains("65536"), "{error}");
     }
 
     #[test]

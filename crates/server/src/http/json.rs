@@ -2,7 +2,7 @@
 //! forms of timestamps, attributes and bounded lists.
 
 use std::fmt;
-use std::io::{Cursor, Write};
+use std::io::{self, Cursor, Write};
 use std::marker::PhantomData;
 
 use axum::http::HeaderValue;
@@ -13,6 +13,7 @@ use serde::de::value::MapAccessDeserializer;
 use serde::de::{self, DeserializeOwned, IgnoredAny, MapAccess, SeqAccess, Unexpected, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::error::Category;
+use serde_json::ser::Formatter;
 use serde_json::value::RawValue;
 use tidegate_core::validation::quote;
 use tidegate_core::{Error, Result};
@@ -123,7 +124,10 @@ pub(super) fn parse_query<T: DeserializeOwned>(query: &str) -> Result<T> {
 
 pub(super) fn encode_json(value: &impl Serialize) -> Bytes {
     let mut buffer = Vec::with_capacity(RESPONSE_CAPACITY);
-    serde_json::to_writer(&mut buffer, value).expect("response types always serialize");
+    let mut serializer = serde_json::Serializer::with_formatter(&mut buffer, StoredJsonFormatter);
+    value
+        .serialize(&mut serializer)
+        .expect("response types always serialize");
     buffer.push(b'\n');
     buffer.into()
 }
@@ -197,21 +201,41 @@ impl<'de> Deserialize<'de> for Integer {
     }
 }
 
-/// JSON text that passes through unparsed. The node validates it.
-#[derive(Serialize, Deserialize)]
+/// JSON text from the store, which [`encode_json`] copies into a response without parsing it.
+pub(super) struct StoredJson(String);
+
+impl StoredJson {
+    /// Returns `None` for empty text, which is how protobuf messages leave out a value.
+    pub(super) fn from_text(text: String) -> Option<Self> {
+        (!text.is_empty()).then_some(Self(text))
+    }
+}
+
+impl Serialize for StoredJson {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self.0.as_bytes())
+    }
+}
+
+/// Writes byte arrays verbatim. [`StoredJson`] is the only response type that serializes as one.
+struct StoredJsonFormatter;
+
+impl Formatter for StoredJsonFormatter {
+    fn write_byte_array<W: Write + ?Sized>(
+        &mut self,
+        writer: &mut W,
+        text: &[u8],
+    ) -> io::Result<()> {
+        writer.write_all(text)
+    }
+}
+
+/// JSON text of a request that passes through unparsed. The node validates it.
+#[derive(Deserialize)]
 #[serde(transparent)]
 pub(super) struct RawJson(Box<RawValue>);
 
 impl RawJson {
-    /// Returns `None` for empty text, which is how protobuf messages leave out a value.
-    pub(super) fn from_text(text: String) -> Option<Self> {
-        if text.is_empty() {
-            return None;
-        }
-        let value = RawValue::from_string(text).expect("the node stores only valid JSON");
-        Some(Self(value))
-    }
-
     /// Returns empty text for `None`.
     pub(super) fn into_text(json: Option<Self>) -> String {
         json.map_or_else(String::new, |json| Box::<str>::from(json.0).into())

@@ -8,7 +8,7 @@ use utoipa_axum::routes;
 use super::ApiRouter;
 use super::call::{Call, PathParameter};
 use super::error::HttpResult;
-use super::json::{Integer, RawJson, Timestamp};
+use super::json::{Integer, RawJson, StoredJson, Timestamp};
 use super::openapi::{Attributes, CollectionPath, Filter, RowId};
 use super::options::{ReadReceipt, RowList, convert_all, define_read_request};
 
@@ -33,7 +33,7 @@ struct Row {
     #[serde(skip_serializing_if = "Vec::is_empty")]
     vector: Vec<f32>,
     #[schema(value_type = Attributes)]
-    attributes: Option<RawJson>,
+    attributes: Option<StoredJson>,
     commit_timestamp: Timestamp,
 }
 
@@ -42,7 +42,7 @@ impl From<proto::Row> for Row {
         Self {
             id: row.id,
             vector: row.vector,
-            attributes: RawJson::from_text(row.attributes),
+            attributes: StoredJson::from_text(row.attributes),
             commit_timestamp: Timestamp(row.commit_timestamp),
         }
     }

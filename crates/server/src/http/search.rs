@@ -9,7 +9,7 @@ use utoipa_axum::routes;
 use super::ApiRouter;
 use super::call::{Call, PathParameter};
 use super::error::HttpResult;
-use super::json::{BoundedList, Integer, NonEmptyString, Object, RawJson, Timestamp};
+use super::json::{BoundedList, Integer, NonEmptyString, Object, RawJson, StoredJson, Timestamp};
 use super::openapi::{Attributes, CollectionPath, Component, Filter, RowId};
 use super::options::{ReadReceipt, Vector, convert_all, define_read_request};
 
@@ -86,7 +86,7 @@ struct Hit {
     /// Absent if `include_attributes` is false.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Attributes>)]
-    attributes: Option<RawJson>,
+    attributes: Option<StoredJson>,
 }
 
 impl From<proto::Hit> for Hit {
@@ -95,7 +95,7 @@ impl From<proto::Hit> for Hit {
             id: hit.id,
             score: hit.score,
             commit_timestamp: Timestamp(hit.commit_timestamp),
-            attributes: RawJson::from_text(hit.attributes),
+            attributes: StoredJson::from_text(hit.attributes),
         }
     }
 }

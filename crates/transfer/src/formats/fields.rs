@@ -1,13 +1,13 @@
 //! Turns the named fields of a record into a row. All formats share these rules.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use serde::de::{DeserializeSeed, Error as _, MapAccess, Visitor};
-use serde_json::value::RawValue;
+use serde::de::{DeserializeSeed, Error as _, IgnoredAny, MapAccess, Visitor};
 use tidegate_core::validation::{normalize_attributes, quote, validate_id, validate_vector};
 use tidegate_core::{Error, Result};
+use tidegate_filter::json::JsonText;
 use tidegate_proto::Upsert;
 
 use super::InputArgs;
@@ -15,19 +15,29 @@ use super::InputArgs;
 /// Above this, a float64 no longer tells neighboring integers apart.
 const MAX_EXACT_INTEGER: f64 = (1_u64 << 53) as f64;
 
-/// The fields of one JSON object.
-#[derive(Default)]
-pub(super) struct Record<'a> {
-    pub vector: Option<Vec<f32>>,
-    id: Option<&'a RawValue>,
-    attributes: Option<&'a RawValue>,
-    other_fields: BTreeMap<String, &'a RawValue>,
+/// The JSON text of each member of an object, by its name.
+type Fields<'a> = BTreeMap<Cow<'a, str>, &'a str>;
+
+/// `json` must be a valid object.
+fn split_fields(json: &str) -> Fields<'_> {
+    let members = JsonText::new(json).iter_members().into_iter().flatten();
+    members
+        .map(|(name, value)| (name, value.as_str()))
+        .collect()
 }
 
-struct RecordSeed<'a>(&'a InputArgs);
+/// The fields of one row.
+pub(super) struct Record<'a> {
+    pub vector: Option<Vec<f32>>,
+    /// All but the vector.
+    pub fields: Fields<'a>,
+}
 
-impl<'de> DeserializeSeed<'de> for RecordSeed<'_> {
-    type Value = Record<'de>;
+/// Validates an object and yields its vector.
+struct VectorSeed<'a>(&'a InputArgs);
+
+impl<'de> DeserializeSeed<'de> for VectorSeed<'_> {
+    type Value = Option<Vec<f32>>;
 
     fn deserialize<D: serde::Deserializer<'de>>(
         self,
@@ -37,44 +47,34 @@ impl<'de> DeserializeSeed<'de> for RecordSeed<'_> {
     }
 }
 
-impl<'de> Visitor<'de> for RecordSeed<'_> {
-    type Value = Record<'de>;
+impl<'de> Visitor<'de> for VectorSeed<'_> {
+    type Value = Option<Vec<f32>>;
 
     fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("one JSON object on each line")
     }
 
     fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Self::Value, A::Error> {
-        let mut record = Record::default();
+        let (mut vector, mut names) = (None, BTreeSet::new());
         while let Some(name) = map.next_key::<String>()? {
-            let is_repeated = if name == self.0.vector_field {
+            if name == self.0.vector_field {
                 let describe = |error| {
                     A::Error::custom(format!(
                         "{name} must be an array of float32 numbers: {error}"
                     ))
                 };
-                record
-                    .vector
-                    .replace(map.next_value().map_err(describe)?)
-                    .is_some()
-            } else if name == self.0.id_field {
-                record.id.replace(map.next_value()?).is_some()
-            } else if name == self.0.attributes_field {
-                record.attributes.replace(map.next_value()?).is_some()
+                vector = Some(map.next_value().map_err(describe)?);
             } else {
-                record
-                    .other_fields
-                    .insert(name.clone(), map.next_value()?)
-                    .is_some()
-            };
-            if is_repeated {
+                map.next_value::<IgnoredAny>()?;
+            }
+            if let Some(name) = names.replace(name) {
                 return Err(A::Error::custom(format!(
                     "field {} appears twice",
                     quote(&name)
                 )));
             }
         }
-        Ok(record)
+        Ok(vector)
     }
 }
 
@@ -87,10 +87,10 @@ impl<'a> Record<'a> {
             ))
         })?;
         let mut deserializer = serde_json::Deserializer::from_str(text);
-        let result = RecordSeed(args)
+        let result = VectorSeed(args)
             .deserialize(&mut deserializer)
-            .and_then(|record| deserializer.end().map(|()| record));
-        result.map_err(|error| {
+            .and_then(|vector| deserializer.end().map(|()| vector));
+        let vector = result.map_err(|error| {
             let cause =
                 format!("{:.300}", error.to_string()).replace(" at line 1 column ", " at column ");
             let hint = if text.trim_start().starts_with('[') {
@@ -101,14 +101,21 @@ impl<'a> Record<'a> {
                 "; each line must be one complete JSON object"
             };
             Error::invalid_argument(format!("{cause} in {}{hint}", quote(text)))
-        })
+        })?;
+        let mut fields = split_fields(text);
+        fields.remove(&*args.vector_field);
+        Ok(Self { vector, fields })
     }
 
     /// Applies every check that needs no collection.
     pub fn into_row(mut self, args: &InputArgs) -> Result<Upsert> {
+        // A table has no way to leave a field out, so null means absent.
+        self.fields.retain(|_, value| *value != "null");
+        let id = self.fields.remove(&*args.id_field);
+        let attributes = self.fields.remove(&*args.attributes_field);
         let create_missing_error = |name: &str, flag: &str| {
             let others = self
-                .other_fields
+                .fields
                 .keys()
                 .take(20)
                 .map(|name| quote(name))
@@ -118,62 +125,54 @@ impl<'a> Record<'a> {
             let hint = if others.is_empty() { "" } else { &hint };
             Error::invalid_argument(format!("field {} is missing or null{hint}", quote(name)))
         };
-        let id = self
-            .id
-            .filter(|id| id.get() != "null")
-            .ok_or_else(|| create_missing_error(&args.id_field, "--id-field"))?;
+        let id = id.ok_or_else(|| create_missing_error(&args.id_field, "--id-field"))?;
         let vector = self
             .vector
             .take()
             .ok_or_else(|| create_missing_error(&args.vector_field, "--vector-field"))?;
-        let id = parse_id(&args.id_field, id.get())?;
+        let id = parse_id(&args.id_field, id)?;
         validate_id(&args.id_field, &id)?;
         validate_vector(&args.vector_field, &vector)?;
         Ok(Upsert {
             id,
             vector,
-            attributes: self.merge_attributes(&args.attributes_field)?,
+            attributes: merge_attributes(
+                &args.attributes_field,
+                attributes.unwrap_or_default(),
+                self.fields,
+            )?,
         })
     }
+}
 
-    fn merge_attributes(self, field: &str) -> Result<String> {
-        // Tables usually store an object as a string of JSON.
-        let text = match self.attributes.map(RawValue::get) {
-            None | Some("null") => Cow::Borrowed(""),
-            Some(json) => {
-                serde_json::from_str::<String>(json).map_or(Cow::Borrowed(json), Cow::Owned)
-            }
-        };
-        let attributes = normalize_attributes(field, &text)?;
-        if self.other_fields.is_empty() {
-            return Ok(attributes.into_owned());
-        }
-        let describe =
-            |error: serde_json::Error| Error::invalid_argument(format!("{field}: {error}"));
-        let mut merged: BTreeMap<String, &RawValue> =
-            serde_json::from_str(&attributes).map_err(describe)?;
-        // A table has no way to leave a field out, so null means absent.
-        for (name, value) in self
-            .other_fields
-            .into_iter()
-            .filter(|(_, value)| value.get() != "null")
-        {
-            if merged
-                .get(&name)
-                .is_some_and(|other| other.get() != value.get())
-            {
-                return Err(Error::invalid_argument(format!(
-                    "{} has different values as a field and in {field}",
-                    quote(&name)
-                )));
-            }
-            merged.insert(name, value);
-        }
-        Ok(
-            normalize_attributes(field, &serde_json::to_string(&merged).map_err(describe)?)?
-                .into_owned(),
-        )
+/// Returns the canonical text of the attributes `json` together with `other_fields`.
+fn merge_attributes(field: &str, json: &str, other_fields: Fields<'_>) -> Result<String> {
+    // Tables usually store an object as a string of JSON.
+    let text = serde_json::from_str::<String>(json).map_or(Cow::Borrowed(json), Cow::Owned);
+    let attributes = normalize_attributes(field, &text)?;
+    if other_fields.is_empty() {
+        return Ok(attributes.into_owned());
     }
+    let mut merged = split_fields(&attributes);
+    for (name, value) in other_fields {
+        if merged.get(&name).is_some_and(|&other| other != value) {
+            return Err(Error::invalid_argument(format!(
+                "{} has different values as a field and in {field}",
+                quote(&name)
+            )));
+        }
+        merged.insert(name, value);
+    }
+    let members: Vec<_> = merged
+        .iter()
+        .map(|(name, value)| format!("{}:{value}", encode_string(name)))
+        .collect();
+    normalize_attributes(field, &format!("{{{}}}", members.join(","))).map(Cow::into_owned)
+}
+
+/// Returns `text` as a JSON string.
+pub(super) fn encode_string(text: &str) -> String {
+    serde_json::to_string(text).expect("a string always serializes")
 }
 
 /// An integer becomes its decimal digits, also when a data frame stored it as a float.
