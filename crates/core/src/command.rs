@@ -3,6 +3,8 @@
 //! A command is encoded once, by the node that accepts the request. Decoding borrows ids, vectors
 //! and attributes from the log entry. Field and variant order are part of the stored format.
 
+pub mod restore;
+
 use serde::{Deserialize, Serialize, Serializer};
 use smallvec::SmallVec;
 
@@ -38,6 +40,9 @@ pub enum Operation<'a> {
     /// Changes a value that describes the cluster. The command's collection is ignored.
     #[serde(borrow)]
     SetMetadata(MetadataUpdate<'a>),
+    /// Ends a restore. The command's collection is ignored.
+    #[serde(borrow)]
+    CommitRestore(restore::RestoreCommit<'a>),
 }
 
 /// A compare-and-set of one metadata key.

@@ -9,7 +9,7 @@ use crate::pins::{PinId, PinRegistry};
 use crate::{Collection, Snapshot};
 
 /// The effect of one applied batch. A collection that it both creates and drops is only in
-/// `catalog_events`.
+/// `catalog_events`, and so is a change of name.
 #[derive(Clone, Debug, Default)]
 pub struct ChangeBatch {
     /// The applied timestamp after the batch.
@@ -43,6 +43,8 @@ pub struct CatalogEvent {
 pub enum CatalogChange {
     /// The collection was created, or its index kind was set.
     Defined,
+    /// The collection got another name. It keeps its id, rows and indexes.
+    Renamed,
     /// The collection was dropped, after these changes to its rows in the same batch.
     Dropped(Option<TableChanges>),
 }

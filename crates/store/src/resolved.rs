@@ -26,7 +26,8 @@ pub enum Effect<'a> {
     Upsert(Upsert<'a>),
     /// Deletes the row with this id, if it exists.
     Delete(&'a str),
-    /// Creates the collection. If it exists, sets its index kind, which rebuilds the index.
+    /// Creates the collection. If it exists, sets its name and its index kind, and rebuilds the
+    /// index unless the name is the one difference.
     Define(Box<Collection>),
     /// Removes the collection and its rows.
     Drop,

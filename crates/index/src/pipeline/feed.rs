@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tidegate_core::{CollectionId, Timestamp};
 use tidegate_filter::Filter;
-use tidegate_store::{ChangeBatch, ChangeListener, Store, Subscription};
+use tidegate_store::{CatalogChange, ChangeBatch, ChangeListener, Store, Subscription};
 
 use crate::attribute::AttributeReader;
 use crate::collection::CollectionIndexes;
@@ -255,6 +255,13 @@ impl ChangeFeed {
                 });
             self.stalled_watermark
                 .fetch_min(watermark.0, Ordering::Release);
+        }
+        for event in &batch.catalog_events {
+            if matches!(event.change, CatalogChange::Renamed)
+                && let Some(indexes) = collections.get_mut(&event.collection.id)
+            {
+                Arc::make_mut(indexes).name = Arc::from(&*event.collection.name);
+            }
         }
         if !batch.dropped.is_empty() {
             state.drop_timestamp = batch.timestamp;

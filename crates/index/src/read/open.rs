@@ -186,6 +186,10 @@ fn pin_indexes(
             return Ok((latest, Some(indexes)));
         }
         if let Some(snapshot) = pipeline.subscription.pin(watermark) {
+            // The collection may have got `name` after `watermark`, from a restore.
+            if (snapshot.find_table(name)).is_none_or(|table| table.get_collection().id != id) {
+                break;
+            }
             return Ok((snapshot, Some(indexes)));
         }
     }

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use tidegate_core::command::{Operation, Write};
-use tidegate_core::{Command, IndexKind, Metric, Timestamp, Watermark};
+use tidegate_core::command::restore::{RestoreCommit, RestoredCollection, format_staging_name};
+use tidegate_core::command::{Operation, Upsert, Write};
+use tidegate_core::{CollectionSettings, Command, IndexKind, Metric, Timestamp, Watermark};
 use tidegate_index::{EngineOptions, Lag, ReadTarget, ViewRefusal};
 
 use crate::fixture::*;
@@ -305,4 +306,57 @@ fn a_view_inside_a_batch_does_not_release_slots_that_the_indexes_hold() {
             .is_visible(old_slot.unwrap())
     );
     drop(view);
+}
+
+#[test]
+fn a_lagging_index_of_a_restored_collection_is_not_paired_with_the_replaced_rows() {
+    let mut fixture = Fixture::new(IndexKind::default(), Metric::Cosine);
+    fixture.write(&generate_rows(0..3), &[]);
+    let staging_name = &format_staging_name(Default::default(), 0);
+    let vector = generate_vector(7);
+    let commands = [
+        Operation::CreateCollection(CollectionSettings {
+            dimension: DIMENSION,
+            metric: Metric::Cosine,
+        }),
+        Operation::Write(Write {
+            upserts: [Upsert::new("7", &vector, "{}")].into(),
+            ..Write::default()
+        }),
+    ]
+    .map(|operation| {
+        Command {
+            request_id: None,
+            collection: staging_name,
+            operation,
+        }
+        .encode()
+    });
+    fixture.writer.apply_batch(Timestamp::ZERO, &commands);
+    let watermark = Watermark(fixture.store.get_applied_timestamp());
+
+    fixture.engine.set_indexing_delay(ENDLESS_DELAY);
+    fixture.apply(Operation::CommitRestore(RestoreCommit {
+        collections: vec![RestoredCollection {
+            staging_name,
+            name: COLLECTION,
+            row_count: 1,
+        }],
+        is_replacing: true,
+    }));
+    let refusal = fixture.engine.open_view(SEARCH, Timestamp::ZERO).err();
+    assert_eq!(refusal, Some(Lag { watermark }));
+
+    fixture.engine.set_indexing_delay(Duration::ZERO);
+    assert_eq!(
+        search_numbers(&fixture.open_view(), &build_query(&vector, 10)),
+        [7]
+    );
+    let status = fixture.engine.get_status();
+    let names: Vec<_> = status
+        .indexes
+        .iter()
+        .map(|index| &index.collection)
+        .collect();
+    assert_eq!(names, [COLLECTION; 2]);
 }

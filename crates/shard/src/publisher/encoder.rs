@@ -66,7 +66,9 @@ impl Encoder {
     ) -> Option<()> {
         for event in &batch.catalog_events {
             let effect = match &event.change {
-                CatalogChange::Defined => Effect::Define(Box::new((*event.collection).clone())),
+                CatalogChange::Defined | CatalogChange::Renamed => {
+                    Effect::Define(Box::new((*event.collection).clone()))
+                }
                 CatalogChange::Dropped(changes) => {
                     if let Some(changes) = changes {
                         let last_timestamp = Timestamp(event.timestamp.0 - 1);

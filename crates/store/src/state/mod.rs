@@ -1,11 +1,13 @@
 //! The replicated state and its transition function. Nothing here reads a clock or performs I/O.
 
 mod resolved;
+mod restore;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use slab::Slab;
+use tidegate_core::command::restore::RestoreCommit;
 use tidegate_core::command::{MetadataUpdate, Operation};
 use tidegate_core::limits::MAX_DIMENSION;
 use tidegate_core::validation::{quote, validate_collection_name, validate_range};
@@ -35,6 +37,7 @@ enum Plan<'a> {
     SetIndexKind(usize, Option<IndexKind>),
     Write(usize, WritePlan<'a>),
     SetMetadata(MetadataUpdate<'a>),
+    CommitRestore(&'a RestoreCommit<'a>),
 }
 
 /// What a batch hands to readers.
@@ -203,6 +206,10 @@ impl State {
             ),
             Operation::DropCollection => get_key().map(Plan::Drop),
             Operation::SetIndexKind(kind) => get_key().map(|key| Plan::SetIndexKind(key, *kind)),
+            Operation::CommitRestore(commit) => {
+                self.check_restore(commit)?;
+                Ok(Plan::CommitRestore(commit))
+            }
             Operation::SetMetadata(update) => {
                 check_update(update, self.catalog.metadata.get(update.key))?;
                 Ok(Plan::SetMetadata(*update))
@@ -227,6 +234,7 @@ impl State {
             }),
             Plan::Drop(key) => self.drop_collection(key),
             Plan::SetIndexKind(key, kind) => self.set_index_kind(key, kind),
+            Plan::CommitRestore(commit) => self.commit_restore(commit),
             Plan::SetMetadata(update) => self.set_metadata(update),
         }
         Ok(self.timestamp)

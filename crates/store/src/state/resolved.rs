@@ -62,7 +62,16 @@ impl State {
                 self.tables[key].delete(id, timestamp);
             }
             (Effect::Define(collection), Some(key)) => {
-                self.set_index_kind(key, collection.index_kind);
+                let current = &self.tables[key].collection;
+                let is_renamed = collection.name != current.name;
+                let is_rebuilt = !is_renamed || collection.index_kind != current.index_kind;
+                if is_renamed {
+                    self.validate_definition(change.collection, collection)?;
+                    self.rename_collection(key, &collection.name);
+                }
+                if is_rebuilt {
+                    self.set_index_kind(key, collection.index_kind);
+                }
             }
             (Effect::Define(collection), None) => {
                 self.validate_definition(change.collection, collection)?;

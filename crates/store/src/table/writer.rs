@@ -105,6 +105,11 @@ impl TableWriter {
         &self.shared
     }
 
+    /// Returns the number of live rows, those of the current batch included.
+    pub fn get_row_count(&self) -> usize {
+        self.row_count
+    }
+
     #[inline]
     fn find_newest_slot(&self, tag: Tag, id: &str) -> Option<u32> {
         self.id_index.find(tag, |slot| {

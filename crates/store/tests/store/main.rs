@@ -5,5 +5,6 @@ mod commands;
 mod concurrency;
 mod model;
 mod purge;
+mod restore;
 mod retention;
 mod support;

@@ -109,6 +109,7 @@ impl Model {
             }
             Operation::ConditionalWrite(write) => apply_write(rows, &write, dimension, timestamp)?,
             Operation::SetMetadata(_) => unreachable!("the generator writes no metadata"),
+            Operation::CommitRestore(_) => unreachable!("the generator restores nothing"),
         }
         Ok(timestamp)
     }
