@@ -1,40 +1,43 @@
 //! The syntax tree of a filter, and its evaluation.
 
-use std::mem::discriminant;
+use std::borrow::Borrow;
+use std::cmp::Ordering;
+use std::sync::Arc;
 
 use crate::json::JsonText;
 use crate::scalar::Scalar;
+use crate::value::{Operand, RowValue};
 
 /// A Boolean combination of conditions.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub enum Expression {
+pub enum Expression<Name = Arc<str>> {
     /// Every operand holds. True without operands.
-    And(Vec<Expression>),
+    And(Vec<Self>),
     /// Some operand holds. False without operands.
-    Or(Vec<Expression>),
+    Or(Vec<Self>),
     /// The operand does not hold.
-    Not(Box<Expression>),
+    Not(Box<Self>),
     /// `condition` holds for the top-level attribute `name`.
     Attribute {
         /// The attribute's name, taken literally: a dot does not select a nested value.
-        name: String,
+        name: Name,
         /// What its value must satisfy.
         condition: Condition,
     },
 }
 
-/// A test of one attribute.
+/// A test of one attribute. Clones share their lists.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Condition {
     /// The attribute is present, with any value.
     Exists,
     /// The value or one of its elements is in this sorted list. `null` also matches a missing
-    /// attribute.
-    In(Vec<Scalar<'static>>),
+    /// attribute. If the list has a [`Scalar::Typed`], values are looked up by what they denote.
+    In(Arc<Vec<Scalar<'static>>>),
     /// The value is an array with exactly these elements, in this order.
-    EqualsArray(Vec<Scalar<'static>>),
+    EqualsArray(Arc<Vec<Operand>>),
     /// The value or one of its elements has the operand's type and compares to it as given.
-    Compare(Comparison, Scalar<'static>),
+    Compare(Comparison, Operand),
 }
 
 /// How a value must relate to an operand.
@@ -50,7 +53,19 @@ pub enum Comparison {
     LessOrEqual,
 }
 
-impl Expression {
+impl Comparison {
+    #[inline]
+    fn accepts_ordering(self, ordering: Ordering) -> bool {
+        match self {
+            Self::Greater => ordering.is_gt(),
+            Self::GreaterOrEqual => ordering.is_ge(),
+            Self::Less => ordering.is_lt(),
+            Self::LessOrEqual => ordering.is_le(),
+        }
+    }
+}
+
+impl<Name> Expression<Name> {
     /// Adds up `get_weight` over the conditions. An empty filter weighs 1.
     pub(crate) fn sum_over_conditions(&self, get_weight: &impl Fn(&Condition) -> usize) -> usize {
         match self {
@@ -64,18 +79,65 @@ impl Expression {
         }
     }
 
-    pub(crate) fn matches(&self, attributes: &str) -> bool {
-        match self {
-            Self::And(operands) => operands.iter().all(|operand| operand.matches(attributes)),
-            Self::Or(operands) => operands.iter().any(|operand| operand.matches(attributes)),
-            Self::Not(operand) => !operand.matches(attributes),
-            Self::Attribute { name, condition } => {
-                match JsonText::new(attributes).find_member(name) {
-                    Some(value) => condition.matches(value),
-                    None => condition.matches_missing_attribute(),
-                }
+    /// Returns the result for every row, if empty filters alone decide it.
+    pub(crate) fn find_constant_result(&self) -> Option<bool> {
+        let (operands, deciding_result) = match self {
+            Self::And(operands) => (operands, false),
+            Self::Or(operands) => (operands, true),
+            Self::Not(operand) => return Some(!operand.find_constant_result()?),
+            Self::Attribute { .. } => return None,
+        };
+        let mut is_constant = true;
+        for result in operands.iter().map(Self::find_constant_result) {
+            if result == Some(deciding_result) {
+                return result;
             }
+            is_constant &= result.is_some();
         }
+        is_constant.then_some(!deciding_result)
+    }
+
+    pub(crate) fn visit_names(&self, visit: &mut impl FnMut(&Name)) {
+        match self {
+            Self::And(operands) | Self::Or(operands) => {
+                (operands.iter()).for_each(|operand| operand.visit_names(visit));
+            }
+            Self::Not(operand) => operand.visit_names(visit),
+            Self::Attribute { name, .. } => visit(name),
+        }
+    }
+
+    pub(crate) fn map_names<T>(&self, convert: &impl Fn(&Name) -> T) -> Expression<T> {
+        let map_operand = |operand: &Self| operand.map_names(convert);
+        match self {
+            Self::And(operands) => Expression::And(operands.iter().map(map_operand).collect()),
+            Self::Or(operands) => Expression::Or(operands.iter().map(map_operand).collect()),
+            Self::Not(operand) => Expression::Not(Box::new(map_operand(operand))),
+            Self::Attribute { name, condition } => Expression::Attribute {
+                name: convert(name),
+                condition: condition.clone(),
+            },
+        }
+    }
+
+    pub(crate) fn evaluate(&self, is_match: &mut impl FnMut(&Name, &Condition) -> bool) -> bool {
+        match self {
+            Self::And(operands) => operands.iter().all(|operand| operand.evaluate(is_match)),
+            Self::Or(operands) => operands.iter().any(|operand| operand.evaluate(is_match)),
+            Self::Not(operand) => !operand.evaluate(is_match),
+            Self::Attribute { name, condition } => is_match(name, condition),
+        }
+    }
+}
+
+impl Expression {
+    /// Reads `attributes` once for each condition, which is fastest for a few conditions.
+    pub(crate) fn matches(&self, attributes: &str) -> bool {
+        let attributes = JsonText::new(attributes);
+        self.evaluate(&mut |name, condition| match attributes.find_member(name) {
+            Some(value) => condition.matches_text(value),
+            None => condition.matches_missing_attribute(),
+        })
     }
 }
 
@@ -85,39 +147,51 @@ impl Condition {
         matches!(self, Self::In(operands) if operands.first() == Some(&Scalar::Null))
     }
 
-    fn matches(&self, value: JsonText<'_>) -> bool {
+    fn matches_text(&self, text: JsonText<'_>) -> bool {
+        let is_match = |text| RowValue::new(text).is_some_and(|value| self.matches_value(&value));
+        match (self, text.iter_elements()) {
+            (Self::Exists, _) => true,
+            (Self::EqualsArray(operands), Some(elements)) => {
+                are_arrays_equal(elements.map(RowValue::new), operands)
+            }
+            (_, Some(mut elements)) => elements.any(is_match),
+            (_, None) => is_match(text),
+        }
+    }
+
+    /// Returns whether the condition holds for a scalar attribute, or for an array with `value` in it.
+    #[inline]
+    pub(crate) fn matches_value(&self, value: &RowValue<'_>) -> bool {
         match self {
             Self::Exists => true,
-            Self::In(operands) => has_scalar(value, |scalar| {
-                operands
-                    .binary_search_by(|operand: &Scalar<'_>| operand.cmp(scalar))
-                    .is_ok()
-            }),
-            Self::EqualsArray(operands) => value.iter_elements().is_some_and(|mut elements| {
-                let is_next_element = |operand| {
-                    elements.next().and_then(JsonText::to_scalar).as_ref() == Some(operand)
+            Self::EqualsArray(_) => false,
+            Self::In(keys) => {
+                let key = if has_typed_key(keys) {
+                    value.get_key()
+                } else {
+                    &value.scalar
                 };
-                operands.iter().all(is_next_element) && elements.next().is_none()
-            }),
-            Self::Compare(comparison, operand) => has_scalar(value, |scalar| {
-                discriminant(scalar) == discriminant(operand)
-                    && match comparison {
-                        Comparison::Greater => scalar > operand,
-                        Comparison::GreaterOrEqual => scalar >= operand,
-                        Comparison::Less => scalar < operand,
-                        Comparison::LessOrEqual => scalar <= operand,
-                    }
-            }),
+                (keys.binary_search_by(|other: &Scalar<'_>| other.cmp(key))).is_ok()
+            }
+            Self::Compare(comparison, operand) => (value.compare_with(operand))
+                .is_some_and(|ordering| comparison.accepts_ordering(ordering)),
         }
     }
 }
 
-/// Returns whether `value` or one of its elements is a scalar that satisfies `predicate`.
 #[inline]
-fn has_scalar(value: JsonText<'_>, predicate: impl Fn(&Scalar<'_>) -> bool) -> bool {
-    let is_match = |value: JsonText<'_>| value.to_scalar().is_some_and(|scalar| predicate(&scalar));
-    match value.iter_elements() {
-        Some(mut elements) => elements.any(is_match),
-        None => is_match(value),
-    }
+pub(crate) fn has_typed_key(sorted_keys: &[Scalar<'_>]) -> bool {
+    matches!(sorted_keys.last(), Some(Scalar::Typed(_)))
+}
+
+/// `elements` has `None` for an element that is not a scalar.
+pub(crate) fn are_arrays_equal<'a>(
+    mut elements: impl Iterator<Item = Option<impl Borrow<RowValue<'a>>>>,
+    operands: &[Operand],
+) -> bool {
+    let is_next_element = |operand| {
+        (elements.next().flatten())
+            .is_some_and(|value| value.borrow().compare_with(operand) == Some(Ordering::Equal))
+    };
+    operands.iter().all(is_next_element) && elements.next().is_none()
 }

@@ -11,48 +11,100 @@
 //!   compares the whole array.
 //! - `$ne`, `$nin` and `$not` are exact negations, so they match rows that lack the attribute.
 //! - `null` equals `null` and a missing attribute.
-//! - Comparisons match only values of the operand's type. Numbers compare exactly, 64-bit integers
-//!   included; strings compare by code point.
+//! - Comparisons match only values of the operand's type. Numbers compare exactly, and strings by
+//!   code point.
+//! - From cluster version 2, two UUIDs, date-times or large integers compare as a [`TypedValue`].
 //!
 //! Evaluation reads the attribute text in place and is deterministic, so a filter can be part of a
 //! log entry.
 
+mod compiled;
 mod expression;
 pub mod json;
 mod parser;
 mod scalar;
+mod typed_value;
+mod value;
 
 use std::hash::{Hash, Hasher};
+use std::sync::Arc;
 
+use compiled::CompiledExpression;
 pub use expression::{Comparison, Condition, Expression};
 pub use parser::{MAX_FILTER_BYTES, MAX_FILTER_CONDITIONS};
 pub use scalar::{Number, Scalar};
-use tidegate_core::Result;
+use tidegate_core::{ClusterVersion, Result};
+pub use typed_value::{DateTime, LargeInteger, Time, TypedValue};
+pub use value::Operand;
+
+/// Up to this many conditions, reading a row for each is faster than caching its attributes.
+const MAX_UNCOMPILED_CONDITIONS: usize = 3;
 
 /// A parsed filter. Filters that differ only in whitespace are equal.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug)]
 pub struct Filter {
     expression: Expression,
+    condition_count: usize,
+    compiled: Option<Arc<CompiledExpression>>,
+}
+
+impl PartialEq for Filter {
+    fn eq(&self, other: &Self) -> bool {
+        self.expression == other.expression
+    }
+}
+
+impl Eq for Filter {}
+
+impl Hash for Filter {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.expression.hash(hasher);
+    }
 }
 
 impl Filter {
+    fn new(expression: Expression) -> Self {
+        let condition_count = expression.sum_over_conditions(&|_| 1);
+        Self {
+            compiled: (condition_count > MAX_UNCOMPILED_CONDITIONS)
+                .then(|| Arc::new(CompiledExpression::new(&expression))),
+            condition_count,
+            expression,
+        }
+    }
+
     /// Parses the JSON text of a filter.
     ///
     /// # Errors
     ///
     /// `INVALID_ARGUMENT`, naming the path and the value, if `json` is malformed or exceeds a limit.
     pub fn parse(json: &str) -> Result<Self> {
-        parser::parse_filter(json).map(|expression| Self { expression })
+        Self::parse_at_version(json, ClusterVersion::CURRENT)
+    }
+
+    /// Parses a filter with the meaning that it has at `version`, as a log entry requires.
+    pub fn parse_at_version(json: &str, version: ClusterVersion) -> Result<Self> {
+        parser::parse_filter(json, version).map(Self::new)
     }
 
     /// Returns whether a row passes. `attributes` is a JSON object without duplicate names.
     pub fn matches(&self, attributes: &str) -> bool {
-        self.expression.matches(attributes)
+        match &self.compiled {
+            Some(compiled) => compiled.matches(attributes),
+            None => self.expression.matches(attributes),
+        }
     }
 
-    /// Returns whether the filter has no condition, as `{}` has, and so passes every row.
+    /// Estimates the nanoseconds that [`matches`](Self::matches) takes for a row with
+    /// `attribute_bytes` of attributes, if it evaluates every condition.
+    pub fn estimate_row_cost(&self, attribute_bytes: usize) -> usize {
+        const CONDITION_NANOSECONDS: usize = 12;
+        attribute_bytes + CONDITION_NANOSECONDS * self.condition_count
+    }
+
+    /// Returns whether the filter is `{}` or reduces to it, and so passes every row.
     pub fn is_empty(&self) -> bool {
-        matches!(&self.expression, Expression::And(operands) if operands.is_empty())
+        self.expression.find_constant_result() == Some(true)
     }
 
     /// Returns each condition of the form `$eq` or `$in` that every matching row must satisfy, if
@@ -71,9 +123,7 @@ impl Filter {
                         }
                     )
             })
-            .map(|operand| Self {
-                expression: operand.clone(),
-            })
+            .map(|operand| Self::new(operand.clone()))
     }
 
     /// Hashes the filter without the operands of the comparisons that every matching row must
@@ -90,19 +140,18 @@ impl Filter {
         }
     }
 
-    /// Returns the filter that passes the rows that pass this one and fail `other`. Each way to fail
-    /// is a conjunction of its own, in which an index can intersect the ranges of one attribute.
+    /// Returns the filter that passes the rows that pass this one and fail `other`. Its size is at
+    /// most the sum of theirs.
     pub fn subtract(&self, other: &Self) -> Self {
         let conjuncts = self.get_conjuncts();
-        let failures = (other.get_conjuncts().iter())
-            .filter(|conjunct| !conjuncts.contains(conjunct))
-            .map(|conjunct| {
-                let failure = Expression::Not(Box::new(conjunct.clone()));
-                Expression::And(conjuncts.iter().cloned().chain([failure]).collect())
-            });
-        Self {
-            expression: Expression::Or(failures.collect()),
-        }
+        // Filters of one shape have their common conjuncts at the same indexes.
+        let failures = (other.get_conjuncts().iter().enumerate())
+            .filter(|&(index, conjunct)| conjuncts.get(index) != Some(conjunct))
+            .map(|(_, conjunct)| Expression::Not(Box::new(conjunct.clone())));
+        let failure = Expression::Or(failures.collect());
+        Self::new(Expression::And(
+            conjuncts.iter().cloned().chain([failure]).collect(),
+        ))
     }
 
     /// Returns the expressions that must all hold.
@@ -118,6 +167,7 @@ impl Filter {
         self.expression
             .sum_over_conditions(&|condition| match condition {
                 Condition::In(operands) => operands.len().max(1),
+                Condition::EqualsArray(operands) => operands.len().max(1),
                 _ => 1,
             })
     }

@@ -1,15 +1,17 @@
 //! Turns the JSON text of a filter into an [`Expression`].
 
 use std::fmt;
+use std::sync::Arc;
 
 use serde::de::IgnoredAny;
-use tidegate_core::limits::MAX_FILTER_DEPTH;
+use tidegate_core::limits::{MAX_ATTRIBUTES_BYTES, MAX_FILTER_DEPTH};
 use tidegate_core::validation::{quote, validate_range};
-use tidegate_core::{Error, Result};
+use tidegate_core::{ClusterVersion, Error, Result};
 
 use crate::expression::{Comparison, Condition, Expression};
 use crate::json::JsonText;
 use crate::scalar::Scalar;
+use crate::value::Operand;
 
 /// Longest filter text, in bytes.
 pub const MAX_FILTER_BYTES: usize = 4 << 20;
@@ -19,7 +21,7 @@ pub const MAX_FILTER_CONDITIONS: usize = 1_024;
 
 const SCALAR_TYPES: &str = "a string, a finite number, a boolean or null";
 
-pub(crate) fn parse_filter(json: &str) -> Result<Expression> {
+pub(crate) fn parse_filter(json: &str, version: ClusterVersion) -> Result<Expression> {
     validate_range("filter size in bytes", json.len(), 0, MAX_FILTER_BYTES)?;
     // Skipping a value does not recurse, so any nesting is safe here.
     serde_json::from_str::<IgnoredAny>(json).map_err(|error| {
@@ -28,7 +30,7 @@ pub(crate) fn parse_filter(json: &str) -> Result<Expression> {
             quote(json)
         ))
     })?;
-    let expression = parse_object(JsonText::new(json), &Path::Root, 1)?;
+    let expression = parse_object(JsonText::new(json), &Path::Root, 1, version)?;
     validate_range(
         "filter condition count",
         expression.sum_over_conditions(&|_| 1),
@@ -56,7 +58,12 @@ impl fmt::Display for Path<'_> {
 }
 
 /// Parses `{name: condition, "$and": [...], ...}`, which is nested `depth` filters deep.
-fn parse_object(value: JsonText<'_>, path: &Path<'_>, depth: usize) -> Result<Expression> {
+fn parse_object(
+    value: JsonText<'_>,
+    path: &Path<'_>,
+    depth: usize,
+    version: ClusterVersion,
+) -> Result<Expression> {
     validate_depth(depth)?;
     let members = value
         .iter_members()
@@ -64,62 +71,72 @@ fn parse_object(value: JsonText<'_>, path: &Path<'_>, depth: usize) -> Result<Ex
     let mut operands = Vec::new();
     for (name, value) in members {
         let path = Path::Member(path, &name);
+        if version >= ClusterVersion::V2 {
+            let field = format_args!("{path} name size in bytes");
+            validate_range(field, name.len(), 0, MAX_ATTRIBUTES_BYTES)?;
+        }
         operands.push(match &*name {
-            "$and" => join_all(parse_list(value, &path, depth)?),
-            "$or" => join_any(parse_list(value, &path, depth)?),
-            "$not" => negate(parse_object(value, &path, depth + 1)?),
+            "$and" => join_all(parse_list(value, &path, depth, version)?),
+            "$or" => join_any(parse_list(value, &path, depth, version)?),
+            "$not" => negate(parse_object(value, &path, depth + 1, version)?),
             _ if name.starts_with('$') => {
                 return Err(Error::invalid_argument(format!(
                     "{path} is not an attribute name or one of the operators $and, $or and $not"
                 )));
             }
-            _ if value.iter_members().is_some() => parse_operators(&name, value, &path, depth)?,
-            _ => build_leaf(&name, parse_equality(value, &path)?),
+            _ if value.iter_members().is_some() => {
+                parse_operators(&Arc::from(&*name), value, &path, depth, version)?
+            }
+            _ => build_leaf(&Arc::from(&*name), parse_equality(value, &path, version)?),
         });
     }
     Ok(join_all(operands))
 }
 
-fn parse_list(value: JsonText<'_>, path: &Path<'_>, depth: usize) -> Result<Vec<Expression>> {
+fn parse_list(
+    value: JsonText<'_>,
+    path: &Path<'_>,
+    depth: usize,
+    version: ClusterVersion,
+) -> Result<Vec<Expression>> {
     value
         .iter_elements()
         .filter(|elements| elements.clone().next().is_some())
         .ok_or_else(|| build_type_error(path, "a non-empty array of filters", value))?
         .enumerate()
-        .map(|(index, element)| parse_object(element, &Path::Element(path, index), depth + 1))
+        .map(|(index, element)| {
+            parse_object(element, &Path::Element(path, index), depth + 1, version)
+        })
         .collect()
 }
 
 /// Parses `{"$gte": 1, "$lt": 9, ...}`, the conditions on the attribute `name`.
 fn parse_operators(
-    name: &str,
+    name: &Arc<str>,
     value: JsonText<'_>,
     path: &Path<'_>,
     depth: usize,
+    version: ClusterVersion,
 ) -> Result<Expression> {
     validate_depth(depth)?;
     let mut operands = Vec::new();
     for (operator, operand) in value.iter_members().into_iter().flatten() {
         let path = Path::Member(path, &operator);
-        let compare = |comparison| match operand.to_scalar() {
-            None | Some(Scalar::Null) => Err(build_type_error(
+        let compare = |comparison| match Operand::new(operand, version)
+            .filter(|bound| bound.scalar != Scalar::Null)
+        {
+            None => Err(build_type_error(
                 &path,
                 "a string, a finite number or a boolean",
                 operand,
             )),
-            Some(scalar) => Ok(build_leaf(
-                name,
-                Condition::Compare(comparison, scalar.into_owned()),
-            )),
+            Some(bound) => Ok(build_leaf(name, Condition::Compare(comparison, bound))),
         };
         operands.push(match &*operator {
-            "$eq" => build_leaf(name, parse_equality(operand, &path)?),
-            "$ne" => negate(build_leaf(name, parse_equality(operand, &path)?)),
-            "$in" => build_leaf(name, build_membership(parse_scalars(operand, &path)?)),
-            "$nin" => negate(build_leaf(
-                name,
-                build_membership(parse_scalars(operand, &path)?),
-            )),
+            "$eq" => build_leaf(name, parse_equality(operand, &path, version)?),
+            "$ne" => negate(build_leaf(name, parse_equality(operand, &path, version)?)),
+            "$in" => build_leaf(name, parse_membership(operand, &path, version)?),
+            "$nin" => negate(build_leaf(name, parse_membership(operand, &path, version)?)),
             "$gt" => compare(Comparison::Greater)?,
             "$gte" => compare(Comparison::GreaterOrEqual)?,
             "$lt" => compare(Comparison::Less)?,
@@ -129,7 +146,7 @@ fn parse_operators(
                 Some(Scalar::Boolean(false)) => negate(build_leaf(name, Condition::Exists)),
                 _ => return Err(build_type_error(&path, "a boolean", operand)),
             },
-            "$not" => negate(parse_operators(name, operand, &path, depth + 1)?),
+            "$not" => negate(parse_operators(name, operand, &path, depth + 1, version)?),
             _ => {
                 return Err(Error::invalid_argument(format!(
                     "{path} is not one of the operators $eq, $ne, $in, $nin, $gt, $gte, $lt, $lte, \
@@ -152,28 +169,53 @@ fn validate_depth(depth: usize) -> Result<()> {
     validate_range("filter depth", depth, 1, MAX_FILTER_DEPTH)
 }
 
-fn parse_equality(value: JsonText<'_>, path: &Path<'_>) -> Result<Condition> {
-    if value.iter_elements().is_some() {
-        parse_scalars(value, path).map(Condition::EqualsArray)
-    } else {
-        parse_scalar(value, path).map(|scalar| Condition::In(vec![scalar]))
+fn parse_equality(
+    value: JsonText<'_>,
+    path: &Path<'_>,
+    version: ClusterVersion,
+) -> Result<Condition> {
+    if value.iter_elements().is_none() {
+        let operand = parse_operand(value, path, version)?;
+        return Ok(Condition::In(Arc::new(operand.into_keys().collect())));
     }
+    let mut operands = Vec::new();
+    parse_operands(value, path, version, |operand| operands.push(operand))?;
+    Ok(Condition::EqualsArray(Arc::new(operands)))
 }
 
-fn parse_scalar(value: JsonText<'_>, path: &Path<'_>) -> Result<Scalar<'static>> {
-    value
-        .to_scalar()
-        .map(Scalar::into_owned)
-        .ok_or_else(|| build_type_error(path, SCALAR_TYPES, value))
+fn parse_membership(
+    value: JsonText<'_>,
+    path: &Path<'_>,
+    version: ClusterVersion,
+) -> Result<Condition> {
+    let mut keys = Vec::new();
+    parse_operands(value, path, version, |operand| {
+        keys.extend(operand.into_keys())
+    })?;
+    Ok(build_membership(keys))
 }
 
-fn parse_scalars(value: JsonText<'_>, path: &Path<'_>) -> Result<Vec<Scalar<'static>>> {
-    value
-        .iter_elements()
-        .ok_or_else(|| build_type_error(path, "an array", value))?
-        .enumerate()
-        .map(|(index, element)| parse_scalar(element, &Path::Element(path, index)))
-        .collect()
+fn parse_operand(value: JsonText<'_>, path: &Path<'_>, version: ClusterVersion) -> Result<Operand> {
+    Operand::new(value, version).ok_or_else(|| build_type_error(path, SCALAR_TYPES, value))
+}
+
+/// Passes each element of the array `value` to `add_operand`.
+fn parse_operands(
+    value: JsonText<'_>,
+    path: &Path<'_>,
+    version: ClusterVersion,
+    mut add_operand: impl FnMut(Operand),
+) -> Result<()> {
+    let elements =
+        (value.iter_elements()).ok_or_else(|| build_type_error(path, "an array", value))?;
+    for (index, element) in elements.enumerate() {
+        add_operand(parse_operand(
+            element,
+            &Path::Element(path, index),
+            version,
+        )?);
+    }
+    Ok(())
 }
 
 fn build_type_error(path: &Path<'_>, expected: &str, value: JsonText<'_>) -> Error {
@@ -186,12 +228,13 @@ fn build_type_error(path: &Path<'_>, expected: &str, value: JsonText<'_>) -> Err
 fn build_membership(mut operands: Vec<Scalar<'static>>) -> Condition {
     operands.sort_unstable();
     operands.dedup();
-    Condition::In(operands)
+    operands.shrink_to(2 * operands.len());
+    Condition::In(Arc::new(operands))
 }
 
-fn build_leaf(name: &str, condition: Condition) -> Expression {
+fn build_leaf(name: &Arc<str>, condition: Condition) -> Expression {
     Expression::Attribute {
-        name: name.to_owned(),
+        name: Arc::clone(name),
         condition,
     }
 }
@@ -229,7 +272,7 @@ fn join_any(mut operands: Vec<Expression>) -> Expression {
                 condition: Condition::In(next_values),
             },
         ) if name == next_name => {
-            values.append(next_values);
+            Arc::make_mut(values).append(Arc::make_mut(next_values));
             true
         }
         _ => false,
@@ -238,7 +281,7 @@ fn join_any(mut operands: Vec<Expression>) -> Expression {
         if let Expression::Attribute { condition, .. } = operand
             && let Condition::In(values) = condition
         {
-            *condition = build_membership(std::mem::take(values));
+            *condition = build_membership(std::mem::take(Arc::make_mut(values)));
         }
     }
     <[_; 1]>::try_from(operands).map_or_else(Expression::Or, |[operand]| operand)

@@ -3,6 +3,9 @@
 use std::borrow::Cow;
 use std::cmp::Ordering;
 use std::hash::{Hash, Hasher};
+use std::mem::discriminant;
+
+use crate::typed_value::TypedValue;
 
 /// A JSON number that compares exactly, whether it was written as an integer or not.
 #[derive(Clone, Copy, Debug)]
@@ -29,6 +32,17 @@ impl Number {
             Err(_) => (text.parse::<f64>().ok()? + 0.0, 0),
         };
         nearest.is_finite().then_some(Self { nearest, remainder })
+    }
+
+    /// Returns whether different integers can round to this number.
+    #[inline]
+    pub fn is_large(self) -> bool {
+        self.remainder == 0 && (self.nearest >= u64::MAX as f64 || self.nearest <= i64::MIN as f64)
+    }
+
+    /// Returns all decimal digits of a [large](Self::is_large) number.
+    pub(crate) fn format_integer(self) -> String {
+        format!("{:.0}", self.nearest)
     }
 
     /// Returns bytes whose lexicographic order is the numeric order.
@@ -92,9 +106,22 @@ pub enum Scalar<'a> {
     Number(Number),
     /// A string, with its escapes decoded.
     String(Cow<'a, str>),
+    /// What a string or a number denotes. The JSON reader does not return this variant.
+    Typed(TypedValue),
 }
 
 impl Scalar<'_> {
+    /// Returns whether `other` has the same variant, and the same [`TypedValue`] variant.
+    #[inline]
+    pub fn has_same_type(&self, other: &Scalar<'_>) -> bool {
+        match (self, other) {
+            (Scalar::Typed(left), Scalar::Typed(right)) => {
+                discriminant(left) == discriminant(right)
+            }
+            _ => discriminant(self) == discriminant(other),
+        }
+    }
+
     /// Copies a borrowed string.
     pub fn into_owned(self) -> Scalar<'static> {
         match self {
@@ -102,6 +129,7 @@ impl Scalar<'_> {
             Self::Boolean(boolean) => Scalar::Boolean(boolean),
             Self::Number(number) => Scalar::Number(number),
             Self::String(string) => Scalar::String(Cow::Owned(string.into_owned())),
+            Self::Typed(value) => Scalar::Typed(value),
         }
     }
 }

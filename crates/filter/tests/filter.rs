@@ -244,3 +244,13 @@ fn a_difference_passes_the_rows_that_only_the_first_filter_passes() {
         }
     }
 }
+
+#[test]
+fn a_difference_is_no_larger_than_both_filters() {
+    let [first, second] = [0, 5_000].map(|offset| {
+        let mut conditions = vec![json!({"team": {"$in": Vec::from_iter(0..2_000)}})];
+        conditions.extend((0..1_000).map(|index| json!({"time": {"$gt": offset + index}})));
+        Filter::parse(&json!({"$and": conditions}).to_string()).unwrap()
+    });
+    assert_eq!(first.subtract(&second).count_operands(), 4_000);
+}

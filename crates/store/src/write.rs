@@ -68,7 +68,7 @@ impl<'a> WritePlan<'a> {
         }
         plan.delete_filter = write
             .delete_filter
-            .map(Filter::parse)
+            .map(|json| Filter::parse_at_version(json, tidegate_core::ClusterVersion::V1))
             .transpose()?
             .map(|filter| Box::new(FilterMatcher::new(filter)));
         for (index, condition) in write.conditions.iter().enumerate() {

@@ -2,23 +2,25 @@
 //!
 //! Postings list the rows of a value. A column answers the opposite question, whether one row can
 //! pass a condition, with a single read from an array that is small enough to stay in the cache.
-//! A row has one bucket, so the column of a field with arrays must not be tested.
+//! A row has one bucket, so all arrays share one.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, AtomicUsize, Ordering};
 
 use tidegate_kernels::AlignedBuffer;
 
 use super::codes::CodedRun;
+use super::field_query::FieldQuery;
 use super::run::Run;
-use super::term::{self, FieldId, SHAPE_PREFIX, Term};
+use super::selection::Postings;
+use super::term::{self, FieldId, Term};
 
 /// The bucket of a slot beyond the column. It passes every test.
 const UNKNOWN_BUCKET: u8 = 0;
 /// The bucket of a row that lacks the field.
 const MISSING_BUCKET: u8 = 1;
-const FIRST_VALUE_BUCKET: usize = 2;
+const ARRAY_BUCKET: u8 = 2;
+const FIRST_VALUE_BUCKET: usize = 3;
 const BUCKET_COUNT: usize = 256;
 /// The terms sampled for each boundary.
 const SAMPLES_PER_BUCKET: usize = 16;
@@ -42,7 +44,10 @@ pub(super) struct Column {
 impl Column {
     /// Builds the column of `field` from `runs`, oldest first, with buckets of about equal size.
     pub fn build(field: FieldId, runs: &[Arc<CodedRun>]) -> Self {
-        let iter_row_slots = || runs.iter().flat_map(|run| get_row_slots(&run.run));
+        let iter_row_slots = || {
+            runs.iter()
+                .flat_map(|run| Postings::from_rows(&run.run).get_slots())
+        };
         let slot_count = iter_row_slots().max().map_or(0, |&slot| slot as usize + 1);
         let spare_slot_count = MIN_SPARE_SLOT_COUNT.max(slot_count / INSERTED_ROW_RATIO);
         let mut column = Self {
@@ -65,8 +70,11 @@ impl Column {
     /// Sets the buckets of the rows of `run`, which is newer than all runs so far. Searches must not
     /// rely on those buckets before this returns.
     pub fn insert(&self, run: &Run) {
-        let row_slots = get_row_slots(run);
+        let row_slots = Postings::from_rows(run).get_slots();
         self.set_bucket(row_slots, MISSING_BUCKET);
+        let array_terms = term::get_terms_with_prefix(&term::get_element_field(self.field));
+        let array_slots = &run.get_all_slots()[run.find_postings(&array_terms)];
+        self.set_bucket(array_slots, ARRAY_BUCKET);
         let field_terms = term::get_terms_with_prefix(&self.field);
         let (mut start, end) = (
             run.find_term(&field_terms.start),
@@ -98,13 +106,18 @@ impl Column {
         self.buckets.len() + size_of_val(&self.boundaries[..])
     }
 
-    /// Returns a test that passes every row with a term in `ranges`, and optionally those that lack
-    /// the field.
-    pub fn create_test(&self, ranges: &[Range<Term>], includes_missing: bool) -> ColumnTest<'_> {
+    /// Returns a test that passes every row of `query`, which is on the field or on its arrays.
+    pub fn create_test(&self, query: &FieldQuery) -> ColumnTest<'_> {
         let mut is_allowed = [false; BUCKET_COUNT];
         is_allowed[usize::from(UNKNOWN_BUCKET)] = true;
-        is_allowed[usize::from(MISSING_BUCKET)] = includes_missing;
-        for range in ranges.iter().filter(|range| !range.is_empty()) {
+        is_allowed[usize::from(MISSING_BUCKET)] = query.includes_missing;
+        let is_array_query = query.field != self.field;
+        is_allowed[usize::from(ARRAY_BUCKET)] = is_array_query;
+        for range in query
+            .ranges
+            .iter()
+            .filter(|range| !is_array_query && !range.is_empty())
+        {
             let last_index = self.boundaries.partition_point(|term| *term < range.end);
             is_allowed[FIRST_VALUE_BUCKET..][self.find_bucket_index(&range.start)..=last_index]
                 .fill(true);
@@ -140,11 +153,6 @@ impl ColumnTest<'_> {
         self.is_allowed
             [usize::from(byte.map_or(UNKNOWN_BUCKET, |byte| byte.load(Ordering::Relaxed)))]
     }
-}
-
-/// Returns the slot of each row of `run`, since each row has one shape term.
-fn get_row_slots(run: &Run) -> &[u32] {
-    &run.get_all_slots()[run.get_postings(run.find_term(&SHAPE_PREFIX)..run.get_term_count())]
 }
 
 /// Returns quantiles of the terms of `field`. A term that spans several gets a bucket of its own,

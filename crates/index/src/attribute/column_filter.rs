@@ -47,7 +47,7 @@ impl<'a> ColumnFilter<'a> {
 /// Returns tests of which every row of `selection` passes one, if the columns allow that.
 fn build_clause<'a>(selection: &Selection<'a>) -> Option<Vec<ColumnTest<'a>>> {
     match selection {
-        Selection::All => None,
+        Selection::All | Selection::Exclusion(_) => None,
         Selection::Field(lookup) => Some(vec![lookup.create_column_test()?]),
         Selection::Intersection(operands) => operands.iter().find_map(build_clause),
         Selection::Union(operands) => {

@@ -15,14 +15,18 @@ mod column_filter;
 mod column_updates;
 mod conjunction;
 mod demand;
+mod dictionary;
+mod field_query;
 mod managed;
 mod quantizer;
 mod reader;
 mod run;
 mod selection;
+mod selector;
 mod term;
 #[cfg(test)]
 mod tests;
+mod value_summary;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -37,13 +41,13 @@ use self::codes::{CodeSource, CodedRun};
 use self::column::Column;
 pub(crate) use self::column_filter::ColumnFilter;
 use self::demand::FieldDemand;
+use self::dictionary::FieldDictionary;
 pub(crate) use self::managed::{ManagedAttributeIndex, run_compactor};
 use self::quantizer::Quantizer;
 pub(crate) use self::reader::{AttributeReader, Candidates, SCORED_ROWS_PER_HIT};
 use self::run::{Run, RunBuilder};
 pub(crate) use self::selection::Selection;
-use self::selection::Selector;
-use self::term::FieldDictionary;
+use self::selector::Selector;
 
 /// A run is merged with the later ones once they hold this many times its rows.
 const MERGE_RATIO: usize = 4;
@@ -109,11 +113,7 @@ impl AttributeSnapshot {
     }
 
     fn create_selector(&self) -> Selector<'_> {
-        Selector {
-            dictionary: &self.dictionary,
-            runs: &self.runs,
-            columns: &self.columns,
-        }
+        Selector::new(self)
     }
 
     /// Returns the number of rows that selections are drawn from.

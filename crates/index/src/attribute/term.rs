@@ -6,17 +6,12 @@
 
 use std::ops::Range;
 
-use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use tidegate_filter::Scalar;
-use tidegate_filter::json::JsonText;
+use tidegate_filter::{Scalar, Time, TypedValue};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// Most fields that one collection indexes. Filters on later fields test rows one by one.
-const MAX_FIELD_COUNT: usize = 4096;
-const MAX_FIELD_NAME_BYTES: usize = 256;
-/// A longer array gets one [`Tag::LongArray`] term, which bounds the index size per attribute.
-const MAX_ARRAY_ELEMENTS: usize = 64;
+/// The term of a UUID starts with this many digits as text, which all its lowercase spellings share.
+const UUID_PREFIX_LENGTH: usize = 8;
 /// A longer string is stored as a prefix of this length and a hash.
 const STRING_PREFIX_BYTES: usize = 40;
 
@@ -30,98 +25,26 @@ pub(super) type Term = SmallVec<[u8; 24]>;
 pub(super) type FieldId = [u8; 2];
 
 /// The type of a value.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(super) enum Tag {
     Null,
     Boolean,
     Number,
+    /// A string that is none of the next three.
     String,
+    Uuid,
+    Instant,
+    LocalTime,
     /// An object, an empty array or a nested container.
     Container,
     /// An array whose elements are not indexed, so any condition may hold for it.
     LongArray,
 }
 
-/// What the index knows of an attribute name.
-#[derive(Clone, Copy)]
-pub(super) struct Field {
-    pub id: FieldId,
-    /// Whether any row has held an array in it.
-    pub has_arrays: bool,
-}
-
-/// The attribute names of one collection.
-#[derive(Clone, Default)]
-pub(super) struct FieldDictionary {
-    fields: FxHashMap<Box<str>, Field>,
-}
-
-impl FieldDictionary {
-    pub fn get_field(&self, name: &str) -> Option<Field> {
-        self.fields.get(name).copied()
-    }
-
-    /// Returns whether a field called `name` would be added on its first use.
-    pub fn can_add_field(&self, name: &str) -> bool {
-        self.fields.len() < MAX_FIELD_COUNT && name.len() <= MAX_FIELD_NAME_BYTES
-    }
-
-    /// Adds the fields of `attributes`, and records which of them hold arrays.
-    pub fn add_fields(&mut self, attributes: &str) {
-        for (name, value) in JsonText::new(attributes)
-            .iter_members()
-            .into_iter()
-            .flatten()
-        {
-            let has_arrays = value.iter_elements().is_some();
-            if let Some(field) = self.fields.get_mut(&*name) {
-                field.has_arrays |= has_arrays;
-            } else if self.can_add_field(&name) {
-                let id = (self.fields.len() as u16).to_be_bytes();
-                self.fields.insert(name.into(), Field { id, has_arrays });
-            }
-        }
-    }
-
-    /// Passes each term of a row to `emit`.
-    ///
-    /// Returns `false`, after emitting only some terms, if the row needs
-    /// [`add_fields`](Self::add_fields) first.
-    pub fn extract_terms(&self, attributes: &str, mut emit: impl FnMut(&[u8])) -> bool {
-        let mut shape = Term::from_slice(&SHAPE_PREFIX);
-        let mut term = Term::new();
-        for (name, value) in JsonText::new(attributes)
-            .iter_members()
-            .into_iter()
-            .flatten()
-        {
-            let Some(field) = self.get_field(&name) else {
-                if self.can_add_field(&name) {
-                    return false;
-                }
-                continue;
-            };
-            shape.extend_from_slice(&field.id);
-            let mut emit_value = |value: JsonText<'_>| {
-                match value.to_scalar() {
-                    Some(scalar) => encode_scalar(field.id, &scalar, &mut term),
-                    None => term = encode_tag(field.id, Tag::Container),
-                }
-                emit(&term);
-            };
-            match value.iter_elements() {
-                None => emit_value(value),
-                Some(_) if !field.has_arrays => return false,
-                Some(elements) => match elements.clone().take(MAX_ARRAY_ELEMENTS + 1).count() {
-                    0 => emit_value(value),
-                    1..=MAX_ARRAY_ELEMENTS => elements.for_each(emit_value),
-                    _ => emit(&encode_tag(field.id, Tag::LongArray)),
-                },
-            }
-        }
-        emit(&shape);
-        true
-    }
+/// Returns the id in the terms of the arrays of `field`. Arrays have their own, so that the other
+/// rows have one term each whatever the field holds.
+pub(super) fn get_element_field(field: FieldId) -> FieldId {
+    [field[0] | 0x80, field[1]]
 }
 
 /// Returns the lowest term of type `tag` in a field.
@@ -137,11 +60,18 @@ pub(super) fn encode_scalar(field: FieldId, scalar: &Scalar<'_>, term: &mut Term
     match scalar {
         Scalar::Null => {}
         Scalar::Boolean(boolean) => term.push(u8::from(*boolean)),
-        Scalar::Number(number) => {
-            // Dropping trailing zeros keeps the order and halves the size of a typical integer.
-            let bytes = number.to_ordered_bytes();
-            let zero_count = bytes.iter().rev().take_while(|&&byte| byte == 0).count();
-            term.extend_from_slice(&bytes[..bytes.len() - zero_count]);
+        Scalar::Number(number) => append_trimmed_bytes(&number.to_ordered_bytes(), term),
+        Scalar::Typed(TypedValue::Uuid(bytes)) => {
+            let (prefix, rest) = bytes.split_at(UUID_PREFIX_LENGTH / 2);
+            let digits = prefix.iter().flat_map(|byte| [byte >> 4, byte & 0xf]);
+            term.extend(digits.map(|digit| b"0123456789abcdef"[usize::from(digit)]));
+            term.extend_from_slice(rest);
+        }
+        Scalar::Typed(TypedValue::Instant(time) | TypedValue::LocalTime(time)) => {
+            append_time(*time, term);
+        }
+        Scalar::Typed(TypedValue::LargeInteger(_)) => {
+            unreachable!("a large integer is indexed as the nearest float")
         }
         Scalar::String(string) if string.len() <= STRING_PREFIX_BYTES => {
             term.extend_from_slice(string.as_bytes());
@@ -153,18 +83,39 @@ pub(super) fn encode_scalar(field: FieldId, scalar: &Scalar<'_>, term: &mut Term
     }
 }
 
+/// Dropping trailing zeros keeps the order and halves the size of a typical integer.
+#[inline]
+fn append_trimmed_bytes(bytes: &[u8], term: &mut Term) {
+    let zero_count = bytes.iter().rev().take_while(|&&byte| byte == 0).count();
+    term.extend_from_slice(&bytes[..bytes.len() - zero_count]);
+}
+
+fn append_time(time: Time, term: &mut Term) {
+    // 40 bits hold every year of four digits.
+    term.extend_from_slice(&(time.seconds + (1 << 39)).to_be_bytes()[3..]);
+    append_trimmed_bytes(&time.attoseconds.to_be_bytes(), term);
+}
+
+#[inline]
 pub(super) fn get_tag(scalar: &Scalar<'_>) -> Tag {
     match scalar {
         Scalar::Null => Tag::Null,
         Scalar::Boolean(_) => Tag::Boolean,
-        Scalar::Number(_) => Tag::Number,
+        Scalar::Number(_) | Scalar::Typed(TypedValue::LargeInteger(_)) => Tag::Number,
+        Scalar::Typed(TypedValue::Uuid(_)) => Tag::Uuid,
+        Scalar::Typed(TypedValue::Instant(_)) => Tag::Instant,
+        Scalar::Typed(TypedValue::LocalTime(_)) => Tag::LocalTime,
         Scalar::String(_) => Tag::String,
     }
 }
 
 /// Returns whether the term of `scalar` identifies it and orders as it does.
 pub(super) fn has_exact_term(scalar: &Scalar<'_>) -> bool {
-    !matches!(scalar, Scalar::String(string) if string.len() > STRING_PREFIX_BYTES)
+    match scalar {
+        Scalar::String(string) => string.len() <= STRING_PREFIX_BYTES,
+        Scalar::Number(number) => !number.is_large(),
+        _ => true,
+    }
 }
 
 /// Returns the range that holds only the term of `scalar`.
@@ -184,10 +135,41 @@ pub(super) fn is_single_term(range: &Range<Term>) -> bool {
 /// Returns the terms that are not known to be less or greater than `scalar`.
 pub(super) fn get_unordered_terms(field: FieldId, scalar: &Scalar<'_>) -> Range<Term> {
     let equal_terms = get_equal_terms(field, scalar);
-    if has_exact_term(scalar) {
+    if has_exact_term(scalar) || get_tag(scalar) == Tag::Number {
         return equal_terms;
     }
     get_terms_with_prefix(&equal_terms.start[..equal_terms.start.len() - size_of::<u64>()])
+}
+
+/// Returns the terms of the lowercase UUIDs whose text is not known to be less or greater than `text`.
+pub(super) fn get_uuid_terms(field: FieldId, text: &[u8]) -> Range<Term> {
+    let mut start = encode_tag(field, Tag::Uuid);
+    start.extend_from_slice(&text[..text.len().min(UUID_PREFIX_LENGTH)]);
+    if text.len() <= UUID_PREFIX_LENGTH {
+        start.clone()..start
+    } else {
+        get_terms_with_prefix(&start)
+    }
+}
+
+/// Returns the terms of the instants or the local times within `seconds`.
+pub(super) fn get_time_terms(field: FieldId, tag: Tag, seconds: Range<i64>) -> Range<Term> {
+    let encode_bound = |seconds| {
+        let (mut term, attoseconds) = (encode_tag(field, tag), 0);
+        append_time(
+            Time {
+                seconds,
+                attoseconds,
+            },
+            &mut term,
+        );
+        term
+    };
+    encode_bound(seconds.start)..encode_bound(seconds.end)
+}
+
+pub(super) fn get_terms_of_type(field: FieldId, tag: Tag) -> Range<Term> {
+    get_terms_with_prefix(&encode_tag(field, tag))
 }
 
 /// Returns the terms that start with `prefix`, which must have a byte other than 0xff.

@@ -1,5 +1,6 @@
 use rand::prelude::*;
 use serde_json::{Map, Value, json};
+use tidegate_core::ClusterVersion;
 
 use super::*;
 use crate::slot_filter::SlotFilter;
@@ -7,8 +8,38 @@ use crate::slot_set::SlotSet;
 
 const FIELD_NAMES: [&str; 4] = ["scalar", "mixed", "sparse", "absent"];
 
+/// Generates UUIDs and date-times that are often equal or adjacent. Each bit of `variations` lets one
+/// part of their spelling vary.
+fn generate_typed_string(rng: &mut StdRng, variations: u8) -> String {
+    let mut choose_part = |bit: u8, parts: &[&'static str]| match variations & bit == bit {
+        true => *parts.choose(rng).unwrap(),
+        false => parts[0],
+    };
+    let uuid = [
+        choose_part(0, &["0000000a", "20260301", "a0000000", "f0000000"]),
+        "0000",
+        "4000",
+        "8000",
+        choose_part(0, &["00000000000a", "000000000001"]),
+    ]
+    .join(choose_part(1, &["-", ""]));
+    let date_time = [
+        choose_part(0, &["2025-12-31", "2026-02-28", "2026-03-01", "2026-03-02"]),
+        choose_part(2, &["T", " ", "t"]),
+        choose_part(0, &["00:00", "07:00", "12:00", "23:59"]),
+        choose_part(4, &[":00", ":00.000", ":00.5", ":59", ":60", ""]),
+        choose_part(8, &["-05:00", "Z", "+00:00", "+14:00", ""]),
+    ];
+    match choose_part(0, &["uuid", "time", "time"]) {
+        "time" => date_time.concat(),
+        _ if choose_part(16, &["lower", "upper"]) == "upper" => uuid.to_uppercase(),
+        _ => uuid,
+    }
+}
+
 fn generate_scalar(rng: &mut StdRng) -> Value {
-    match rng.random_range(0..8) {
+    match rng.random_range(0..9) {
+        8 => json!(generate_typed_string(rng, u8::MAX)),
         0 => Value::Null,
         1 => json!(rng.random::<bool>()),
         2 | 3 => json!(rng.random_range(-3..4)),
@@ -81,6 +112,50 @@ struct Model {
 }
 
 impl Model {
+    /// Creates one row for each JSON text in `values`, with the attribute `value`.
+    fn from_values(values: impl Iterator<Item = impl std::fmt::Display>) -> Self {
+        let mut model = Self::default();
+        let rows = values.map(|value| format!(r#"{{"value":{value}}}"#));
+        model.replace_rows((0..).zip(rows).collect());
+        model
+    }
+
+    /// Checks the selections of a filter and of its negation, at each version.
+    fn check_selections(&self, text: &str) {
+        let snapshot = self.index.get_snapshot();
+        let versions = [ClusterVersion::V1, ClusterVersion::V2];
+        for filter in versions
+            .iter()
+            .flat_map(|&version| Filter::parse_at_version(text, version))
+        {
+            for is_negated in [false, true] {
+                let selection =
+                    (snapshot.create_selector()).select(filter.get_expression(), is_negated);
+                if matches!(selection, Selection::All) {
+                    continue;
+                }
+                let conditions = std::slice::from_ref(&selection);
+                self.index.record_column_use(conditions);
+                let columns = ColumnFilter::new(conditions);
+                let (mut collected, mut listed) = (SlotSet::default(), SlotSet::default());
+                selection.collect_into(&mut collected);
+                selection.visit_lists(&mut |list| listed.extend(list.get_slots().iter().copied()));
+                for (row, slot) in self.rows.iter().zip(0..) {
+                    if let Some((_, attributes)) = row
+                        && filter.matches(attributes) != is_negated
+                    {
+                        assert!(
+                            collected.contains(slot)
+                                && listed.contains(slot)
+                                && columns.contains(slot),
+                            "{text} on {attributes}, is_negated: {is_negated}"
+                        );
+                    }
+                }
+            }
+        }
+    }
+
     fn replace_rows(&mut self, rows: Vec<(u32, String)>) {
         self.timestamp = self.timestamp.next();
         for (slot, attributes) in &rows {
@@ -130,40 +205,114 @@ fn selections_hold_every_match_under_churn_and_concurrent_compaction() {
                 );
             }
         });
-        let snapshot = model.index.get_snapshot();
         for _ in 0..50 {
-            let text = generate_filter(rng, 3).to_string();
-            let Ok(filter) = Filter::parse(&text) else {
-                continue;
-            };
-            let selection = snapshot.select(&filter);
-            if matches!(selection, Selection::All) {
-                continue;
-            }
-            let conditions = std::slice::from_ref(&selection);
-            model.index.record_column_use(conditions);
-            let columns = ColumnFilter::new(conditions);
-            let failures = [snapshot
-                .create_selector()
-                .select(filter.get_expression(), true)];
-            let failure_columns = ColumnFilter::new(&failures);
-            let (mut collected, mut listed) = (SlotSet::default(), SlotSet::default());
-            selection.collect_into(&mut collected);
-            selection.visit_lists(&mut |list| listed.extend(list.get_slots().iter().copied()));
-            for (row, slot) in model.rows.iter().zip(0..) {
-                if let Some((_, attributes)) = row.as_ref().filter(|(_, text)| filter.matches(text))
-                {
-                    assert!(
-                        collected.contains(slot) && listed.contains(slot) && columns.contains(slot),
-                        "{text} on {attributes}"
-                    );
-                } else if let Some((_, attributes)) = row {
-                    assert!(failure_columns.contains(slot), "{text} on {attributes}");
-                }
-            }
+            model.check_selections(&generate_filter(rng, 3).to_string());
         }
     }
-    assert_eq!(model.index.get_snapshot().columns.len(), 2);
+    assert_eq!(model.index.get_snapshot().columns.len(), 3);
+}
+
+#[test]
+fn selections_hold_every_match_for_each_mix_of_spellings_and_each_prefix() {
+    let rng = &mut StdRng::seed_from_u64(2);
+    for variations in 0..32 {
+        let model =
+            Model::from_values((0..200).map(|_| json!(generate_typed_string(rng, variations))));
+        for _ in 0..300 {
+            let mut bound = generate_typed_string(rng, u8::MAX);
+            if rng.random() {
+                bound.truncate(rng.random_range(0..22));
+                bound += ["", "", "~", "!"].choose(rng).unwrap();
+            }
+            let operator = *["$eq", "$gt", "$gte", "$lt", "$lte"].choose(rng).unwrap();
+            model.check_selections(&json!({"value": {operator: bound}}).to_string());
+            model.index.update_columns();
+        }
+    }
+}
+
+#[test]
+fn selections_hold_every_match_among_large_integers() {
+    let numbers = [
+        "18446744073709551615",
+        "18446744073709551616",
+        "18446744073709551617",
+        "1.8446744073709552e19",
+        "-9223372036854775808",
+        "-9223372036854775809",
+    ];
+    let model = Model::from_values(numbers.iter());
+    for number in numbers {
+        for operator in ["$eq", "$gt", "$gte", "$lt", "$lte"] {
+            model.check_selections(&format!(r#"{{"value": {{"{operator}": {number}}}}}"#));
+            model.index.update_columns();
+        }
+    }
+}
+
+#[test]
+fn instants_and_their_prefixes_select_only_their_rows() {
+    let format_hour = |hour| format!("2026-03-{:02}T{:02}:00:00-05:00", 1 + hour / 24, hour % 24);
+    let model = Model::from_values((0..31 * 24).map(|hour| json!(format_hour(hour))));
+    for (start, end, expected) in [
+        ("2026-03-10T12:00:00Z", "2026-03-10T16:00:00+01:00", 3),
+        ("2026-03-10", "2026-03-11", 24),
+        ("2026-03-10T12", "2026-03-10T14", 2),
+    ] {
+        let filter = json!({"value": {"$gte": start, "$lt": end}}).to_string();
+        assert_eq!(model.count_selected_slots(&filter), expected, "{filter}");
+    }
+}
+
+#[test]
+fn one_array_adds_only_itself_to_a_range() {
+    let numbers = (0..10_000).map(|number| json!(number));
+    let model = Model::from_values(numbers.chain([json!([0, 9_999])]));
+    let filter = r#"{"value": {"$gte": 500, "$lt": 510}}"#;
+    assert_eq!(model.count_selected_slots(filter), 11);
+    (0..8).for_each(|_| model.check_selections(filter));
+    model.index.update_columns();
+    let snapshot = model.index.get_snapshot();
+    let columns = ColumnFilter::new(&[snapshot.select(&Filter::parse(filter).unwrap())]);
+    assert!(columns.contains(10_000));
+    assert!(columns.estimate_fraction() < 0.01);
+}
+
+#[test]
+fn a_negation_excludes_the_arrays_that_have_other_elements_too() {
+    let get_state = |slot| if slot % 100 == 0 { "live" } else { "archived" };
+    let mut model = Model::from_values((0..1_000).map(|slot| json!([get_state(slot), "topic"])));
+    model.replace_rows(vec![(1, r#"{"value":["topic"]}"#.into())]);
+    let snapshot = model.index.get_snapshot();
+    let selection = snapshot.select(&Filter::parse(r#"{"value": {"$ne": "archived"}}"#).unwrap());
+    let mut slots = SlotSet::default();
+    selection.collect_into(&mut slots);
+    assert!(slots.contains(1));
+    assert_eq!(slots.count_slots(), 11);
+    assert!(selection.estimate_fraction(1_000) < 0.02);
+}
+
+#[test]
+fn the_difference_of_two_intervals_selects_only_its_rows() {
+    let model = Model::from_values(0..10_000);
+    let [first, second] = [3_000, 2_990].map(|start| {
+        let filter = json!({"value": {"$gte": start, "$lt": start + 4_000}});
+        Filter::parse(&filter.to_string()).unwrap()
+    });
+    let snapshot = model.index.get_snapshot();
+    assert_eq!(
+        snapshot.select(&first.subtract(&second)).get_list_length(),
+        10
+    );
+}
+
+#[test]
+fn a_filter_with_too_many_posting_lists_selects_all_rows() {
+    let mut model = Model::default();
+    let build_row = |slot| (slot, format!(r#"{{"f{slot}":1}}"#));
+    model.replace_rows((0..2_000).map(build_row).collect());
+    let filter = json!({"$or": vec![json!({"f0": {"$exists": false}}); 1_000]});
+    assert_eq!(model.count_selected_slots(&filter.to_string()), usize::MAX);
 }
 
 #[test]

@@ -7,6 +7,7 @@ mod npy;
 mod parquet;
 #[cfg(test)]
 mod tests;
+mod uuid_text;
 
 use std::fmt;
 use std::path::{Path, PathBuf};

@@ -25,6 +25,7 @@ use uuid::Uuid;
 
 use super::fields::Record;
 use super::infinity::InfinityEncoderFactory;
+use super::uuid_text::UuidEncoderFactory;
 use super::{InputArgs, InputRow, Output, Position, RowSink, RowSource};
 
 const BATCH_ROWS: usize = 2048;
@@ -144,7 +145,7 @@ impl RowSource for ParquetSource {
         let vectors = vectors.as_list::<i64>();
         let components = vectors.values().as_primitive::<Float32Type>();
         let mut writer = WriterBuilder::new()
-            .with_encoder_factory(Arc::new(InfinityEncoderFactory))
+            .with_encoder_factory(Arc::new(UuidEncoderFactory(InfinityEncoderFactory)))
             .build::<_, LineDelimited>(Vec::new());
         let fields = select_fields(&batch, &self.other_columns, &self.args.id_field);
         writer

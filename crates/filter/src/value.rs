@@ -1,0 +1,89 @@
+//! Compares the values of a row with the operands of a filter.
+//!
+//! Two values of the same [`TypedValue`] variant compare as such. Any other pair compares as JSON
+//! scalars, so a date or another prefix is a valid bound for date-times.
+
+use std::cell::OnceCell;
+use std::cmp::Ordering;
+
+use tidegate_core::ClusterVersion;
+
+use crate::json::JsonText;
+use crate::scalar::Scalar;
+use crate::typed_value::{LargeInteger, TypedValue};
+
+/// A value in a filter.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Operand {
+    /// The value as JSON defines it.
+    pub scalar: Scalar<'static>,
+    /// The [`Scalar::Typed`] that it denotes. Always `None` at cluster version 1.
+    pub typed: Option<Scalar<'static>>,
+}
+
+impl Operand {
+    pub(crate) fn new(text: JsonText<'_>, version: ClusterVersion) -> Option<Self> {
+        let scalar = text.to_scalar()?;
+        let typed = match &scalar {
+            _ if version < ClusterVersion::V2 => None,
+            Scalar::Number(number) if number.is_large() => LargeInteger::parse(text.as_str())
+                .or_else(|| LargeInteger::parse(&number.format_integer()))
+                .map(TypedValue::LargeInteger),
+            Scalar::String(string) => TypedValue::parse_string(string),
+            _ => None,
+        };
+        Some(Self {
+            scalar: scalar.into_owned(),
+            typed: typed.map(Scalar::Typed),
+        })
+    }
+
+    /// Returns the [keys](RowValue::get_key) of the values that equal the operand.
+    pub(crate) fn into_keys(self) -> impl Iterator<Item = Scalar<'static>> {
+        // A large integer also equals a stored float that it rounds to, as version 1 stored it.
+        let has_scalar_key = self.typed.is_none() || matches!(self.scalar, Scalar::Number(_));
+        (has_scalar_key.then_some(self.scalar).into_iter()).chain(self.typed)
+    }
+}
+
+/// A scalar in a row. Its typed value is parsed only if an operand has one.
+pub(crate) struct RowValue<'a> {
+    pub scalar: Scalar<'a>,
+    text: JsonText<'a>,
+    typed: OnceCell<Option<Scalar<'static>>>,
+}
+
+impl<'a> RowValue<'a> {
+    #[inline]
+    pub fn new(text: JsonText<'a>) -> Option<Self> {
+        Some(Self {
+            scalar: text.to_scalar()?,
+            text,
+            typed: OnceCell::new(),
+        })
+    }
+
+    /// Returns the typed value if there is one, and otherwise the JSON scalar.
+    pub fn get_key(&self) -> &Scalar<'a> {
+        let parse_typed_value = || match &self.scalar {
+            Scalar::Number(number) if number.is_large() => {
+                LargeInteger::parse(self.text.as_str()).map(TypedValue::LargeInteger)
+            }
+            Scalar::String(string) => TypedValue::parse_string(string),
+            _ => None,
+        };
+        let typed = (self.typed).get_or_init(|| parse_typed_value().map(Scalar::Typed));
+        typed.as_ref().unwrap_or(&self.scalar)
+    }
+
+    /// Returns `None` if `operand` has another JSON type.
+    #[inline]
+    pub fn compare_with(&self, operand: &Operand) -> Option<Ordering> {
+        if let Some(typed) = &operand.typed
+            && self.get_key().has_same_type(typed)
+        {
+            return Some(self.get_key().cmp(typed));
+        }
+        (self.scalar.has_same_type(&operand.scalar)).then(|| self.scalar.cmp(&operand.scalar))
+    }
+}
