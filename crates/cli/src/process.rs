@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use rustix::process::{Resource, getrlimit, setrlimit};
+use tidegate_log::LOCK_NAME;
 use tidegate_store::file::create_directory;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::time::Instant;
@@ -45,11 +46,22 @@ pub fn raise_open_file_limit() {
     setrlimit(Resource::Nofile, limit).ok();
 }
 
-/// Creates `directory` durably if needed, and locks it until the returned file is closed.
-pub async fn lock_directory(directory: &Path) -> anyhow::Result<File> {
-    let file = create_directory(directory)
-        .and_then(|()| File::create(directory.join("LOCK")))
-        .with_context(|| format!("cannot write to the data directory {directory:?}"))?;
+/// Creates `directory` durably if needed, and locks it until the returned files are closed.
+///
+/// Release 0.1 locks only the file [`LOCK_NAME`], which a higher cluster version replaces.
+pub async fn lock_directory(directory: &Path) -> anyhow::Result<Vec<File>> {
+    let describe_failure = || format!("cannot write to the data directory {directory:?}");
+    let handle = create_directory(directory).and_then(|()| File::open(directory));
+    let mut locks = vec![lock_file(handle.with_context(describe_failure)?, directory).await?];
+    let lock_path = directory.join(LOCK_NAME);
+    if !lock_path.is_dir() {
+        let file = File::create(lock_path).with_context(describe_failure)?;
+        locks.push(lock_file(file, directory).await?);
+    }
+    Ok(locks)
+}
+
+async fn lock_file(file: File, directory: &Path) -> anyhow::Result<File> {
     let deadline = Instant::now() + LOCK_TIMEOUT;
     loop {
         match file.try_lock() {

@@ -8,7 +8,7 @@ use futures::future::join_all;
 use serde_json::Value;
 use tidegate_core::Timestamp;
 use tidegate_log::format_node_id;
-use tidegate_server::{MemberStatus, NodeStatus, Progress};
+use tidegate_server::{BuildVersion, MemberStatus, NodeStatus, Progress};
 
 use crate::admin_client::{AdminClient, NodeArgs};
 
@@ -42,25 +42,43 @@ pub async fn run(args: StatusArgs) -> anyhow::Result<()> {
     let mut output = io::stdout();
     writeln!(
         output,
-        "cluster {}, leader {}, seen from {}\n",
+        "cluster {}, leader {}, seen from {}, cluster version {}\n",
         status.cluster_id.as_deref().unwrap_or("not founded"),
         status.leader_id.as_deref().unwrap_or("unknown"),
-        status.node_id
+        status.node_id,
+        status.cluster_version
     )?;
     let newest_timestamp = (member_statuses.iter().flatten())
         .map(|member| member.applied_timestamp)
         .fold(status.applied_timestamp, Ord::max);
 
-    let mut members = create_table(["NODE", "ZONE", "URL", "ROLE", "WATERMARK", "LAG", "STATE"]);
+    let mut members = create_table([
+        "NODE",
+        "ZONE",
+        "URL",
+        "RELEASE",
+        "ROLE",
+        "WATERMARK",
+        "LAG",
+        "STATE",
+    ]);
     for (member, own_status) in status.members.iter().zip(&member_statuses) {
         let (role, watermark, state) = match own_status {
             Ok(own) => (get_role(own), own.watermark.0, describe_state(own)),
             Err(error) => ("-", member.watermark.0, format!("unreachable ({error})")),
         };
+        let release = match own_status {
+            Ok(own) if own.build.is_none() => {
+                tidegate_core::BuildVersion::get_first_release().release
+            }
+            Ok(own) => format_release(own.build.as_ref()),
+            Err(_) => format_release(member.build.as_ref()),
+        };
         members.add_row([
             &member.node_id,
             &member.zone,
             &member.url,
+            &release,
             role,
             &watermark.to_string(),
             &format_lag(newest_timestamp.0, watermark),
@@ -121,6 +139,7 @@ fn format_index_nodes(status: &NodeStatus) -> String {
         "INDEX NODE",
         "ZONE",
         "URL",
+        "RELEASE",
         "REPLICA",
         "WATERMARK",
         "LAG",
@@ -131,6 +150,7 @@ fn format_index_nodes(status: &NodeStatus) -> String {
             &node.node_id,
             &node.zone,
             &node.url,
+            &format_release(node.build.as_ref()),
             &format_node_id(node.replica),
             &node.watermark.0.to_string(),
             &format_lag(status.applied_timestamp.0, node.watermark.0),
@@ -138,6 +158,10 @@ fn format_index_nodes(status: &NodeStatus) -> String {
         ]);
     }
     table.trim_fmt()
+}
+
+fn format_release(build: Option<&BuildVersion>) -> String {
+    build.map_or("-", |build| &build.release).to_owned()
 }
 
 fn describe_readiness(is_ready: bool) -> &'static str {

@@ -23,5 +23,5 @@ pub use hedge_delay::HedgeDelay;
 pub use retry_budget::RetryBudget;
 pub use timestamp::{Timestamp, Watermark};
 pub use token::{ClusterIdentity, RowKey, SessionToken};
-pub use version::{ClusterVersion, RELEASE_VERSION, UnsupportedVersion};
+pub use version::{BuildVersion, ClusterVersion, RELEASE_VERSION, UnsupportedVersion};
 pub use write_limit::WriteLimit;

@@ -2,6 +2,9 @@
 
 use std::fmt;
 
+use serde::{Deserialize, Serialize};
+
+use crate::command::Operation;
 use crate::{Error, ErrorCode, Result};
 
 /// The release of this build.
@@ -50,11 +53,71 @@ impl ClusterVersion {
         );
         Err(Error::new(ErrorCode::FailedPrecondition, message))
     }
+
+    /// Returns `FAILED_PRECONDITION` unless a node with `max_cluster_version` supports this version.
+    pub fn check_node(self, max_cluster_version: u32) -> Result<()> {
+        match Self::from_number(max_cluster_version) {
+            Ok(supported) if supported < self => {
+                let message = format!(
+                    "the cluster is at version {self}, but the node's release supports only \
+                     version {supported}; upgrade the node"
+                );
+                Err(Error::new(ErrorCode::FailedPrecondition, message))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Operation<'_> {
+    /// Returns the first cluster version at which the operation may enter the log.
+    ///
+    /// A released variant never changes its encoding or its effect. A new one needs a version that
+    /// no release has yet.
+    #[deny(clippy::wildcard_enum_match_arm)]
+    pub fn get_required_version(&self) -> ClusterVersion {
+        match self {
+            Self::CreateCollection(_)
+            | Self::DropCollection
+            | Self::Write(_)
+            | Self::SetIndexKind(_)
+            | Self::ConditionalWrite(_)
+            | Self::SetMetadata(_) => ClusterVersion::V1,
+            Self::CommitRestore(_) => ClusterVersion::V2,
+        }
+    }
 }
 
 impl fmt::Display for ClusterVersion {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.to_number().fmt(formatter)
+    }
+}
+
+/// What a node tells its peers about its binary. The encoding is part of the peer protocol.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BuildVersion {
+    /// The release, such as `0.2.0`.
+    pub release: String,
+    /// The number of the highest cluster version that the build supports.
+    pub max_cluster_version: u32,
+}
+
+impl BuildVersion {
+    /// Returns the version of this build.
+    pub fn get_current() -> Self {
+        Self {
+            release: RELEASE_VERSION.to_owned(),
+            max_cluster_version: ClusterVersion::CURRENT.to_number(),
+        }
+    }
+
+    /// Returns the version of a node that reports none.
+    pub fn get_first_release() -> Self {
+        Self {
+            release: "0.1.0".to_owned(),
+            max_cluster_version: ClusterVersion::V1.to_number(),
+        }
     }
 }
 

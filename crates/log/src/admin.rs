@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::{join_all, try_join_all};
 use openraft::Membership;
-use tidegate_core::{ClusterVersion, Error, ErrorCode, Result, Timestamp};
+use tidegate_core::{Error, ErrorCode, Result, Timestamp};
 use tokio::time::sleep;
 
 use crate::config::{Member, ReplicaId, format_node_id, parse_socket_address};
@@ -17,6 +17,7 @@ use crate::raft_types::{StoredMembership, make_log_id};
 use crate::rejoin::{Waiver, get_epoch};
 use crate::status::{RecoveryCause, format_node_ids};
 use crate::transport::{NodeDescription, Peer, Request};
+use crate::version::raise_version;
 
 /// How long a command waits for nodes to start, and then for a leader.
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(30);
@@ -93,7 +94,7 @@ pub(crate) fn check_is_unused(node: &NodeDescription, is_founder: bool) -> Resul
 
 /// Makes this node, which belongs to no cluster, the first that knows of a new one.
 pub(crate) async fn initialize_cluster(
-    context: &Context,
+    context: &Arc<Context>,
     consensus: &Consensus,
     members: Vec<Member>,
 ) -> Result<()> {
@@ -101,7 +102,7 @@ pub(crate) async fn initialize_cluster(
         .identity
         .get_cluster_id()
         .unwrap_or_else(rand::random);
-    context.required_version.raise(ClusterVersion::CURRENT);
+    raise_version(context, &members, u32::MAX).await?;
     consensus.adopt_cluster_id(context, cluster_id);
     let nodes: BTreeMap<_, _> = members.into_iter().map(|m| (m.replica, m)).collect();
     let membership = Membership::from(nodes);

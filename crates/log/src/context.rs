@@ -10,6 +10,7 @@ use arc_swap::ArcSwapOption;
 use openraft::LogIdOptionExt;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
+use tidegate_core::BuildVersion;
 use tidegate_store::Store;
 use tokio::sync::{Notify, Semaphore, watch};
 
@@ -24,11 +25,11 @@ use crate::identity::Identity;
 use crate::proposer::MAX_BATCHES_IN_FLIGHT;
 use crate::queue::CommandQueue;
 use crate::rejoin::{get_epoch, get_first_term};
+use crate::required_version::RequiredVersion;
 use crate::service;
 use crate::status::{LogStatus, RecoveryCause, TransferProgress};
 use crate::transfer::CheckpointLeases;
 use crate::transport::{Lane, Peer, PeerError, PeerPool, PeerTls, Request, RequestError, Response};
-use crate::version::RequiredVersion;
 use crate::view::ClusterView;
 
 /// How long a replaced leader may still deliver the results of what it has committed.
@@ -43,6 +44,8 @@ pub(crate) struct Context {
     pub(crate) faults: watch::Sender<LogFaults>,
     pub(crate) identity: Identity,
     pub(crate) required_version: RequiredVersion,
+    /// The build that each peer named in its latest greeting.
+    pub(crate) peer_builds: Mutex<BTreeMap<ReplicaId, BuildVersion>>,
     pub(crate) clock: ClusterClock,
     pub(crate) view: watch::Sender<ClusterView>,
     pub(crate) gossip: Gossip,
@@ -69,15 +72,19 @@ pub(crate) struct Context {
 }
 
 impl Context {
-    pub(crate) fn new(config: LogConfig, store: Arc<Store>) -> io::Result<Self> {
+    pub(crate) fn new(
+        config: LogConfig,
+        store: Arc<Store>,
+        required_version: RequiredVersion,
+    ) -> io::Result<Self> {
         (config.validate()).map_err(|e| io::Error::new(io::ErrorKind::InvalidInput, e.message))?;
         let tls = config.cluster_secret.as_ref().map(PeerTls::new).transpose();
         let faults = watch::Sender::default();
         let view = watch::Sender::default();
-        let required_version = RequiredVersion::default();
-        required_version.raise(store.get_cluster_version());
+        required_version.raise(store.get_cluster_version())?;
         Ok(Self {
             required_version,
+            peer_builds: Mutex::default(),
             store,
             tls: tls.map_err(io::Error::other)?,
             identity: Identity::default(),

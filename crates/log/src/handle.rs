@@ -6,17 +6,20 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tidegate_core::command::Operation;
-use tidegate_core::{ClusterIdentity, ClusterVersion, Command, Error, Result, Timestamp};
+use tidegate_core::{
+    BuildVersion, ClusterIdentity, ClusterVersion, Command, Error, Result, Timestamp,
+};
 use tidegate_store::StoreWriter;
 
 use crate::config::{LogConfig, Member, ReplicaId};
 use crate::context::Context;
 use crate::faults::LogFaults;
 use crate::identity::EpochStart;
+use crate::required_version::RequiredVersion;
 use crate::runtime::LogThread;
 use crate::status::{LogStatus, NodeReport, PeerReport};
 use crate::transport::MembershipChange;
-use crate::{admin, host, membership, proposer, retention, transport};
+use crate::{admin, host, membership, proposer, retention, transport, version};
 
 /// One node's part of the replicated log.
 ///
@@ -32,7 +35,17 @@ impl ReplicatedLog {
     /// Opens the log and starts it. Stored entries are applied to `store_writer` in the
     /// background.
     pub fn start(config: LogConfig, store_writer: StoreWriter) -> std::io::Result<Self> {
-        let context = Arc::new(Context::new(config, store_writer.get_store().clone())?);
+        Self::start_with_version(config, store_writer, RequiredVersion::default())
+    }
+
+    /// Does the same as [`Self::start`] with the `required_version` of a data directory.
+    pub fn start_with_version(
+        config: LogConfig,
+        store_writer: StoreWriter,
+        required_version: RequiredVersion,
+    ) -> std::io::Result<Self> {
+        let store = store_writer.get_store().clone();
+        let context = Arc::new(Context::new(config, store, required_version)?);
         let thread = Arc::new(LogThread::start(context.clone(), store_writer)?);
         Ok(Self { context, thread })
     }
@@ -72,7 +85,8 @@ impl ReplicatedLog {
                 100,
             ))
         } else {
-            self.context.queue.push_command(command, deadline)
+            version::check_command_version(&self.context, &command)
+                .and_then(|()| self.context.queue.push_command(command, deadline))
         };
         async move {
             receiver?.await.unwrap_or_else(|_| {
@@ -121,6 +135,19 @@ impl ReplicatedLog {
             (Box::pin(leader).await).map_err(|_| Error::unavailable("the node knows no leader"))?;
         }
         Ok(self.get_cluster_version())
+    }
+
+    /// Raises the cluster version to the highest that every member supports, and at most to the
+    /// number `limit`. It returns `UNAVAILABLE` unless every member answers.
+    pub async fn raise_cluster_version(&self, limit: u32) -> Result<()> {
+        let (context, members) = (self.context.clone(), self.list_members());
+        let raise = async move { version::raise_version(&context, &members, limit).await };
+        self.thread.run(raise).await
+    }
+
+    /// Returns the build that `replica` had when it last connected to this node, or this node to it.
+    pub fn get_peer_build(&self, replica: ReplicaId) -> Option<BuildVersion> {
+        self.context.peer_builds.lock().get(&replica).cloned()
     }
 
     /// Returns the applied epoch starts, oldest first.

@@ -41,6 +41,7 @@ mod raft_network;
 mod raft_types;
 pub mod rejoin;
 mod relay;
+mod required_version;
 mod retention;
 mod runtime;
 mod service;
@@ -57,9 +58,9 @@ pub use faults::LogFaults;
 pub use freshness::Freshness;
 pub use handle::ReplicatedLog;
 pub use identity::{EpochStart, Identity};
+pub use required_version::{LOCK_NAME, RequiredVersion};
 pub use status::{LogStatus, NodeReport, PeerReport, RecoveryCause, TransferProgress};
 pub use transport::PEER_PREAMBLE;
-pub use version::RequiredVersion;
 
 /// The `tracing` target of the events, at level `trace`, that time each stage of each entry.
 const TIMING_TARGET: &str = "write_timing";

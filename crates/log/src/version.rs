@@ -1,36 +1,55 @@
 //! Raises the cluster version, and keeps builds that do not support it away from the log.
 //!
-//! Each node has a *required version*. It sends that with every message, adopts a higher one before
-//! it processes the message, and talks to no peer that does not support it. The leader records its
-//! required version in the log before it appends any other command. So whoever holds an entry of a
-//! version requires that version, and a command that was encoded for a node's required version is
-//! applied at that version or a later one.
+//! Each node has a [`RequiredVersion`](crate::RequiredVersion). It sends that with every message,
+//! stores a higher one before it processes the message, and talks to no peer that does not support
+//! it. The leader records its required version in the log before it appends any other command. So
+//! whoever holds an entry of a version requires that version, and a command that was encoded for a
+//! node's required version is applied at that version or a later one.
+//!
+//! See `journal/cluster-versions.md`.
 
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::Arc;
 
+use futures::future::try_join_all;
 use tidegate_core::command::{MetadataUpdate, Operation};
-use tidegate_core::{ClusterVersion, Command, Timestamp};
+use tidegate_core::{BuildVersion, ClusterVersion, Command, Error, Result, Timestamp};
 
 use crate::batch::{BatchPart, CommandBatch, join_parts};
+use crate::config::{Member, format_node_id};
 use crate::context::Context;
+use crate::transport::Peer;
 
-/// The cluster version that a node requires of its peers.
-#[derive(Default)]
-pub struct RequiredVersion {
-    number: AtomicU32,
+/// Raises the required version to the highest that this node and all of `members` support, and at
+/// most to the number `limit`. Each member must answer.
+pub(crate) async fn raise_version(
+    context: &Arc<Context>,
+    members: &[Member],
+    limit: u32,
+) -> Result<()> {
+    let peers = (members.iter()).filter(|member| member.replica != context.get_replica());
+    let builds = try_join_all(peers.map(|member| fetch_build(context, member))).await?;
+    let number = (builds.iter().map(|build| build.max_cluster_version))
+        .fold(limit.min(ClusterVersion::CURRENT.to_number()), u32::min);
+    let version = ClusterVersion::from_number(number).expect("it is at most the current version");
+    (context.required_version.raise(version)).map_err(|error| Error::unavailable(error.to_string()))
 }
 
-impl RequiredVersion {
-    /// Returns the version.
-    pub fn get(&self) -> ClusterVersion {
-        ClusterVersion::from_number(self.number.load(Ordering::Acquire))
-            .expect("only supported versions are stored")
-    }
+async fn fetch_build(context: &Arc<Context>, member: &Member) -> Result<Arc<BuildVersion>> {
+    let build = Peer::from_member(context, member).fetch_build().await;
+    build.map_err(|error| {
+        let node_id = format_node_id(member.replica);
+        Error::unavailable(format!("{node_id} does not report its version: {error}"))
+    })
+}
 
-    /// Raises the version to at least `version`.
-    pub fn raise(&self, version: ClusterVersion) {
-        self.number.fetch_max(version.to_number(), Ordering::AcqRel);
+/// Refuses `command` if it needs a cluster version above the required one.
+pub(crate) fn check_command_version(context: &Context, command: &[u8]) -> Result<()> {
+    let version = context.required_version.get();
+    if version == ClusterVersion::CURRENT {
+        return Ok(());
     }
+    let required = Command::decode(command)?.operation.get_required_version();
+    version.check_feature(required, "the request")
 }
 
 /// Returns the batch that records the required version, unless the store has applied that.

@@ -7,7 +7,7 @@ use std::{fs, io};
 use tidegate_core::limits::DEFAULT_MAX_STALENESS_MS;
 use tidegate_core::{ClusterIdentity, Result, SessionToken, Timestamp, Watermark};
 use tidegate_index::{EngineOptions, IndexEngine, ReadTarget, ReadView};
-use tidegate_log::ReplicatedLog;
+use tidegate_log::{ReplicatedLog, RequiredVersion};
 use tidegate_store::file::sync_directory;
 use tidegate_store::{Store, StoreOptions, StoreWriter};
 use tokio::sync::watch;
@@ -32,6 +32,8 @@ impl Replica {
     /// Loads the row checkpoint, which blocks, and starts the log and the indexes.
     pub(crate) fn start(config: &NodeConfig) -> io::Result<Self> {
         let directory = &config.data_directory;
+        // Before the store is opened: the files of a later version could look corrupt.
+        let required_version = RequiredVersion::open(directory)?;
         let (store, writer) = open_store(config)?;
         let options = EngineOptions {
             thread_count: config.thread_count,
@@ -42,7 +44,8 @@ impl Replica {
             &directory.join("indexes"),
             options,
         )?);
-        let log = ReplicatedLog::start(config.build_log_config(), writer)?;
+        let log =
+            ReplicatedLog::start_with_version(config.build_log_config(), writer, required_version)?;
         Ok(Self { log, store, engine })
     }
 

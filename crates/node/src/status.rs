@@ -5,7 +5,9 @@ use std::time::Duration;
 use tidegate_core::ClusterIdentity;
 use tidegate_index::CatchUpProgress;
 use tidegate_log::{LogStatus, Member, PeerReport, format_node_id};
-use tidegate_proto::{IndexStatus, MemberStatus, NodeRole, NodeState, Progress, StatusResponse};
+use tidegate_proto::{
+    BuildVersion, IndexStatus, MemberStatus, NodeRole, NodeState, Progress, StatusResponse,
+};
 
 use crate::LogNode;
 use crate::replay::ReplayProgress;
@@ -40,10 +42,11 @@ impl LogNode {
                     report_age_ms: Some(0),
                     lag_ms: self.replica.get_lag_ms(),
                     reads_per_second: self.reader.get_reads_per_second(),
-                    ..build_peer_status(member, &[])
+                    ..build_peer_status(member, &[], Some(BuildVersion::get_current()))
                 }
             } else {
-                build_peer_status(member, &reports)
+                let build = log.get_peer_build(member.replica).map(Into::into);
+                build_peer_status(member, &reports, build)
             }
         };
         let indexes = engine_status.indexes.into_iter().map(build_index_status);
@@ -67,6 +70,8 @@ impl LogNode {
             recovery_cause: log_status.recovery_cause.as_ref().map(ToString::to_string),
             catch_up: describe_catch_up(&log_status, *self.replay.lock(), engine_status.catch_up),
             role: role.into(),
+            build: Some(BuildVersion::get_current()),
+            cluster_version: log.get_cluster_version().to_number(),
             index_nodes: self.sharding.list_index_nodes(),
             shards: Vec::new(),
         }
@@ -136,7 +141,11 @@ fn describe_catch_up(
     indexing.map(describe_indexing)
 }
 
-fn build_peer_status(member: &Member, reports: &[PeerReport]) -> MemberStatus {
+fn build_peer_status(
+    member: &Member,
+    reports: &[PeerReport],
+    build: Option<BuildVersion>,
+) -> MemberStatus {
     let peer = reports
         .iter()
         .find(|peer| peer.member.replica == member.replica);
@@ -150,5 +159,6 @@ fn build_peer_status(member: &Member, reports: &[PeerReport]) -> MemberStatus {
         report_age_ms: peer.map(|peer| peer.age.as_millis().try_into().unwrap_or(u32::MAX)),
         lag_ms: peer.map_or(0, |peer| peer.report.lag_ms),
         reads_per_second: peer.map_or(0, |peer| peer.report.load),
+        build,
     }
 }

@@ -4,6 +4,7 @@
 
 mod error;
 mod operation;
+mod version;
 
 #[allow(missing_docs, clippy::large_enum_variant)]
 mod generated {

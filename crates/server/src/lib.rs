@@ -16,6 +16,6 @@ mod server;
 mod service;
 mod transport;
 
-pub use http::status::{IndexStatus, MemberStatus, NodeStatus, Progress};
+pub use http::status::{BuildVersion, IndexStatus, MemberStatus, NodeStatus, Progress};
 pub use security::{ApiKeys, Credentials, InvalidSecret, Secret, TlsFiles};
 pub use server::{Server, ServerConfig};

@@ -1,6 +1,9 @@
 //! The cluster version that the log has recorded in the metadata.
 
-use tidegate_core::ClusterVersion;
+use std::fmt::Display;
+use std::io::{self, Write};
+
+use tidegate_core::{ClusterVersion, RELEASE_VERSION};
 
 use crate::catalog::Catalog;
 use crate::{Snapshot, Store};
@@ -34,4 +37,16 @@ impl Store {
     pub fn get_cluster_version(&self) -> ClusterVersion {
         self.pin_latest().get_cluster_version()
     }
+}
+
+/// Ends the process because the log has committed something that this build cannot interpret.
+/// Going on without it would make this node's answers differ from those of the others.
+pub fn exit_on_uninterpretable_entry(cause: impl Display) -> ! {
+    // The process must end even if standard error is on a full disk.
+    let _ = writeln!(
+        io::stderr(),
+        "error: release {RELEASE_VERSION} cannot interpret what the cluster has committed: {cause}; \
+         start this node with the newest release that the cluster has run"
+    );
+    std::process::exit(1)
 }

@@ -40,6 +40,7 @@ pub use changes::{
     CatalogChange, CatalogEvent, ChangeBatch, ChangeListener, Subscription, TableChanges,
 };
 pub use checkpoint::{Checkpoint, CheckpointFile};
+pub use cluster_version::exit_on_uninterpretable_entry;
 pub use deduplication::DEDUPLICATION_WINDOW;
 pub use error::StoreError;
 pub use metadata::Metadata;

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use parking_lot::Mutex;
+use tidegate_core::BuildVersion;
 use tokio::io::AsyncWriteExt;
 
 use tokio::sync::{Notify, mpsc, oneshot};
@@ -96,6 +97,13 @@ impl Peer {
         }
     }
 
+    /// Returns the build of the process that answers now.
+    pub(crate) async fn fetch_build(&self) -> Result<Arc<BuildVersion>, PeerError> {
+        let connection = self.connect(Lane::Control).await?;
+        connection.call(Request::Describe, CONTROL_TIMEOUT).await?;
+        Ok(connection.peer_build)
+    }
+
     /// Sends a request that the peer answers at once.
     pub(crate) async fn call_control(&self, request: Request) -> Result<Response, PeerError> {
         self.call(Lane::Control, request, CONTROL_TIMEOUT).await
@@ -138,8 +146,8 @@ impl Peer {
         let address = parse_socket_address(&self.url).map_err(io::Error::other)?;
         let mut stream = host::connect(address).await?;
         stream.write_u8(PEER_PREAMBLE).await?;
-        let (socket, peer) = self.greet(stream, lane).await.map_err(|error| {
-            let hint = "the node may be stopping, or have another cluster secret";
+        let (socket, peer, peer_build) = self.greet(stream, lane).await.map_err(|error| {
+            let hint = "the node may be stopping, or have another cluster secret or an old release";
             io::Error::new(
                 io::ErrorKind::PermissionDenied,
                 format!("handshake failed ({hint}): {error}"),
@@ -148,6 +156,7 @@ impl Peer {
         let link = Link {
             context: self.context.clone(),
             peer,
+            peer_build: peer_build.clone(),
             lane,
             is_receiving_log: lane == Lane::CatchUp,
         };
@@ -157,6 +166,7 @@ impl Peer {
         tokio::spawn(run_connection(link, socket, queue, calls.clone(), endpoint));
         Ok(Connection {
             peer,
+            peer_build,
             requests,
             calls,
         })
@@ -166,14 +176,15 @@ impl Peer {
         &self,
         stream: Box<dyn Socket>,
         lane: Lane,
-    ) -> io::Result<(Box<dyn Socket>, ReplicaId)> {
+    ) -> io::Result<(Box<dyn Socket>, ReplicaId, Arc<BuildVersion>)> {
         let mut socket: Box<dyn Socket> = match &self.context.tls {
             Some(tls) => Box::new(tls.connect(stream).await?),
             None => stream,
         };
         link::write_greeting(&mut socket, &self.context, lane).await?;
-        let greeting = link::read_greeting(&mut socket).await?;
-        Ok((socket, greeting.replica))
+        let (greeting, build) = link::read_greeting(&mut socket, &self.context).await?;
+        link::check_peer_build(&self.context, &build)?;
+        Ok((socket, greeting.replica, build))
     }
 }
 
@@ -195,6 +206,7 @@ struct Calls {
 #[derive(Clone)]
 pub(crate) struct Connection {
     peer: ReplicaId,
+    peer_build: Arc<BuildVersion>,
     requests: mpsc::UnboundedSender<(u64, Request)>,
     calls: Arc<Calls>,
 }

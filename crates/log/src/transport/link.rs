@@ -8,14 +8,15 @@ use std::time::Duration;
 use futures::{Stream, StreamExt, TryStreamExt};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tidegate_core::ClusterVersion;
+use tidegate_core::{BuildVersion, ClusterVersion};
+use tidegate_store::exit_on_uninterpretable_entry;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 
-use super::message::{Envelope, Greeting, Lane, PROTOCOL_VERSION};
+use super::message::{Envelope, Greeting, GreetingTrailer, Lane};
 use crate::config::ReplicaId;
 use crate::context::Context;
 use crate::faults::LogFaults;
@@ -40,18 +41,26 @@ pub(super) async fn write_greeting(
     lane: Lane,
 ) -> io::Result<()> {
     let greeting = Greeting {
-        protocol_version: PROTOCOL_VERSION,
+        required_version: context.required_version.get().to_number(),
         replica: context.get_replica(),
         url: context.config.member.url.clone(),
         lane,
     };
+    let trailer = GreetingTrailer {
+        build: BuildVersion::get_current(),
+        cluster_id: context.identity.get_cluster_id(),
+    };
     let mut buffer = Vec::new();
-    encode_frame(&mut buffer, &greeting)?;
+    encode_frame(&mut buffer, &(greeting, trailer))?;
     socket.write_all(&buffer).await?;
     socket.flush().await
 }
 
-pub(super) async fn read_greeting(socket: &mut dyn Socket) -> io::Result<Greeting> {
+/// Returns the greeting and the build of the peer, unless it requires an unsupported version.
+pub(super) async fn read_greeting(
+    socket: &mut dyn Socket,
+    context: &Context,
+) -> io::Result<(Greeting, Arc<BuildVersion>)> {
     let length = socket.read_u32().await?;
     if length > MAX_GREETING_BYTES {
         return Err(io::Error::other(
@@ -60,11 +69,41 @@ pub(super) async fn read_greeting(socket: &mut dyn Socket) -> io::Result<Greetin
     }
     let mut buffer = vec![0; length as usize];
     socket.read_exact(&mut buffer).await?;
-    match postcard::from_bytes::<u32>(&buffer) {
-        Ok(version) if version != PROTOCOL_VERSION => Err(io::Error::other(format!(
-            "the peer has protocol version {version}; expected {PROTOCOL_VERSION}"
-        ))),
-        _ => postcard::from_bytes(&buffer).map_err(io::Error::other),
+    let (greeting, rest): (Greeting, _) =
+        postcard::take_from_bytes(&buffer).map_err(io::Error::other)?;
+    let GreetingTrailer { build, cluster_id } = match rest {
+        [] => GreetingTrailer {
+            build: BuildVersion::get_first_release(),
+            cluster_id: None,
+        },
+        _ => postcard::from_bytes(rest).map_err(io::Error::other)?,
+    };
+    if let Err(error) = ClusterVersion::from_number(greeting.required_version) {
+        if cluster_id.is_some() && cluster_id == context.identity.get_cluster_id() {
+            exit_on_uninterpretable_entry(error);
+        }
+        return Err(io::Error::other(error));
+    }
+    let may_be_member = (context.view.borrow().get_member(greeting.replica))
+        .is_none_or(|member| member.url == greeting.url);
+    if may_be_member {
+        context
+            .peer_builds
+            .lock()
+            .insert(greeting.replica, build.clone());
+    }
+    Ok((greeting, Arc::new(build)))
+}
+
+/// Returns this node's required version, or an error if `peer_build` does not support it.
+pub(super) fn check_peer_build(
+    context: &Context,
+    peer_build: &BuildVersion,
+) -> io::Result<ClusterVersion> {
+    let version = context.required_version.get();
+    match version.check_node(peer_build.max_cluster_version) {
+        Ok(()) => Ok(version),
+        Err(error) => Err(io::Error::new(io::ErrorKind::Unsupported, error.message)),
     }
 }
 
@@ -73,6 +112,7 @@ pub(super) async fn read_greeting(socket: &mut dyn Socket) -> io::Result<Greetin
 pub(super) struct Link {
     pub(super) context: Arc<Context>,
     pub(super) peer: ReplicaId,
+    pub(super) peer_build: Arc<BuildVersion>,
     pub(super) lane: Lane,
     /// Whether the incoming messages are log entries or checkpoint data.
     pub(super) is_receiving_log: bool,
@@ -113,7 +153,7 @@ impl Link {
                 .await;
             let mut next = Some(first);
             while let Some((id, body)) = next.take() {
-                let version = self.context.required_version.get();
+                let version = check_peer_build(&self.context, &self.peer_build)?;
                 encode_frame(&mut buffer, &(self.wrap(id, body), version.to_number()))?;
                 if buffer.len() < WRITE_BUFFER_BYTES / 2 {
                     next = queue.try_recv().ok();
@@ -137,11 +177,13 @@ impl Link {
     /// Decodes an envelope and adopts the sender's required version, which follows it. Release 0.1
     /// sends no version, and ignores the bytes after an envelope.
     fn decode_envelope<T: DeserializeOwned>(&self, frame: &[u8]) -> io::Result<Envelope<T>> {
+        check_peer_build(&self.context, &self.peer_build)?;
         let (envelope, rest) = postcard::take_from_bytes(frame).map_err(io::Error::other)?;
         if !rest.is_empty() && self.is_from_own_cluster(&envelope) {
             let number = postcard::from_bytes(rest).map_err(io::Error::other)?;
-            let version = ClusterVersion::from_number(number).map_err(io::Error::other)?;
-            self.context.required_version.raise(version);
+            let version = ClusterVersion::from_number(number)
+                .unwrap_or_else(|error| exit_on_uninterpretable_entry(error));
+            self.context.required_version.raise(version)?;
         }
         Ok(envelope)
     }

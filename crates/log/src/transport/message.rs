@@ -1,11 +1,14 @@
-//! The messages of the peer protocol. Changing them requires a new [`PROTOCOL_VERSION`].
+//! The messages of the peer protocol.
+//!
+//! Released messages never change. A new variant goes last, and is sent only at a
+//! [`ClusterVersion`](tidegate_core::ClusterVersion) that has it.
 
 use bytes::Bytes;
 use openraft::raft::{
     AppendError, AppendResult, ConflictHint, TransferLeaderRequest, TransferLeaderResponse,
 };
 use serde::{Deserialize, Serialize};
-use tidegate_core::{Error, Timestamp};
+use tidegate_core::{BuildVersion, Error, Timestamp};
 
 use super::PeerError;
 use crate::batch::CommandBatch;
@@ -18,8 +21,6 @@ use crate::raft_types::{
 use crate::rejoin::{LogPosition, MemberReport, Waiver};
 use crate::relay::RelayedAppend;
 use crate::transfer::{CheckpointOffer, ChunkRequest};
-
-pub(super) const PROTOCOL_VERSION: u32 = 1;
 
 /// The kind of traffic on a connection. Each has its own, so bulk data never delays a heartbeat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,11 +42,19 @@ impl Lane {
 /// The first frame in each direction.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Greeting {
-    pub(super) protocol_version: u32,
+    /// The number of the cluster version that the sender requires.
+    pub(super) required_version: u32,
     pub(super) replica: ReplicaId,
     pub(super) lane: Lane,
     /// The advertised URL of the sender.
     pub(super) url: String,
+}
+
+/// Follows the greeting in its frame. Release 0.1 neither sends nor reads it.
+#[derive(Serialize, Deserialize)]
+pub(super) struct GreetingTrailer {
+    pub(super) build: BuildVersion,
+    pub(super) cluster_id: Option<u64>,
 }
 
 /// A request, or the reply to the request with the same `id`.

@@ -46,12 +46,14 @@ async fn accept(
         Some(tls) => Box::new(tls.accept(stream).await?),
         None => stream,
     };
-    let greeting = link::read_greeting(&mut socket).await?;
+    let (greeting, peer_build) = link::read_greeting(&mut socket, &context).await?;
     link::write_greeting(&mut socket, &context, greeting.lane).await?;
+    link::check_peer_build(&context, &peer_build)?;
     context.record_caller(greeting.url);
     let link = Link {
         context,
         peer: greeting.replica,
+        peer_build,
         lane: greeting.lane,
         is_receiving_log: greeting.lane == Lane::Replication,
     };

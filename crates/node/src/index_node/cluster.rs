@@ -12,6 +12,7 @@ use tidegate_core::{
 use tidegate_log::{EpochStart, Freshness, Identity, RequiredVersion};
 use tidegate_proto::{HeartbeatResponse, LogNode, PullChangesRequest, PullChangesResponse};
 use tidegate_shard::{ChangeSource, ShardMap};
+use tidegate_store::exit_on_uninterpretable_entry;
 use tokio::sync::watch;
 use tokio::time::Instant;
 use uuid::Uuid;
@@ -48,11 +49,15 @@ pub(super) struct ClusterView {
 }
 
 impl ClusterView {
-    pub fn new(seed_urls: &[String], links: Arc<LinkSettings>) -> Self {
+    pub fn new(
+        seed_urls: &[String],
+        links: Arc<LinkSettings>,
+        required_version: RequiredVersion,
+    ) -> Self {
         let create_link = |url: &String| links.get_link("", url);
         Self {
             identity: Identity::default(),
-            required_version: RequiredVersion::default(),
+            required_version,
             freshness: Freshness::default(),
             membership: watch::Sender::default(),
             leader_id: ArcSwap::default(),
@@ -122,9 +127,10 @@ impl ClusterView {
             let message = format!("it belongs to another cluster, {:016x}", answer.cluster_id);
             return Err(Error::unavailable(message));
         }
-        let version = ClusterVersion::from_number(answer.cluster_version);
-        (self.required_version)
-            .raise(version.map_err(|error| Error::unavailable(error.to_string()))?);
+        let version = ClusterVersion::from_number(answer.cluster_version)
+            .unwrap_or_else(|error| exit_on_uninterpretable_entry(error));
+        (self.required_version.raise(version))
+            .map_err(|error| Error::unavailable(error.to_string()))?;
         let epoch = answer.epoch_starts.last().map_or(0, |start| start.epoch);
         let known_epoch = self.identity.get_applied_epoch();
         if epoch < known_epoch {
@@ -147,10 +153,11 @@ impl ClusterView {
         }
         let leader_id = answer.leader_replica.map(tidegate_log::format_node_id);
         self.leader_id.store(Arc::new(leader_id));
-        self.update_membership(epoch, answer)
+        self.update_membership(epoch, answer);
+        Ok(())
     }
 
-    fn update_membership(&self, epoch: u32, answer: HeartbeatResponse) -> Result<()> {
+    fn update_membership(&self, epoch: u32, answer: HeartbeatResponse) {
         let known = self.membership.borrow().clone();
         let version = (epoch, answer.map_version);
         let has_new_map = version > known.version && !answer.map.is_empty();
@@ -161,8 +168,9 @@ impl ClusterView {
             && (answer.log_nodes != known.log_nodes || leader_replica != known.leader_replica);
         let mut membership = known;
         if has_new_map {
-            (membership.version, membership.map) =
-                (version, Arc::new(ShardMap::decode(&answer.map)?));
+            let map = ShardMap::decode(&answer.map)
+                .unwrap_or_else(|error| exit_on_uninterpretable_entry(error.message));
+            (membership.version, membership.map) = (version, Arc::new(map));
         }
         if has_new_members {
             (membership.log_nodes, membership.leader_replica) = (answer.log_nodes, leader_replica);
@@ -171,7 +179,6 @@ impl ClusterView {
             self.order_log_nodes(&membership);
             self.membership.send_replace(membership);
         }
-        Ok(())
     }
 
     fn order_log_nodes(&self, membership: &Membership) {

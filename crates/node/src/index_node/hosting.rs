@@ -233,5 +233,6 @@ async fn fetch_layout(cluster: &ClusterView, layout: LayoutId) -> Result<Layout>
     let answer = (cluster.get_current_log_node()).send_bulk(GetLayoutRequest { layout });
     let answer = tokio::time::timeout(LAYOUT_TIMEOUT, answer).await;
     let answer = answer.map_err(|_| Error::unavailable(format!("no answer in {LAYOUT_TIMEOUT:?}")));
-    Layout::decode(&answer??.layout)
+    let layout = Layout::decode(&answer??.layout);
+    Ok(layout.unwrap_or_else(|error| tidegate_store::exit_on_uninterpretable_entry(error.message)))
 }

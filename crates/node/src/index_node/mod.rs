@@ -50,7 +50,12 @@ impl IndexNode {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         }
         let links = Arc::new(LinkSettings::new(&config));
-        let cluster = Arc::new(ClusterView::new(&config.seed_urls, Arc::clone(&links)));
+        let required_version = tidegate_log::RequiredVersion::open(&config.data_directory)?;
+        let cluster = Arc::new(ClusterView::new(
+            &config.seed_urls,
+            Arc::clone(&links),
+            required_version,
+        ));
         let hosting = Arc::new(Hosting::new(&config, Arc::clone(&cluster))?);
         let source = SearchSource {
             cluster: Arc::clone(&cluster),

@@ -6,8 +6,8 @@ use std::time::Duration;
 use tidegate_core::limits::DEFAULT_MAX_STALENESS_MS;
 use tidegate_log::format_node_id;
 use tidegate_proto::{
-    CopyReport, IndexNodeReport, IndexNodeStatus, LogNode, MemberStatus, NodeRole, NodeState,
-    ShardStatus, StatusResponse,
+    BuildVersion, CopyReport, IndexNodeReport, IndexNodeStatus, LogNode, MemberStatus, NodeRole,
+    NodeState, ShardStatus, StatusResponse,
 };
 
 use super::{IndexNode, memory};
@@ -77,6 +77,7 @@ impl IndexNode {
             reads_per_second: self.reader.get_reads_per_second(),
             memory_limit_bytes: *memory::LIMIT_BYTES,
             memory_used_bytes: memory::measure_used_bytes(),
+            build: Some(BuildVersion::get_current()),
         }
     }
 
@@ -113,6 +114,7 @@ impl IndexNode {
                     !node.is_down
                 },
                 watermark: if is_own { state.watermark } else { 0 },
+                build: is_own.then(BuildVersion::get_current),
             }
         });
         let shards = self
@@ -128,6 +130,8 @@ impl IndexNode {
             });
         StatusResponse {
             role: NodeRole::Index.into(),
+            build: Some(BuildVersion::get_current()),
+            cluster_version: self.get_cluster_version().to_number(),
             is_voter: false,
             is_ready: state.is_ready,
             applied_timestamp: self.hosting.get_newest_watermark().to_u64(),

@@ -76,6 +76,7 @@ impl Sharding {
                 url: node.url.clone(),
                 zone: node.zone.clone(),
                 replica: node.replica,
+                build: report.map(|report| report.get_build().into()),
                 is_ready: report.is_some_and(|report| report.is_ready) && !node.is_leaving,
                 watermark: (copies
                     .filter(|copy| copy.is_ready)
@@ -117,7 +118,12 @@ impl Sharding {
         let publisher = self.publisher.get();
         let publisher =
             publisher.ok_or_else(|| Error::unavailable("the node has no layout yet"))?;
-        publisher.pull_changes(request).await
+        let max_cluster_version = request.max_cluster_version;
+        self.topology.check_node_version(max_cluster_version)?;
+        let response = publisher.pull_changes(request).await?;
+        // The cluster version may have risen during the long poll.
+        self.topology.check_node_version(max_cluster_version)?;
+        Ok(response)
     }
 }
 

@@ -51,6 +51,33 @@ pub struct NodeStatus {
     /// The copies of shards on the answering node.
     #[serde(default)]
     pub shards: Vec<ShardStatus>,
+    /// The answering node's binary.
+    pub build: Option<BuildVersion>,
+    /// Selects the features and formats in use. It rises once every node supports a higher one.
+    #[serde(default = "get_first_cluster_version")]
+    pub cluster_version: u32,
+}
+
+fn get_first_cluster_version() -> u32 {
+    tidegate_core::ClusterVersion::V1.to_number()
+}
+
+/// The version of a node's binary.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct BuildVersion {
+    /// The release, such as `0.2.0`.
+    pub release: String,
+    /// The highest cluster version that the binary supports.
+    pub max_cluster_version: u32,
+}
+
+impl From<proto::BuildVersion> for BuildVersion {
+    fn from(build: proto::BuildVersion) -> Self {
+        Self {
+            release: build.release,
+            max_cluster_version: build.max_cluster_version,
+        }
+    }
 }
 
 /// An index node, as the answering node last heard of it.
@@ -68,6 +95,8 @@ pub struct IndexNodeStatus {
     pub is_ready: bool,
     /// The lowest watermark of the node's shards. Another index node reports 0.
     pub watermark: Timestamp,
+    /// The node's binary. Null without a recent report.
+    pub build: Option<BuildVersion>,
 }
 
 /// A copy of a shard on the answering node.
@@ -136,6 +165,8 @@ pub struct MemberStatus {
     pub reads_per_second: u32,
     /// The age of this information. Null if the member has sent no report.
     pub report_age_ms: Option<u32>,
+    /// The member's binary. Null if the answering node has had no connection to it.
+    pub build: Option<BuildVersion>,
 }
 
 impl From<proto::StatusResponse> for NodeStatus {
@@ -161,6 +192,8 @@ impl From<proto::StatusResponse> for NodeStatus {
             watermark: Timestamp(status.watermark),
             indexes: convert_all(status.indexes),
             members: convert_all(status.members),
+            build: status.build.map(Into::into),
+            cluster_version: status.cluster_version,
         }
     }
 }
@@ -174,6 +207,7 @@ impl From<proto::IndexNodeStatus> for IndexNodeStatus {
             replica: node.replica,
             is_ready: node.is_ready,
             watermark: Timestamp(node.watermark),
+            build: node.build.map(Into::into),
         }
     }
 }
@@ -226,6 +260,7 @@ impl From<proto::MemberStatus> for MemberStatus {
             lag_ms: member.lag_ms,
             reads_per_second: member.reads_per_second,
             report_age_ms: member.report_age_ms,
+            build: member.build.map(Into::into),
         }
     }
 }

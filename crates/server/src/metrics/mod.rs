@@ -7,8 +7,9 @@ use std::sync::atomic::AtomicU64;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
-use tidegate_core::Timestamp;
+use tidegate_core::{ClusterVersion, RELEASE_VERSION, Timestamp};
 use tidegate_log::LogStatus;
 use tidegate_node::NodeMetrics;
 use tidegate_proto::{IndexStatus, NodeRole, StatusResponse};
@@ -27,6 +28,7 @@ pub(crate) fn encode_metrics(service: &Service) -> String {
     register_node_gauges(&mut registry, service, &status);
     register_gate_metrics(&mut registry, service.node.get_metrics());
     register_index_gauges(&mut registry, &status);
+    register_versions(&mut registry, &status);
     if let Ok(log) = service.node.get_log() {
         register_log_gauges(&mut registry, &log.get_status());
     }
@@ -82,6 +84,21 @@ fn register_node_gauges(registry: &mut Registry, service: &Service, status: &Sta
     for (name, help, value) in gauges {
         registry.register(name, help, ConstGauge::new(value));
     }
+}
+
+fn register_versions(registry: &mut Registry, status: &StatusResponse) {
+    let build = Info::new([("release", RELEASE_VERSION)]);
+    registry.register("build", "The node's binary", build);
+    registry.register(
+        "cluster_version",
+        "The cluster version in use",
+        ConstGauge::new(status.cluster_version),
+    );
+    registry.register(
+        "max_cluster_version",
+        "The highest cluster version that the node's binary supports",
+        ConstGauge::new(ClusterVersion::CURRENT.to_number()),
+    );
 }
 
 fn register_log_gauges(registry: &mut Registry, status: &LogStatus) {

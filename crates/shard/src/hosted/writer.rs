@@ -97,6 +97,7 @@ impl ShardWriter {
         } = **self.reader.provenance.load();
         let ClusterIdentity { cluster_id, epoch } = identity.unwrap_or_default();
         PullChangesRequest {
+            max_cluster_version: tidegate_core::ClusterVersion::CURRENT.to_number(),
             layout: key.layout,
             shard: key.shard,
             cluster_id,

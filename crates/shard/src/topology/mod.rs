@@ -5,6 +5,7 @@ mod admin;
 mod driver;
 mod reports;
 mod state;
+mod upgrade;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -76,6 +77,7 @@ impl Topology {
         let mut tasks = JoinSet::new();
         tasks.spawn(state::follow_map(Arc::clone(&shared), metadata_changes));
         tasks.spawn(send_reports(Arc::clone(&shared), exchange));
+        tasks.spawn(upgrade::raise_cluster_version(Arc::clone(&shared)));
         tasks.spawn(driver::run(Arc::clone(&shared)));
         Self {
             shared,
@@ -98,6 +100,11 @@ impl Topology {
         self.shared.list_log_nodes()
     }
 
+    /// Refuses an index node whose `max_cluster_version` is below the cluster's version.
+    pub fn check_node_version(&self, max_cluster_version: u32) -> Result<()> {
+        (self.shared.log.get_cluster_version()).check_node(max_cluster_version)
+    }
+
     /// Records an index node's report, and tells it what it needs to serve.
     pub async fn answer_heartbeat(&self, request: HeartbeatRequest) -> Result<HeartbeatResponse> {
         let Shared { log, store, .. } = &*self.shared;
@@ -106,6 +113,7 @@ impl Topology {
             return Err(Error::new(ErrorCode::NotReady, message));
         };
         if let Some(report) = request.report {
+            self.check_node_version(report.get_build().max_cluster_version)?;
             reports::validate_report(&report, &self.get_map().map)?;
             self.shared
                 .reports

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use tidegate_core::command::{MetadataUpdate, Operation};
 use tidegate_core::{Command, Result, Timestamp};
-use tidegate_store::Snapshot;
+use tidegate_store::{Snapshot, exit_on_uninterpretable_entry};
 use tokio::sync::watch;
 
 use super::Shared;
@@ -31,7 +31,7 @@ impl MapState {
         self.layouts.iter().find(|layout| layout.get_id() == id)
     }
 
-    /// Returns the state in `snapshot`, unless it equals this one or cannot be read.
+    /// Returns the state in `snapshot`, unless it equals this one.
     pub(super) fn load_newer(&self, snapshot: &Snapshot) -> Option<Self> {
         let Some(entry) = snapshot.get_metadata(ShardMap::METADATA_KEY) else {
             return (self.version > 0).then(Self::default);
@@ -39,14 +39,13 @@ impl MapState {
         if entry.timestamp.0 == self.version {
             return None;
         }
-        let log_error = |error: &_| tracing::error!(%error, "cannot read the shard map");
-        let map = ShardMap::decode(&entry.value).inspect_err(log_error).ok()?;
+        let map = ShardMap::decode(&entry.value)
+            .unwrap_or_else(|error| exit_on_uninterpretable_entry(error.message));
         let load_layout = |id| {
             let entry = snapshot.get_metadata(&Layout::format_metadata_key(id))?;
-            Layout::decode(&entry.value)
-                .inspect_err(log_error)
-                .ok()
-                .map(Arc::new)
+            let layout = Layout::decode(&entry.value)
+                .unwrap_or_else(|error| exit_on_uninterpretable_entry(error.message));
+            Some(Arc::new(layout))
         };
         let layouts = (map.list_layouts())
             .filter_map(|summary| {
