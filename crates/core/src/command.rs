@@ -3,11 +3,13 @@
 //! A command is encoded once, by the node that accepts the request. Decoding borrows ids, vectors
 //! and attributes from the log entry. Field and variant order are part of the stored format.
 
+mod outcome;
 pub mod restore;
 
 use serde::{Deserialize, Serialize, Serializer};
 use smallvec::SmallVec;
 
+pub use self::outcome::{CommandOutcome, Progress};
 use crate::{CollectionSettings, Error, IndexKind, Result, Timestamp};
 
 /// One atomic change.

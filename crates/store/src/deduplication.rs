@@ -3,7 +3,7 @@
 //! A UUIDv7 starts with its creation time, and an id outside the window is refused. So ids are
 //! grouped into buckets by that time: only the newest buckets are written, which keeps them in the
 //! cache, and a whole bucket expires at once. A bucket's index implies the high time bits, so the
-//! rest of the id and the result fit into 16 bytes without loss. Older buckets are sorted arrays.
+//! rest of the id and the result fit into 24 bytes without loss. Older buckets are sorted arrays.
 //!
 //! Every decision depends only on commit timestamps, so it is the same on all replicas.
 
@@ -29,14 +29,18 @@ const BUCKET_SHIFT: u32 = 6;
 /// A bucket of this age receives few new ids and is sorted.
 const SORTING_AGE_MS: u64 = 1000;
 
-/// An entry is the id (82 bits), the error code (4) and the commit timestamp's offset (42).
-const OFFSET_BITS: u32 = 42;
-const OUTCOME_BITS: u32 = OFFSET_BITS + 4;
+/// The packed part of an entry is the id (82 bits), the error code (4) and the deleted count (42).
+const COUNT_BITS: u32 = 42;
+const COUNT_MASK: u64 = (1 << COUNT_BITS) - 1;
+const OUTCOME_BITS: u32 = COUNT_BITS + 4;
+
+/// The count of an outcome that has none.
+const NO_COUNT: u64 = COUNT_MASK;
 
 const _: () = assert!(
     Timestamp::from_unix_millis(MAX_REMEMBERED_LEAD_MS + WINDOW_MS + (2 << BUCKET_SHIFT)).0
-        < 1 << OFFSET_BITS
-        && ErrorCode::ALL.len() < 1 << (OUTCOME_BITS - OFFSET_BITS)
+        <= COUNT_MASK
+        && ErrorCode::ALL.len() < 1 << (OUTCOME_BITS - COUNT_BITS)
 );
 
 /// The first result of a request.
@@ -44,6 +48,8 @@ const _: () = assert!(
 pub(crate) struct Outcome {
     pub timestamp: Timestamp,
     pub error_code: Option<ErrorCode>,
+    /// Absent in a refusal, and in an outcome that was loaded from format version 1.
+    pub deleted_count: Option<u32>,
 }
 
 /// A parsed `request_id`.
@@ -105,16 +111,42 @@ impl RequestId {
         let low_time_bits = u128::from(self.unix_millis % (1 << BUCKET_SHIFT));
         low_time_bits << 76 | self.uuid.as_u128() & ((1 << 76) - 1)
     }
-
-    /// Returns a lower bound of the commit timestamps in the id's bucket.
-    fn get_base_timestamp(self) -> u64 {
-        let start_ms = self.get_bucket_index() << BUCKET_SHIFT;
-        Timestamp::from_unix_millis(start_ms.saturating_sub(MAX_REMEMBERED_LEAD_MS)).0
-    }
 }
 
-fn get_entry_key(entry: u128) -> u128 {
-    entry >> OUTCOME_BITS
+/// A request's key and outcome. Its layout is part of the stored format.
+#[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
+#[repr(C)]
+struct Entry {
+    packed: [u8; 16],
+    timestamp: u64,
+}
+
+impl Entry {
+    #[inline]
+    fn new(key: u128, outcome: Outcome) -> Self {
+        let code_number = outcome.error_code.map_or(0, |code| code as u64 + 1);
+        let count = outcome.deleted_count.map_or(NO_COUNT, u64::from);
+        let packed = key << OUTCOME_BITS | u128::from(code_number << COUNT_BITS | count);
+        Self {
+            packed: packed.to_le_bytes(),
+            timestamp: outcome.timestamp.0,
+        }
+    }
+
+    #[inline]
+    fn get_key(&self) -> u128 {
+        u128::from_le_bytes(self.packed) >> OUTCOME_BITS
+    }
+
+    fn get_outcome(&self) -> Outcome {
+        let bits = u128::from_le_bytes(self.packed) as u64 % (1 << OUTCOME_BITS);
+        Outcome {
+            timestamp: Timestamp(self.timestamp),
+            error_code: (ErrorCode::ALL.into_iter())
+                .find(|&code| code as u64 + 1 == bits >> COUNT_BITS),
+            deleted_count: (bits & COUNT_MASK).try_into().ok(),
+        }
+    }
 }
 
 fn hash_key(key: u128) -> u64 {
@@ -131,7 +163,46 @@ pub(crate) fn get_first_bucket_index(timestamp: Timestamp) -> u64 {
 #[repr(C)]
 pub(crate) struct RequestRecord {
     pub bucket_index: u64,
-    entry: [u8; 16],
+    entry: Entry,
+}
+
+/// An entry in format version 1, which has the commit timestamp's offset instead of the count.
+#[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
+#[repr(C)]
+pub(crate) struct RequestRecordV1 {
+    bucket_index: u64,
+    packed: [u8; 16],
+}
+
+/// Returns a lower bound of the commit timestamps in a bucket, at cluster version 1.
+fn get_base_timestamp(bucket_index: u64) -> u64 {
+    let start_ms = bucket_index << BUCKET_SHIFT;
+    Timestamp::from_unix_millis(start_ms.saturating_sub(MAX_REMEMBERED_LEAD_MS)).0
+}
+
+impl From<&RequestRecordV1> for RequestRecord {
+    fn from(record: &RequestRecordV1) -> Self {
+        let packed = u128::from_le_bytes(record.packed);
+        let base_timestamp = get_base_timestamp(record.bucket_index);
+        Self {
+            bucket_index: record.bucket_index,
+            entry: Entry {
+                packed: (packed | u128::from(NO_COUNT)).to_le_bytes(),
+                timestamp: base_timestamp.wrapping_add(packed as u64 & COUNT_MASK),
+            },
+        }
+    }
+}
+
+impl From<&RequestRecord> for RequestRecordV1 {
+    fn from(record: &RequestRecord) -> Self {
+        let offset = record.entry.timestamp - get_base_timestamp(record.bucket_index);
+        let packed = u128::from_le_bytes(record.entry.packed) & !u128::from(COUNT_MASK);
+        Self {
+            bucket_index: record.bucket_index,
+            packed: (packed | u128::from(offset)).to_le_bytes(),
+        }
+    }
 }
 
 /// Up to [`RECORDS_PER_CHUNK`] records. One growing array would pause the writer to copy itself.
@@ -141,15 +212,15 @@ const RECORDS_PER_CHUNK: usize = 2048;
 
 #[derive(Default)]
 struct Bucket {
-    sorted: Vec<u128>,
-    unsorted: HashTable<u128>,
+    sorted: Vec<Entry>,
+    unsorted: HashTable<Entry>,
 }
 
 impl Bucket {
     fn sort(&mut self) {
         self.sorted.reserve_exact(self.unsorted.len());
         self.sorted.extend(std::mem::take(&mut self.unsorted));
-        self.sorted.sort_unstable();
+        self.sorted.sort_unstable_by_key(Entry::get_key);
         self.sorted.shrink_to_fit();
     }
 }
@@ -171,7 +242,7 @@ impl DeduplicationWindow {
     /// Adds saved entries. [`advance`](Self::advance) must not have been called yet.
     pub fn load(&mut self, records: &[RequestRecord]) {
         for group in records.chunk_by(|first, second| first.bucket_index == second.bucket_index) {
-            let entries = group.iter().map(|record| u128::from_le_bytes(record.entry));
+            let entries = group.iter().map(|record| record.entry);
             self.buckets
                 .entry(group[0].bucket_index)
                 .or_default()
@@ -191,36 +262,22 @@ impl DeduplicationWindow {
     #[inline]
     pub fn find(&self, id: RequestId) -> Option<Outcome> {
         let (bucket, key) = (self.buckets.get(&id.get_bucket_index())?, id.get_key());
-        let entry = *bucket
-            .unsorted
-            .find(hash_key(key), |&entry| get_entry_key(entry) == key)
+        let entry = (bucket.unsorted)
+            .find(hash_key(key), |entry| entry.get_key() == key)
             .or_else(|| {
-                let index = bucket
-                    .sorted
-                    .binary_search_by_key(&key, |&entry| get_entry_key(entry));
+                let index = bucket.sorted.binary_search_by_key(&key, Entry::get_key);
                 bucket.sorted.get(index.ok()?)
-            })? as u64;
-        let code_number = (entry % (1 << OUTCOME_BITS)) >> OFFSET_BITS;
-        Some(Outcome {
-            timestamp: Timestamp(
-                id.get_base_timestamp()
-                    .wrapping_add(entry % (1 << OFFSET_BITS)),
-            ),
-            error_code: ErrorCode::ALL
-                .into_iter()
-                .find(|&code| code as u64 + 1 == code_number),
-        })
+            });
+        entry.map(Entry::get_outcome)
     }
 
     /// Stores the outcome of a new `id`, which must be remembered at the outcome's timestamp.
     #[inline]
     pub fn insert(&mut self, id: RequestId, outcome: Outcome) {
-        let code_number = outcome.error_code.map_or(0, |code| code as u64 + 1);
-        let offset = outcome.timestamp.0 - id.get_base_timestamp();
-        let entry = id.get_key() << OUTCOME_BITS | u128::from(code_number << OFFSET_BITS | offset);
+        let entry = Entry::new(id.get_key(), outcome);
         let bucket_index = id.get_bucket_index();
         let bucket = self.buckets.entry(bucket_index).or_default();
-        let hash_entry = |entry: &u128| hash_key(get_entry_key(*entry));
+        let hash_entry = |entry: &Entry| hash_key(entry.get_key());
         bucket
             .unsorted
             .insert_unique(hash_entry(&entry), entry, hash_entry);
@@ -238,7 +295,7 @@ impl DeduplicationWindow {
             };
             records.push(RequestRecord {
                 bucket_index,
-                entry: entry.to_le_bytes(),
+                entry,
             });
         }
     }
@@ -298,12 +355,29 @@ mod tests {
                         Outcome {
                             timestamp,
                             error_code,
+                            deleted_count: *[None, Some(0), Some(u32::MAX)]
+                                .choose(&mut random)
+                                .unwrap(),
                         },
                     );
                     assert!(id.is_remembered(timestamp));
                     assert_eq!(window.find(id), None);
                     window.insert(id, outcome);
                     assert_eq!(window.find(id), Some(outcome));
+
+                    let record = RequestRecord {
+                        bucket_index: id.get_bucket_index(),
+                        entry: Entry::new(id.get_key(), outcome),
+                    };
+                    let entry = RequestRecord::from(&RequestRecordV1::from(&record)).entry;
+                    let expected = Outcome {
+                        deleted_count: None,
+                        ..outcome
+                    };
+                    assert_eq!(
+                        (entry.get_key(), entry.get_outcome()),
+                        (id.get_key(), expected)
+                    );
                 }
             }
             window.advance(timestamp);
@@ -319,6 +393,7 @@ mod tests {
             Outcome {
                 timestamp: Timestamp::from_unix_millis(START_MS),
                 error_code: None,
+                deleted_count: None,
             },
         );
         let others = (0..128)
@@ -346,6 +421,7 @@ mod tests {
                 Outcome {
                     timestamp,
                     error_code: None,
+                    deleted_count: None,
                 },
             );
             window.advance(timestamp);

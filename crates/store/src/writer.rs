@@ -4,6 +4,7 @@ use std::io;
 use std::path::Path;
 use std::sync::{Arc, mpsc};
 
+use tidegate_core::command::CommandOutcome;
 use tidegate_core::{Result, Timestamp};
 
 use crate::checkpoint::{CheckpointJob, Checkpointer};
@@ -48,11 +49,11 @@ impl StoreWriter {
     ///
     /// The call never waits for the disk, except that it sleeps for up to 100 ms when long vectors
     /// arrive much faster than a checkpoint can write them.
-    pub fn apply_batch(
+    pub fn apply_commands(
         &mut self,
         proposed: Timestamp,
         commands: &[impl AsRef<[u8]>],
-    ) -> Vec<Result<Timestamp>> {
+    ) -> Vec<Result<CommandOutcome>> {
         self.reclaim_memory();
         let (results, effects) = self
             .state
@@ -60,6 +61,16 @@ impl StoreWriter {
         let command_bytes = commands.iter().map(|command| command.as_ref().len()).sum();
         self.publish(effects, command_bytes);
         results
+    }
+
+    /// Like [`apply_commands`](Self::apply_commands), but returns only the commit timestamps.
+    pub fn apply_batch(
+        &mut self,
+        proposed: Timestamp,
+        commands: &[impl AsRef<[u8]>],
+    ) -> Vec<Result<Timestamp>> {
+        let results = self.apply_commands(proposed, commands).into_iter();
+        results.map(|result| Ok(result?.timestamp)).collect()
     }
 
     /// Applies `changes` as one batch, and raises the applied timestamp to `timestamp`.

@@ -12,9 +12,9 @@ use tidegate_core::limits::MAX_DIMENSION;
 use tidegate_core::{CollectionId, RowKey};
 
 use super::manifest::{FileKind, Manifest, SegmentRecord};
-use super::save::{REQUESTS_FORMAT, SavedState};
+use super::save::{REQUESTS_FORMAT, REQUESTS_FORMAT_V1, SavedState};
 use super::segment::{Block, DEAD_ROW, ERASED_TIMESTAMP, SEGMENT_FORMAT, Segment, decode_block};
-use crate::deduplication::DeduplicationWindow;
+use crate::deduplication::{DeduplicationWindow, RequestRecord, RequestRecordV1};
 use crate::file::{FileFormat, FileReader, FileSummary, create_corruption_error};
 use crate::parallel::map_in_parallel;
 use crate::state::State;
@@ -205,17 +205,21 @@ fn load_requests(directory: &Path, manifest: &Manifest) -> io::Result<Deduplicat
     let mut window = DeduplicationWindow::default();
     for record in &manifest.request_files {
         let path = record.file.id.get_path(FileKind::Requests, directory);
-        read_frames(
-            &path,
-            REQUESTS_FORMAT,
-            record.file.summary,
-            false,
-            |_, payload| {
-                bytemuck::try_cast_slice(payload)
-                    .ok()
-                    .map(|records| window.load(records))
-            },
-        )?;
+        let is_version_1 = FileReader::read_version(&path)? == REQUESTS_FORMAT_V1.version;
+        let format = if is_version_1 {
+            REQUESTS_FORMAT_V1
+        } else {
+            REQUESTS_FORMAT
+        };
+        read_frames(&path, format, record.file.summary, false, |_, payload| {
+            if is_version_1 {
+                let records: &[RequestRecordV1] = bytemuck::try_cast_slice(payload).ok()?;
+                window.load(&Vec::from_iter(records.iter().map(RequestRecord::from)));
+            } else {
+                window.load(bytemuck::try_cast_slice(payload).ok()?);
+            }
+            Some(())
+        })?;
     }
     window.finish_loading(manifest.timestamp);
     Ok(window)

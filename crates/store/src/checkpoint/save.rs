@@ -4,20 +4,26 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 
-use tidegate_core::{CollectionId, Timestamp};
+use tidegate_core::{ClusterVersion, CollectionId, Timestamp};
 
 use super::directory::CheckpointDirectory;
 use super::load::read_frames;
 use super::manifest::{FileId, FileKind, Manifest, MetadataRecord, RequestFileRecord, StoredFile};
 use super::segment::{DEAD_ROW, SEGMENT_FORMAT, Segment, SegmentWriter, VectorMoves};
 use super::{Cancellation, Checkpoint, CheckpointJob};
-use crate::deduplication::{RequestChunk, get_first_bucket_index};
+use crate::deduplication::{RequestChunk, RequestRecordV1, get_first_bucket_index};
 use crate::file::{FileFormat, FileWriter};
 use crate::{Snapshot, StoreError};
 
 pub(super) const REQUESTS_FORMAT: FileFormat = FileFormat {
     magic: *b"TGREQSTS",
+    version: 2,
+};
+
+/// The format at cluster version 1.
+pub(super) const REQUESTS_FORMAT_V1: FileFormat = FileFormat {
     version: 1,
+    ..REQUESTS_FORMAT
 };
 
 /// Compaction keeps the size of all segments within this multiple of their live rows.
@@ -92,12 +98,17 @@ impl SavedState {
                 value: metadata.value.to_vec(),
             })
             .collect();
+        let cluster_version = snapshot.get_cluster_version();
         drop(snapshot);
         let (new_segments, vector_moves) = writer.finish()?;
 
         let mut request_files = self.request_files.clone();
         request_files.retain(|record| record.last_bucket_index >= first_bucket_index);
-        request_files.extend(write_requests(&self.unsaved_requests, &directory.path)?);
+        request_files.extend(write_requests(
+            &self.unsaved_requests,
+            cluster_version,
+            &directory.path,
+        )?);
         let manifest = Manifest {
             timestamp,
             log_state,
@@ -234,6 +245,7 @@ fn collect_live_rows(
 
 fn write_requests(
     chunks: &[RequestChunk],
+    cluster_version: ClusterVersion,
     directory: &Path,
 ) -> Result<Option<RequestFileRecord>, StoreError> {
     let Some(last_bucket_index) = chunks
@@ -245,10 +257,18 @@ fn write_requests(
         return Ok(None);
     };
     let id = FileId::generate();
-    let mut writer =
-        FileWriter::create(&id.get_path(FileKind::Requests, directory), REQUESTS_FORMAT)?;
-    for frame in chunks.iter().map(Vec::as_slice) {
-        writer.write_frame(bytemuck::cast_slice(frame))?;
+    let format = match cluster_version {
+        ClusterVersion::V1 => REQUESTS_FORMAT_V1,
+        ClusterVersion::V2 => REQUESTS_FORMAT,
+    };
+    let mut writer = FileWriter::create(&id.get_path(FileKind::Requests, directory), format)?;
+    for records in chunks {
+        if format == REQUESTS_FORMAT_V1 {
+            let records: Vec<_> = records.iter().map(RequestRecordV1::from).collect();
+            writer.write_frame(bytemuck::cast_slice(&records))?;
+        } else {
+            writer.write_frame(bytemuck::cast_slice(records))?;
+        }
     }
     Ok(Some(RequestFileRecord {
         file: StoredFile {

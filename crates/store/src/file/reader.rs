@@ -31,10 +31,7 @@ pub struct FileReader {
 impl FileReader {
     /// Opens `path` and checks that it has `format`.
     pub fn open(path: &Path, format: FileFormat) -> io::Result<Self> {
-        let mut file = File::open(path).map_err(add_path(path))?;
-        let mut header = [0; HEADER_BYTES];
-        read_part(&mut file, path, &mut header)?;
-        let version = u32::from_le_bytes(header.as_chunks().0[2]);
+        let (file, header, version) = read_header(path)?;
         let (expected_header, checksum) = FileFormat { version, ..format }.encode_header();
         if header != expected_header {
             return Err(create_corruption_error(path, "the header is invalid"));
@@ -60,6 +57,11 @@ impl FileReader {
             is_at_end: false,
             is_cache_retained: false,
         })
+    }
+
+    /// Returns the format version in the header of `path`, which only [`open`](Self::open) verifies.
+    pub fn read_version(path: &Path) -> io::Result<u32> {
+        Ok(read_header(path)?.2)
     }
 
     /// Leaves the pages that were read in the page cache. By default they are evicted.
@@ -129,6 +131,14 @@ impl FileReader {
         self.is_at_end = length == 0;
         Ok(())
     }
+}
+
+/// Returns the opened file, its header and its format version.
+fn read_header(path: &Path) -> io::Result<(File, [u8; HEADER_BYTES], u32)> {
+    let mut file = File::open(path).map_err(add_path(path))?;
+    let mut header = [0; HEADER_BYTES];
+    read_part(&mut file, path, &mut header)?;
+    Ok((file, header, u32::from_le_bytes(header.as_chunks().0[2])))
 }
 
 fn read_part(file: &mut File, path: &Path, bytes: &mut [u8]) -> io::Result<()> {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use slab::Slab;
 use tidegate_core::command::restore::RestoreCommit;
-use tidegate_core::command::{MetadataUpdate, Operation};
+use tidegate_core::command::{CommandOutcome, MetadataUpdate, Operation};
 use tidegate_core::limits::MAX_DIMENSION;
 use tidegate_core::validation::{quote, validate_collection_name, validate_range};
 use tidegate_core::{
@@ -86,7 +86,7 @@ impl State {
         proposed: Timestamp,
         commands: &[impl AsRef<[u8]>],
         registry: &PinRegistry,
-    ) -> (Vec<Result<Timestamp>>, BatchEffects) {
+    ) -> (Vec<Result<CommandOutcome>>, BatchEffects) {
         let proposed = proposed.min(MAX_PROPOSED_TIMESTAMP);
         let mut results = Vec::with_capacity(commands.len());
         let mut group = Vec::with_capacity(commands.len().min(PREFETCH_GROUP_SIZE));
@@ -129,7 +129,7 @@ impl State {
         &mut self,
         command: &Command<'_>,
         registry: &PinRegistry,
-    ) -> Result<Timestamp> {
+    ) -> Result<CommandOutcome> {
         let timestamp = self.timestamp;
         let Some(id_bytes) = command.request_id else {
             return self.apply(command, registry);
@@ -149,6 +149,10 @@ impl State {
                 Outcome {
                     timestamp,
                     error_code,
+                    deleted_count: result
+                        .as_ref()
+                        .ok()
+                        .and_then(|outcome| outcome.deleted_count),
                 },
             );
         }
@@ -162,9 +166,12 @@ impl State {
         command: &Command<'_>,
         id: RequestId,
         outcome: Outcome,
-    ) -> Result<Timestamp> {
+    ) -> Result<CommandOutcome> {
         let Some(code) = outcome.error_code else {
-            return Ok(outcome.timestamp);
+            return Ok(CommandOutcome::new(
+                outcome.timestamp,
+                outcome.deleted_count,
+            ));
         };
         let current_error = id
             .check_window(outcome.timestamp)
@@ -218,7 +225,7 @@ impl State {
     }
 
     #[inline]
-    fn apply(&mut self, command: &Command<'_>, registry: &PinRegistry) -> Result<Timestamp> {
+    fn apply(&mut self, command: &Command<'_>, registry: &PinRegistry) -> Result<CommandOutcome> {
         match self.plan(command)? {
             Plan::NoChange => {}
             Plan::Write(key, plan) => {
@@ -237,7 +244,7 @@ impl State {
             Plan::CommitRestore(commit) => self.commit_restore(commit),
             Plan::SetMetadata(update) => self.set_metadata(update),
         }
-        Ok(self.timestamp)
+        Ok(CommandOutcome::new(self.timestamp, None))
     }
 
     fn find_table_key(&self, id: CollectionId) -> Option<usize> {
