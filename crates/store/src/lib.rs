@@ -18,6 +18,7 @@
 mod catalog;
 mod changes;
 mod checkpoint;
+mod checksum;
 mod cluster_version;
 mod deduplication;
 mod error;
@@ -40,6 +41,7 @@ pub use changes::{
     CatalogChange, CatalogEvent, ChangeBatch, ChangeListener, Subscription, TableChanges,
 };
 pub use checkpoint::{Checkpoint, CheckpointFile};
+pub use checksum::{Checksum, ChecksumHistory, ChecksumSample};
 pub use cluster_version::exit_on_uninterpretable_entry;
 pub use deduplication::DEDUPLICATION_WINDOW;
 pub use error::StoreError;

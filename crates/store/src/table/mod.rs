@@ -36,6 +36,8 @@ pub struct Row<'a> {
     pub attributes: &'a str,
     /// The timestamp of the write that created this version.
     pub commit_timestamp: Timestamp,
+    /// A hash of id, vector and attributes, computed when the version was written or loaded.
+    pub(crate) content_checksum: u32,
 }
 
 /// The timestamps at which a row version is live.
@@ -60,6 +62,8 @@ pub(crate) struct Table {
     pub slots: Arc<Slots>,
     id_index: Arc<IdIndex>,
     row_count: AtomicUsize,
+    /// The wrapping sum of the checksums of the live rows, after the last batch.
+    checksum_sum: AtomicU64,
     recent_row_counts: Mutex<RowCounts>,
     /// Rises after versions were unlinked and before their slots are reused.
     reclamation_count: AtomicU64,
@@ -68,6 +72,10 @@ pub(crate) struct Table {
 impl Table {
     pub fn get_row_count(&self) -> usize {
         self.row_count.load(Ordering::Relaxed)
+    }
+
+    pub fn get_checksum_sum(&self) -> u64 {
+        self.checksum_sum.load(Ordering::Relaxed)
     }
 
     pub fn find_row_count(&self, timestamp: Timestamp) -> Option<usize> {

@@ -57,6 +57,8 @@ pub(crate) struct TableWriter {
     slots: SlotWriter,
     id_index: IdIndexWriter,
     row_count: usize,
+    /// Of the live rows.
+    checksum_sum: u64,
     /// A stack, so that the slots that were cleared last, and are still cached, are reused first.
     vacant_slots: Vec<u32>,
     /// In order of expiry.
@@ -81,18 +83,24 @@ impl TableWriter {
     ) -> Self {
         let slots = loader.finish();
         let row_count = slots.get_shared().get_slot_count() as usize;
+        let rows = (0..row_count as u32).filter_map(|slot| slots.get_row(slot));
+        let checksum_sum = rows
+            .map(|row| row.compute_checksum())
+            .fold(0, u64::wrapping_add);
         Self {
             collection: Arc::new(collection),
             shared: Arc::new(Table {
                 slots: Arc::clone(slots.get_shared()),
                 id_index: Arc::clone(id_index.get_shared()),
                 row_count: row_count.into(),
+                checksum_sum: checksum_sum.into(),
                 recent_row_counts: Default::default(),
                 reclamation_count: 0.into(),
             }),
             slots,
             id_index,
             row_count,
+            checksum_sum,
             vacant_slots: Vec::new(),
             expired_versions: VecDeque::new(),
             held_versions: Vec::new(),
@@ -122,6 +130,12 @@ impl TableWriter {
         self.slots.get_shared().get_lifetime(slot).expiry_timestamp == Timestamp::MAX
     }
 
+    #[inline]
+    fn compute_row_checksum(&self, slot: u32) -> u64 {
+        let row = self.slots.get_row(slot);
+        row.expect("the slot holds a version").compute_checksum()
+    }
+
     /// Returns the live version of the row `id`, including changes of the current batch.
     pub fn find_live_row(&self, id: &str) -> Option<Row<'_>> {
         let slot = self.find_newest_slot(Tag::from_id(id), id)?;
@@ -149,6 +163,9 @@ impl TableWriter {
         self.id_index.replace(tag, older_slot, Some(slot));
         self.inserted_slots.push(slot);
         self.row_count += 1;
+        self.checksum_sum = self
+            .checksum_sum
+            .wrapping_add(self.compute_row_checksum(slot));
     }
 
     /// Deletes the row `id` if it exists.
@@ -212,6 +229,9 @@ impl TableWriter {
                 .push_back(ExpiredVersion { slot, tag });
             self.expired_slots.push(slot);
             self.row_count -= 1;
+            self.checksum_sum = self
+                .checksum_sum
+                .wrapping_sub(self.compute_row_checksum(slot));
         }
     }
 
@@ -241,6 +261,7 @@ impl TableWriter {
         self.shared
             .row_count
             .store(self.row_count, Ordering::Relaxed);
+        (self.shared.checksum_sum).store(self.checksum_sum, Ordering::Relaxed);
         let get_lifetime = |slot: &u32| self.slots.get_shared().get_lifetime(*slot);
         let commits = [self.inserted_slots.first(), self.inserted_slots.last()];
         let expiries = [self.expired_slots.first(), self.expired_slots.last()];

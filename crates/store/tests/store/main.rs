@@ -1,6 +1,7 @@
 //! Tests of the row store through its public API.
 
 mod checkpoints;
+mod checksums;
 mod commands;
 mod concurrency;
 mod model;

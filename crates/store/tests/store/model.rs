@@ -451,6 +451,7 @@ fn run_history(seed: u64, seen_outcomes: &mut std::collections::HashSet<Option<E
         }
         let snapshot = store.pin_latest();
         assert_eq!(snapshot.get_timestamp(), model.timestamp);
+        assert_eq!(writer.compute_checksum(), other_writer.compute_checksum());
         assert_eq!(
             snapshot.compute_digest(),
             other_store.pin_latest().compute_digest()

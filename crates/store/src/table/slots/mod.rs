@@ -30,7 +30,7 @@ use bytemuck::Zeroable;
 use external::{ExternalMemory, Garbage, MAPPED_FLAG};
 pub(crate) use external::{MappedFile, MappedVector};
 use parking_lot::Mutex;
-use text::{TextPool, read_text, take_text};
+use text::{TextPool, read_checksum, read_text, take_text};
 use tidegate_core::Timestamp;
 use tidegate_core::command::Upsert;
 use tidegate_kernels::{SegmentedArray, prefetch, prefetch_address};
@@ -220,19 +220,17 @@ impl SlotMemory {
     /// `slot` must hold a version whose memory stays allocated and unchanged for `'a`.
     #[inline]
     unsafe fn read_row<'a>(&self, slot: u32, version: &Version) -> Row<'a> {
+        let text = version.text.load(Ordering::Acquire);
         // SAFETY: guaranteed by the caller.
-        let ((id, attributes), vector) = unsafe {
-            (
-                read_text(version.text.load(Ordering::Acquire)),
-                self.get_vector(slot),
-            )
-        };
+        let ((id, attributes), content_checksum, vector) =
+            unsafe { (read_text(text), read_checksum(text), self.get_vector(slot)) };
         let commit_timestamp = Timestamp(version.commit_timestamp.load(Ordering::Relaxed));
         Row {
             id,
             vector,
             attributes,
             commit_timestamp,
+            content_checksum,
         }
     }
 
@@ -427,7 +425,7 @@ impl SlotLoader {
                 file.locate_vector(offset, dimension)
             },
         );
-        let text = TextPool::default().create(row.id, row.attributes);
+        let text = TextPool::default().create(row);
         let previous_text = self
             .0
             .memory
@@ -474,7 +472,7 @@ impl SlotWriter {
     #[inline]
     pub fn write(&mut self, slot: u32, row: Upsert<'_>, timestamp: Timestamp) {
         assert!(self.get_row(slot).is_none(), "slot {slot} is not vacant");
-        let text = self.text_pool.create(row.id, row.attributes);
+        let text = self.text_pool.create(row);
         // SAFETY: the slot is vacant, and `&mut self` is the only writer.
         unsafe {
             self.slots

@@ -1,15 +1,17 @@
 //! The heap block with the id and the attributes of one row version.
 //!
-//! A block is a 4-byte header with both lengths, followed by both strings.
+//! A block is an 8-byte header with both lengths and the row's checksum, followed by both strings.
 
 use std::ptr::NonNull;
 use std::{slice, str};
 
+use tidegate_core::command::Upsert;
 use tidegate_core::limits::{MAX_ATTRIBUTES_BYTES, MAX_ID_BYTES};
 
 use super::allocation::Allocation;
+use crate::checksum::compute_content_checksum;
 
-const HEADER_BYTES: usize = size_of::<u32>();
+const HEADER_BYTES: usize = size_of::<[u32; 2]>();
 const ID_LENGTH_BITS: u32 = 12;
 
 const _: () = assert!(
@@ -47,6 +49,17 @@ pub(super) unsafe fn read_text<'a>(block: *const u8) -> (&'a str, &'a str) {
     }
 }
 
+/// Returns the row's checksum.
+///
+/// # Safety
+///
+/// `block` must come from [`TextPool::create`] and be allocated.
+#[inline]
+pub(super) unsafe fn read_checksum(block: *const u8) -> u32 {
+    // SAFETY: the block is aligned and begins with the header.
+    unsafe { block.cast::<u32>().add(1).read() }
+}
+
 /// Takes ownership of `block`.
 ///
 /// # Safety
@@ -74,15 +87,21 @@ impl TextPool {
 
     /// Returns a new block. Panics if a string is longer than its limit.
     #[inline]
-    pub fn create(&mut self, id: &str, attributes: &str) -> *mut u8 {
+    pub fn create(&mut self, row: Upsert<'_>) -> *mut u8 {
+        let Upsert { id, attributes, .. } = row;
         assert!(id.len() <= MAX_ID_BYTES && attributes.len() <= MAX_ATTRIBUTES_BYTES);
-        let header = (attributes.len() << ID_LENGTH_BITS | id.len()) as u32;
+        let lengths = (attributes.len() << ID_LENGTH_BITS | id.len()) as u32;
+        let header = [lengths, compute_content_checksum(row)];
         let size_bytes = get_block_bytes(id, attributes);
         let block = self
             .find_stack(size_bytes)
             .and_then(Vec::pop)
             .unwrap_or_else(|| Allocation::new(size_bytes));
-        block.fill([&header.to_ne_bytes(), id.as_bytes(), attributes.as_bytes()])
+        block.fill([
+            bytemuck::bytes_of(&header),
+            id.as_bytes(),
+            attributes.as_bytes(),
+        ])
     }
 
     #[inline]
