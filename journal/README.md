@@ -16,6 +16,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Commit timestamps and freshness](timestamps.md)
 - [The rejoin rule](rejoin.md)
 - [Checking the rejoin rule](rejoin-model.md)
+- [Restarting while a member is down](flush-record.md)
 
 ## Rows
 

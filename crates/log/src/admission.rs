@@ -1,7 +1,8 @@
 //! Gathers what [`crate::rejoin`] needs to admit this node after a start.
 //!
 //! It asks the seeds and members for their reports and, at the same time, the leader for a rejoin
-//! entry. A node with an empty directory also learns its cluster from these answers.
+//! entry. A node with an empty directory also learns its cluster from these answers. If a
+//! quorum answers but neither source completes, a node with a current disk keeps its previous fence.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
@@ -11,6 +12,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use tokio::time::Instant;
 
 use crate::config::{Member, ReplicaId};
 use crate::consensus::Consensus;
@@ -24,6 +26,9 @@ use crate::transport::{
 use crate::{admin, view};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// How long a node prefers evidence from its peers to its own flush record. The record cannot show
+/// that the replica ran on another machine in between, or how far behind the node is.
+const PEER_EVIDENCE_TIMEOUT: Duration = Duration::from_secs(1);
 
 enum Answer {
     Description {
@@ -49,6 +54,7 @@ struct Admission<'a> {
     untried_seeds: BTreeSet<String>,
     has_seed_answered: bool,
     has_seed_named_cluster: bool,
+    quorum_reported_at: Option<Instant>,
 }
 
 /// Returns once this node is admitted and has caught up with its fence.
@@ -70,12 +76,13 @@ pub(crate) async fn run_admission(context: &Arc<Context>, consensus: &Consensus)
         is_rejoin_entry_pending: false,
         has_seed_answered: false,
         has_seed_named_cluster: false,
+        quorum_reported_at: None,
         untried_seeds: context.iter_peer_seeds().cloned().collect(),
     };
     let mut poll_timer = tokio::time::interval(POLL_INTERVAL);
     poll_timer.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     let mut view = context.view.subscribe();
-    let mut stored_term = None;
+    let mut stored_fence = None;
     loop {
         tokio::select! {
             _ = poll_timer.tick() => admission.send_requests().await,
@@ -83,10 +90,11 @@ pub(crate) async fn run_admission(context: &Arc<Context>, consensus: &Consensus)
             _ = view.changed() => admission.send_requests().await,
             Some(answer) = admission.requests.next() => admission.record_answer(answer),
         }
+        admission.restore_fence_when_due();
         let fence = consensus.rejoin.lock().get_fence();
-        if let Some(fence) = fence.filter(|fence| Some(fence.term) > stored_term) {
-            stored_term = Some(fence.term);
-            consensus.wal.raise_fence_term(fence.term);
+        if let Some(fence) = fence.filter(|&fence| Some(fence) != stored_fence) {
+            stored_fence = Some(fence);
+            consensus.wal.set_fence(fence);
             if let Err(error) = consensus.wal.flush().await {
                 tracing::error!(%error, "cannot store the fence");
                 return consensus.restart_requested.notify_one();
@@ -195,6 +203,19 @@ impl Admission<'_> {
                     self.consensus.rejoin.lock().record_rejoin_entry(position);
                 }
             }
+        }
+    }
+
+    fn restore_fence_when_due(&mut self) {
+        let mut rejoin = self.consensus.rejoin.lock();
+        if rejoin.get_fence().is_none()
+            && rejoin.is_awaiting_minority()
+            && let Some(fence) = self.consensus.wal.get_fence()
+            && (self.quorum_reported_at.get_or_insert_with(Instant::now)).elapsed()
+                >= PEER_EVIDENCE_TIMEOUT
+        {
+            tracing::info!("the flush record matches the log; not waiting for missing members");
+            rejoin.record_previous_fence(fence);
         }
     }
 

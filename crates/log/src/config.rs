@@ -74,6 +74,9 @@ impl fmt::Debug for ClusterSecret {
 pub struct LogConfig {
     /// The directory that the log owns. It is created if it is missing.
     pub directory: PathBuf,
+    /// A directory for the [`FlushRecord`](crate::rejoin::FlushRecord), which several nodes may
+    /// share. It must be in memory, where no disk image or backup can restore an older version.
+    pub flush_record_directory: Option<PathBuf>,
     /// This node.
     pub member: Member,
     /// URLs of members to ask for the cluster; this node's own URL may be among them.
@@ -103,6 +106,7 @@ impl LogConfig {
     pub fn new(directory: impl Into<PathBuf>, member: Member) -> Self {
         Self {
             directory: directory.into(),
+            flush_record_directory: crate::host::find_memory_directory(),
             member,
             seed_urls: Vec::new(),
             cluster_secret: None,

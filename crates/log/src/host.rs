@@ -6,6 +6,7 @@
 
 use std::cell::Cell;
 use std::io;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -54,6 +55,14 @@ pub fn read_boot_time() -> Duration {
     }
     let time = clock_gettime(CLOCK);
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
+/// Returns this user's directory in shared memory, if the machine has such a file system.
+pub(crate) fn find_memory_directory() -> Option<PathBuf> {
+    const TMPFS_MAGIC: i128 = 0x0102_1994;
+    let root = Path::new("/dev/shm");
+    let is_in_memory = i128::from(rustix::fs::statfs(root).ok()?.f_type) == TMPFS_MAGIC;
+    is_in_memory.then(|| root.join(format!("tidegate-{}", rustix::process::geteuid().as_raw())))
 }
 
 /// Runs `operation` on the blocking pool, or in a simulation after the other ready tasks.

@@ -3,12 +3,13 @@
 //! An older copy of a data directory looks valid locally, so after every start a replica assumes
 //! that it has forgotten votes and acknowledgements. It grants no vote and acknowledges no entry
 //! or heartbeat until it has a [`Fence`]: an upper bound on what it can have promised before. It
-//! gets one from either of two sources:
+//! gets one from any of three sources:
 //!
 //! 1. a rejoin entry that it requested after the start and that a quorum committed without it;
 //! 2. two rounds of reports from all voters, the second requested after the first is complete.
 //!    One round is not enough: a promise made before the start can still be counted while that
-//!    round runs, by a member that then crashes and reports nothing of it.
+//!    round runs, by a member that then crashes and reports nothing of it;
+//! 3. its previous fence, if a [`FlushRecord`] proves that the disk has lost nothing since.
 //!
 //! From then on it behaves as if it had voted in the fence's term and held the fence's log.
 //! `docs/rejoin.md` has the safety argument.
@@ -56,12 +57,41 @@ pub struct MemberReport {
 }
 
 /// An upper bound on the promises that a replica made before its start.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Fence {
     /// The replica grants no vote in this term or below, and follows no leader below it.
     pub term: u64,
     /// The replica votes only for a log that ends at or after this position.
     pub last_log: Option<LogPosition>,
+}
+
+/// The part of a replica's durable state on which its promises rest.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FlushedState {
+    /// The replica's cluster.
+    pub cluster_id: Option<u64>,
+    /// The term of its vote, or of its stored fence if that is higher.
+    pub term: u64,
+    /// The end of its flushed log.
+    pub last_log: Option<LogPosition>,
+}
+
+/// What a replica writes to memory that outlives its process, after each flush and before it
+/// acknowledges the flush. A reboot erases the record, and nothing rolls it back.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct FlushRecord {
+    /// The state that the flush made durable.
+    pub state: FlushedState,
+    /// The newest fence that the replica has had since its disk last failed to match the record.
+    pub fence: Option<Fence>,
+}
+
+impl FlushRecord {
+    /// Returns the recorded fence if the disk is current. `recent_states` are the disk's states
+    /// after its last two flushes, because a process can die between a flush and its record.
+    pub fn find_fence(&self, recent_states: &[FlushedState]) -> Option<Fence> {
+        self.fence.filter(|_| recent_states.contains(&self.state))
+    }
 }
 
 /// An operator's decision to recover without some members. It may lose acknowledged writes.
@@ -153,6 +183,17 @@ impl Rejoin {
             term: position.term,
             last_log: Some(position),
         });
+    }
+
+    /// Records the fence that [`FlushRecord::find_fence`] returned at this start.
+    pub fn record_previous_fence(&mut self, fence: Fence) {
+        self.fence.get_or_insert(fence);
+    }
+
+    /// Returns whether a quorum has reported in this round, which an operator has not shortened.
+    pub fn is_awaiting_minority(&self) -> bool {
+        let reported_count = self.reported.intersection(&self.newest_voters).count();
+        self.waiver.is_none() && 2 * reported_count > self.newest_voters.len()
     }
 
     /// Records the report of `member`, requested in `round`. Each round needs the replica's own

@@ -72,3 +72,10 @@ fn old_disks_in_sequence_need_the_fence_term_on_disk() {
     assert_safe(THREE_RESTARTS);
     assert_unsafe(Rule::VolatileTerm, THREE_RESTARTS);
 }
+
+#[test]
+fn the_flush_record_needs_a_term_a_fence_and_storage_outside_the_disk() {
+    assert_unsafe(Rule::RecordOnDisk, THREE_RESTARTS);
+    assert_unsafe(Rule::RecordWithoutFence, THREE_RESTARTS);
+    assert_unsafe(Rule::RecordWithoutTerm, THREE_RESTARTS);
+}

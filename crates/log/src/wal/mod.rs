@@ -7,6 +7,7 @@
 mod frame;
 mod index;
 mod raft_storage;
+mod record_file;
 mod recovery;
 mod segment;
 #[cfg(test)]
@@ -24,9 +25,13 @@ use tokio::sync::{oneshot, watch};
 
 use self::frame::HardState;
 use self::index::{EntryIndex, EntrySource};
+use self::record_file::RecordFile;
+pub(crate) use self::record_file::RecordLocation;
+use self::recovery::RecoveredLog;
 use self::writer::Writer;
 use crate::faults::LogFaults;
-use crate::raft_types::{Entry, LogId, Vote};
+use crate::raft_types::{Entry, LogId, Vote, to_position};
+use crate::rejoin::{Fence, FlushedState};
 
 /// The size at which a read for one message to a peer stops.
 pub(crate) const MAX_READ_BYTES: usize = 1 << 20;
@@ -44,11 +49,14 @@ pub(crate) struct WalOptions {
     /// Discards entries that damage has cut off from the checkpoint, instead of failing. Only a
     /// replica with peers can get them back.
     pub(crate) can_discard_entries: bool,
+    pub(crate) record_location: Option<RecordLocation>,
     pub(crate) faults: watch::Receiver<LogFaults>,
 }
 
 struct State {
     hard_state: HardState,
+    /// The fence to put in the flush record.
+    fence: Option<Fence>,
     index: EntryIndex,
     callbacks: Vec<FlushCallback>,
     is_closed: bool,
@@ -100,16 +108,18 @@ impl Wal {
             }
             tracing::warn!("{message}; the later entries will be fetched from peers");
         }
+        let record_file = open_record_file(&options, &log);
         let shared = Arc::new(Shared {
             state: Mutex::new(State {
                 hard_state: log.hard_state,
+                fence: record_file.as_ref().and_then(RecordFile::get_fence),
                 index: log.index,
                 callbacks: Vec::new(),
                 is_closed: false,
             }),
             flush_requested: Condvar::new(),
         });
-        let writer = Writer::create(shared.clone(), options, log.segments)?;
+        let writer = Writer::create(shared.clone(), options, log.segments, record_file)?;
         let thread = if let Some(simulator) = crate::host::get_simulator() {
             tokio::spawn(writer.run_simulated(simulator));
             None
@@ -146,10 +156,16 @@ impl Wal {
         self.shared.state.lock().hard_state.fence_term
     }
 
-    /// Raises the fence term, which becomes durable with the next flush.
-    pub(crate) fn raise_fence_term(&self, term: u64) {
-        let hard_state = &mut self.shared.state.lock().hard_state;
-        hard_state.fence_term = hard_state.fence_term.max(term);
+    /// Returns the last fence that was set. It survives reopening only if the log is current.
+    pub(crate) fn get_fence(&self) -> Option<Fence> {
+        self.shared.state.lock().fence
+    }
+
+    /// Sets the fence. The next flush records it, and makes its term durable.
+    pub(crate) fn set_fence(&self, fence: Fence) {
+        let mut state = self.shared.state.lock();
+        state.fence = Some(fence);
+        state.hard_state.fence_term = state.hard_state.fence_term.max(fence.term);
     }
 
     pub(crate) fn get_last_log_id(&self) -> Option<LogId> {
@@ -202,6 +218,26 @@ impl Wal {
         state.callbacks.push(callback);
         drop(state);
         self.shared.flush_requested.notify_one();
+    }
+}
+
+/// A node works without the record, but then needs its peers after each restart.
+fn open_record_file(options: &WalOptions, log: &RecoveredLog) -> Option<RecordFile> {
+    let location = options.record_location.as_ref()?;
+    let current = summarize_state(log.hard_state, log.index.get_last());
+    RecordFile::open(location, &options.directory, &log.recent_states, current)
+        .inspect_err(|error| {
+            tracing::warn!(%error, directory = ?location.directory, "cannot keep a flush record");
+        })
+        .ok()
+}
+
+fn summarize_state(hard_state: HardState, last_log_id: Option<LogId>) -> FlushedState {
+    let vote_term = hard_state.vote.map_or(0, |vote| vote.leader_id.term);
+    FlushedState {
+        cluster_id: hard_state.cluster_id,
+        term: vote_term.max(hard_state.fence_term),
+        last_log: last_log_id.map(to_position),
     }
 }
 

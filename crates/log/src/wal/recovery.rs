@@ -13,8 +13,10 @@ use openraft::LogIdOptionExt;
 use super::frame::{BLOCK_BYTES, Frame, HardState};
 use super::index::EntryIndex;
 use super::segment::Segment;
+use super::summarize_state;
 use super::writer::SealedSegment;
-use crate::raft_types::LogId;
+use crate::raft_types::{LogId, to_position};
+use crate::rejoin::FlushedState;
 
 #[derive(Default)]
 pub(super) struct RecoveredLog {
@@ -23,6 +25,8 @@ pub(super) struct RecoveredLog {
     pub(super) segments: Vec<SealedSegment>,
     /// Whether flushed entries after the checkpoint were lost. A torn final write is not a loss.
     pub(super) has_lost_entries: bool,
+    /// The states after the last two frames. Empty if the recovered log falls short of them.
+    pub(super) recent_states: Vec<FlushedState>,
 }
 
 /// Reads the log in `directory`. Entries up to `checkpoint` are needed only by peers, so their
@@ -34,6 +38,7 @@ pub(super) fn recover(
 ) -> io::Result<RecoveredLog> {
     let mut log = RecoveredLog::default();
     let mut buffer = Vec::new();
+    let mut recent_states = [FlushedState::default(); 2];
     for segment in Segment::open_all(directory)? {
         let segment = Arc::new(segment);
         // A killed process may have left frames that are readable but not durable.
@@ -62,6 +67,8 @@ pub(super) fn recover(
                 log.index.append_stored(&frame, &segment, offset);
                 end_index = end_index.max(frame_end_index);
             }
+            let state = summarize_state(log.hard_state, log.index.get_last());
+            recent_states = [recent_states[1], state];
             offset += frame.get_length();
         }
         log.segments.push(SealedSegment { segment, end_index });
@@ -70,6 +77,10 @@ pub(super) fn recover(
     log.has_lost_entries |= log.segments.is_empty() && checkpoint.is_some();
     if !log.index.contains(checkpoint) {
         log.index.reset(checkpoint);
+    }
+    let last_log = log.index.get_last().map(to_position);
+    if !log.has_lost_entries && last_log >= recent_states[1].last_log {
+        log.recent_states = recent_states.into();
     }
     if !log.index.contains(log.hard_state.committed) {
         log.hard_state.committed = None;

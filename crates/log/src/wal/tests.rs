@@ -21,6 +21,7 @@ fn make_options(directory: &Path, checkpoint: Option<LogId>) -> WalOptions {
         checkpoint,
         is_verifying_all: true,
         can_discard_entries: true,
+        record_location: None,
         faults: watch::channel(LogFaults::default()).1,
     }
 }
@@ -199,4 +200,93 @@ async fn a_failed_write_fails_every_later_flush() {
         let error = wal.flush().await.unwrap_err();
         assert_eq!(error.kind(), io::ErrorKind::StorageFull);
     }
+}
+
+const FENCE: Fence = Fence {
+    term: 1,
+    last_log: None,
+};
+
+/// Opens the log `root/name`, with its flush record in `root/records`.
+fn open_with_record(root: &Path, name: &str) -> (Wal, WalGuard) {
+    let member = crate::Member {
+        url: name.into(),
+        ..Default::default()
+    };
+    let directory = root.join("records");
+    let options = WalOptions {
+        record_location: Some(RecordLocation { directory, member }),
+        ..make_options(&root.join(name), None)
+    };
+    Wal::open(options).unwrap()
+}
+
+/// Returns the fence that a log of three entries has after `change` was applied to its directory.
+async fn find_fence_after(change: impl AsyncFnOnce(&Path)) -> Option<Fence> {
+    let root = tempfile::tempdir().unwrap();
+    let (mut wal, guard) = open_with_record(root.path(), "log");
+    assert_eq!(wal.get_fence(), None);
+    wal.set_fence(FENCE);
+    append_flushed(&mut wal, 1, 0..3).await;
+    drop(guard);
+    change(&root.path().join("log")).await;
+    let reopen = || open_with_record(root.path(), "log").0.get_fence();
+    let fence = reopen();
+    assert_eq!(reopen(), fence, "a second restart changed the decision");
+    fence
+}
+
+#[tokio::test]
+async fn the_fence_survives_at_most_one_unrecorded_flush() {
+    for (flush_count, expected) in [(0, Some(FENCE)), (1, Some(FENCE)), (2, None)] {
+        let append_unrecorded = async |directory: &Path| {
+            let (mut wal, _guard) = open_wal(directory, None).unwrap();
+            append_flushed(&mut wal, 1, 3..3 + flush_count).await;
+        };
+        assert_eq!(find_fence_after(append_unrecorded).await, expected);
+    }
+}
+
+#[tokio::test]
+async fn the_fence_does_not_survive_the_loss_of_a_recorded_flush() {
+    for block_count in 0..4 {
+        let truncate = async |directory: &Path| {
+            let segments = segment::Segment::open_all(directory).unwrap();
+            let length = block_count * frame::BLOCK_BYTES as u64;
+            segments[0].file.set_len(length).unwrap();
+        };
+        assert_eq!(find_fence_after(truncate).await, None);
+    }
+}
+
+#[tokio::test]
+async fn the_fence_does_not_survive_the_loss_of_the_checkpoint() {
+    let root = tempfile::tempdir().unwrap();
+    let (mut wal, guard) = open_with_record(root.path(), "log");
+    wal.set_fence(FENCE);
+    append_flushed(&mut wal, 1, 0..90).await;
+    wal.purge(make_log_id(1, 85)).await.unwrap();
+    append_flushed(&mut wal, 1, 90..91).await;
+    drop(guard);
+    assert_eq!(open_with_record(root.path(), "log").0.get_fence(), None);
+}
+
+#[tokio::test]
+async fn a_record_that_other_users_can_write_is_ignored() {
+    let share_records = async |directory: &Path| {
+        let permissions = std::os::unix::fs::PermissionsExt::from_mode(0o777);
+        fs::set_permissions(directory.with_file_name("records"), permissions).unwrap();
+    };
+    assert_eq!(find_fence_after(share_records).await, None);
+}
+
+#[test]
+fn opening_a_log_removes_the_records_of_deleted_logs() {
+    let root = tempfile::tempdir().unwrap();
+    for name in ["deleted", "kept"] {
+        open_with_record(root.path(), name);
+    }
+    fs::remove_dir_all(root.path().join("deleted")).unwrap();
+    open_with_record(root.path(), "new");
+    assert_eq!(root.path().join("records").read_dir().unwrap().count(), 2);
 }

@@ -9,8 +9,9 @@ use std::{fs, io, mem};
 use openraft::LogIdOptionExt;
 
 use super::frame::Frame;
+use super::record_file::RecordFile;
 use super::segment::Segment;
-use super::{FlushCallback, Shared, WalOptions};
+use super::{FlushCallback, Shared, WalOptions, summarize_state};
 use crate::TIMING_TARGET;
 use crate::faults::check_disk_space;
 use crate::host::Simulator;
@@ -42,6 +43,7 @@ pub(super) struct Writer {
     /// Purged segments, kept for the next ones to reuse.
     reusable: Vec<Segment>,
     buffer: Vec<u8>,
+    record_file: Option<RecordFile>,
     failure: Option<io::Error>,
 }
 
@@ -52,6 +54,7 @@ impl Writer {
         shared: Arc<Shared>,
         options: WalOptions,
         mut sealed: Vec<SealedSegment>,
+        record_file: Option<RecordFile>,
     ) -> io::Result<Self> {
         let sequence = sealed.last().map_or(0, |last| last.segment.sequence + 1);
         // Each failed attempt on a full disk leaves an empty file.
@@ -69,6 +72,7 @@ impl Writer {
             active_end_index: 0,
             reusable: Vec::new(),
             buffer: Vec::new(),
+            record_file,
             failure: None,
         };
         writer.write_frame()?;
@@ -128,9 +132,9 @@ impl Writer {
         if self.active_length >= self.options.segment_bytes {
             self.start_segment()?;
         }
-        let (hard_state, (previous, entries)) = {
+        let (hard_state, fence, (previous, entries)) = {
             let state = self.shared.state.lock();
-            (state.hard_state, state.index.get_unflushed())
+            (state.hard_state, state.fence, state.index.get_unflushed())
         };
         let salt = self.active.salt;
         let frame = Frame::encode(&mut self.buffer, salt, hard_state, previous, &entries)?;
@@ -138,6 +142,10 @@ impl Writer {
         let started_at = Instant::now();
         self.active.file.write_all_at(&self.buffer, offset)?;
         self.active.sync()?;
+        if let Some(record_file) = &mut self.record_file {
+            let last_log_id = entries.last().map(|entry| entry.log_id).or(previous);
+            record_file.write(summarize_state(hard_state, last_log_id), fence)?;
+        }
         let (bytes, flush_us) = (self.buffer.len(), started_at.elapsed().as_micros());
         tracing::trace!(target: TIMING_TARGET, bytes, flush_us);
         (self.shared.state.lock().index).mark_flushed(&frame, &self.active, offset);

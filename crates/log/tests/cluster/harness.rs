@@ -16,7 +16,7 @@ use tidegate_store::{Store, StoreOptions};
 use tokio::net::TcpListener;
 
 /// Only a hung test reaches this.
-pub const TIMEOUT: Duration = Duration::from_secs(120);
+pub const TIMEOUT: Duration = Duration::from_secs(40);
 /// Several election timeouts, for showing that something does not happen.
 pub const OBSERVATION_PERIOD: Duration = Duration::from_millis(2000);
 pub const COLLECTION: &str = "notes";
@@ -54,7 +54,10 @@ impl Node {
             }
         });
         Self {
-            config: LogConfig::new(directory.join("log"), member),
+            config: LogConfig {
+                flush_record_directory: Some(directory.with_extension("memory")),
+                ..LogConfig::new(directory.join("log"), member)
+            },
             directory,
             running,
             acceptor,
@@ -84,6 +87,11 @@ impl Node {
 
     pub fn get_url(&self) -> String {
         self.config.member.url.clone()
+    }
+
+    /// Erases the flush record of the stopped node, as a reboot does.
+    pub fn erase_flush_record(&self) {
+        fs::remove_dir_all(self.config.flush_record_directory.as_ref().unwrap()).unwrap();
     }
 
     pub fn erase_directory(&self) {

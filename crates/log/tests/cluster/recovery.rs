@@ -76,6 +76,41 @@ async fn a_full_restart_recovers_unaided_even_with_a_minority_of_bad_disks() {
     assert!(nodes[1].has_row("a"));
 }
 
+#[tokio::test]
+async fn intact_disks_recover_unaided_while_a_zone_is_down() {
+    for node_count in [3, 6] {
+        let cluster = Cluster::start(node_count, |_| {}).await;
+        let (stopped, others): (Vec<_>, Vec<_>) =
+            (cluster.nodes.iter()).partition(|node| node.config.member.zone == "zone-2");
+        stopped.into_iter().for_each(Node::stop);
+        let mut timestamp = others[0].upsert("a").await;
+        for restarted in [&others[..1], &others[1..], &others[..]] {
+            restarted.iter().for_each(|node| node.stop());
+            // A process that stops before its admission must pass the fence on.
+            restarted[0].start();
+            restarted[0].stop();
+            restarted.iter().for_each(|node| node.start());
+            let previous = std::mem::replace(&mut timestamp, others[0].upsert("b").await);
+            assert!(timestamp > previous);
+            cluster.wait_until_converged().await;
+            assert!(others[0].has_row("a"));
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_rebooted_node_waits_for_a_missing_member() {
+    let cluster = Cluster::start(3, |_| {}).await;
+    let [holder, follower, outsider] = commit_on_two_of_three_and_stop(&cluster).await;
+    follower.erase_flush_record();
+    follower.start();
+    holder.start();
+    assert!(holder.try_upsert("c").await.is_err());
+    assert!(holder.try_upsert("c").await.is_err());
+    let missing = vec![outsider.config.member.replica];
+    wait_for_cause(follower, RecoveryCause::AwaitingMembers(missing)).await;
+}
+
 /// Plain Raft would elect one of the two nodes that lack the acknowledged row.
 #[tokio::test]
 async fn an_old_disk_forms_no_quorum_that_lacks_an_acknowledged_write() {
@@ -84,8 +119,13 @@ async fn an_old_disk_forms_no_quorum_that_lacks_an_acknowledged_write() {
     follower.roll_back_directory();
     follower.start();
     outsider.start();
-    let error = follower.try_upsert("c").await.unwrap_err();
-    assert_eq!(error.code, ErrorCode::Unavailable);
+    // The second start finds a flush record that matches the old disk.
+    follower.stop();
+    follower.start();
+    for _ in 0..2 {
+        let error = follower.try_upsert("c").await.unwrap_err();
+        assert_eq!(error.code, ErrorCode::Unavailable);
+    }
     let missing = vec![holder.config.member.replica];
     wait_for_cause(follower, RecoveryCause::AwaitingMembers(missing)).await;
 

@@ -7,7 +7,9 @@
 //!
 //! - Any replica restarts at any time. Up to a minority at once come back with an older disk,
 //!   which may be empty. Such a replica counts as damaged until its log reaches its fence.
-//! - A leader sends entries before it flushes them, and loses them if it restarts first.
+//! - A leader sends entries before it flushes them. A power loss drops them, with or without a
+//!   reboot, and the death of its process keeps them.
+//! - A restarted replica uses its flush record at any time, or never, which is a reboot.
 //! - Candidates and leaders keep counting the votes and acknowledgements of replicas that have
 //!   since forgotten them.
 //! - Any prefix of any leader's log can arrive at any later time, even after that leader is gone.
@@ -15,7 +17,8 @@
 //!   it: the round delivers the lowest term and the lowest log that the member had. A higher report
 //!   would only raise the fence, which forbids more.
 //!
-//! Partitions and message loss need no action, because no action is ever forced.
+//! Partitions and message loss need no action, because no action is ever forced. A leader that is
+//! cut off keeps its role and the acknowledgements that it has counted.
 //!
 //! # Not modelled
 //!
@@ -72,10 +75,14 @@ pub enum Action {
     Replicate { replica: u8, term: u8, length: u8 },
     /// `replica` learns that an entry created after its restart is committed.
     AdmitByEntry { replica: u8 },
+    /// `replica` takes the fence that its flush record has kept.
+    AdmitByRecord { replica: u8 },
     /// `replica` completes a round of reports, without one from each bit of `unasked_members`.
     FinishRound { replica: u8, unasked_members: u8 },
-    /// `replica` restarts with its current disk.
+    /// `replica` restarts with everything that it has flushed.
     Restart { replica: u8 },
+    /// `replica` restarts with its unflushed entries too.
+    RestartWithUnflushed { replica: u8 },
     /// `replica` restarts in `term`, with the first `length` entries of that term's leader.
     RestartFromOldDisk { replica: u8, term: u8, length: u8 },
     /// Every replica restarts with its current disk.
@@ -133,6 +140,9 @@ impl RejoinModel {
 
     fn list_restarts(&self, state: &State, replica: u8, actions: &mut Vec<Action>) {
         actions.push(Action::Restart { replica });
+        if state[replica].has_unflushed_entries() {
+            actions.push(Action::RestartWithUnflushed { replica });
+        }
         let is_other_damaged = |&other: &u8| other != replica && state[other].is_damaged();
         let damaged_count = (0..self.replica_count).filter(is_other_damaged).count() + 1;
         if damaged_count + state.get_quorum() > usize::from(self.replica_count) {
@@ -227,6 +237,7 @@ impl Model for RejoinModel {
             }
             if let Some(recovery) = state[replica].recovery {
                 actions.push(Action::AdmitByEntry { replica });
+                actions.push(Action::AdmitByRecord { replica });
                 // Ending the first round later gives no lower fence, unless a report has just fallen.
                 if recovery.round_count < self.max_rounds
                     && (recovery.round_count > 0 || recovery.has_report_fallen)
@@ -258,6 +269,11 @@ impl Model for RejoinModel {
                 length,
             } => self.replicate(&mut state, replica, term, length)?,
             Action::AdmitByEntry { replica } => state.admit_by_entry(replica)?,
+            Action::AdmitByRecord { replica } => state.admit_by_record(replica)?,
+            Action::RestartWithUnflushed { replica } => {
+                state.restart_count += 1;
+                state.restart(replica, Disk::WithUnflushed, self.rule);
+            }
             Action::FinishRound {
                 replica,
                 unasked_members,

@@ -22,6 +22,12 @@ pub enum Rule {
     SingleRound,
     /// The fence's term is neither stored nor reported.
     VolatileTerm,
+    /// The flush record is in the data directory, so it is rolled back too.
+    RecordOnDisk,
+    /// The flush record has no fence: any disk that matches it is trusted.
+    RecordWithoutFence,
+    /// The flush record has only the end of the log, not the term.
+    RecordWithoutTerm,
 }
 
 /// A member's term and the end of its log, which is `(term, length)`.
@@ -108,6 +114,12 @@ impl Admission {
     pub(super) fn record_rejoin_entry(self, position: LogPosition) -> Self {
         let mut rejoin = self.0.clone();
         rejoin.record_rejoin_entry(position);
+        Self::intern(rejoin)
+    }
+
+    pub(super) fn record_previous_fence(self, fence: Fence) -> Self {
+        let mut rejoin = self.0.clone();
+        rejoin.record_previous_fence(fence);
         Self::intern(rejoin)
     }
 

@@ -3,6 +3,7 @@
 use std::ops::{Index, IndexMut};
 
 use arrayvec::ArrayVec;
+use tidegate_log::rejoin::{FlushRecord, FlushedState};
 
 use super::log::Log;
 use super::rule::{Admission, Report, Rule};
@@ -43,8 +44,14 @@ struct PeerRecord {
 
 /// What a replica finds when it restarts.
 pub(super) enum Disk {
+    /// Everything that was flushed, as after a power loss.
     Current,
-    Old { term: u8, log: Log },
+    /// Unflushed entries too, as after the death of the process alone.
+    WithUnflushed,
+    Old {
+        term: u8,
+        log: Log,
+    },
 }
 
 /// The state of one replica.
@@ -60,6 +67,8 @@ pub struct Replica {
     flushed_length: u8,
     pub(super) role: Role,
     pub(super) admission: Admission,
+    /// Until the replica has a fence, the one that its flush record has kept.
+    pub(super) previous_admission: Option<Admission>,
     pub(super) recovery: Option<Recovery>,
     peers: [PeerRecord; MAX_REPLICA_COUNT],
 }
@@ -79,6 +88,46 @@ impl Replica {
     pub(super) fn set_role(&mut self, role: Role) {
         self.role = role;
         self.peers.iter_mut().for_each(|peer| peer.support = 0);
+    }
+
+    fn get_flushed_state(&self, rule: Rule) -> FlushedState {
+        FlushedState {
+            cluster_id: None,
+            term: match rule {
+                Rule::RecordWithoutTerm => 0,
+                _ => self.term.max(self.stored_fence_term).into(),
+            },
+            last_log: Some(self.log.get_prefix(self.flushed_length).get_end()),
+        }
+    }
+
+    /// Replaces the state with that of `disk`, and compares it with the flush record.
+    fn load_disk(&mut self, disk: &Disk, rule: Rule) {
+        let previous_fence = self.previous_admission.and_then(Admission::get_fence);
+        let mut record = FlushRecord {
+            state: self.get_flushed_state(rule),
+            fence: self.admission.get_fence().or(previous_fence),
+        };
+        if let Disk::Old { term, log } = *disk {
+            (self.term, self.log) = (term, log);
+            (self.flushed_length, self.stored_fence_term) = (log.get_length(), 0);
+        }
+        let earlier_state = self.get_flushed_state(rule);
+        if let Disk::WithUnflushed = disk {
+            self.flushed_length = self.log.get_length();
+        }
+        self.log = self.log.get_prefix(self.flushed_length);
+        match rule {
+            Rule::RecordOnDisk => record.state = earlier_state,
+            Rule::RecordWithoutFence => record.fence = Admission::create_unrestricted().get_fence(),
+            _ => {}
+        }
+        let fence = record.find_fence(&[earlier_state, self.get_flushed_state(rule)]);
+        self.previous_admission = fence.map(Admission::from_fence);
+    }
+
+    pub(super) fn has_unflushed_entries(&self) -> bool {
+        self.flushed_length < self.log.get_length()
     }
 
     fn get_report(&self) -> Report {
@@ -119,6 +168,7 @@ impl State {
             flushed_length: 0,
             role: Role::Follower,
             admission: Admission::create_unrestricted(),
+            previous_admission: None,
             recovery: None,
             peers: Default::default(),
         };
@@ -216,12 +266,8 @@ impl State {
             .leader_logs
             .map(|log| log.unwrap_or_default().get_length());
         let replica = &mut self[index];
-        let mut is_damaged = replica.is_damaged();
-        replica.log = replica.log.get_prefix(replica.flushed_length);
-        if let Disk::Old { term, log } = disk {
-            (replica.term, replica.log, is_damaged) = (term, log, true);
-            (replica.flushed_length, replica.stored_fence_term) = (log.get_length(), 0);
-        }
+        let is_damaged = replica.is_damaged() || matches!(disk, Disk::Old { .. });
+        replica.load_disk(&disk, rule);
         replica.set_role(Role::Follower);
         replica.recovery = Some(Recovery {
             is_damaged,
@@ -253,6 +299,12 @@ impl State {
                 .find(|log| usize::from(log.get_last_term()) == term)
         })?;
         self[index].admission = self[index].admission.record_rejoin_entry(entries.get_end());
+        Some(())
+    }
+
+    pub(super) fn admit_by_record(&mut self, index: u8) -> Option<()> {
+        let fence = self[index].previous_admission?.get_fence()?;
+        self[index].admission = self[index].admission.record_previous_fence(fence);
         Some(())
     }
 
@@ -299,6 +351,7 @@ impl State {
                 continue;
             };
             recovery.lengths_at_restart = [0; TERM_COUNT];
+            replica.previous_admission = None;
             if rule != Rule::VolatileTerm {
                 replica.stored_fence_term = replica.stored_fence_term.max(fence.term as u8);
             }

@@ -16,6 +16,8 @@ enum Fault {
     /// Drops the process and its unflushed log.
     Crash,
     CrashAll,
+    /// A crash that also erases the flush record.
+    PowerOff,
     RestartAll,
     /// Copies the directory, for a later rollback.
     SaveDisk,
@@ -36,9 +38,10 @@ enum Fault {
     Heal,
 }
 
-const FAULT_WEIGHTS: [(Fault, u32); 17] = [
+const FAULT_WEIGHTS: [(Fault, u32); 18] = [
     (Fault::Crash, 4),
     (Fault::CrashAll, 1),
+    (Fault::PowerOff, 2),
     (Fault::RestartAll, 8),
     (Fault::SaveDisk, 4),
     (Fault::RestartFromOldDisk, 4),
@@ -152,6 +155,10 @@ impl FaultInjector {
         match fault {
             Fault::Crash => crash_replica(cluster, replica),
             Fault::CrashAll => replicas.for_each(|replica| crash_replica(cluster, replica)),
+            Fault::PowerOff => {
+                crash_replica(cluster, replica);
+                remove_directory(&get_memory_directory(&directory))?;
+            }
             Fault::RestartAll => {
                 for name in replicas.map(get_host_name) {
                     if !cluster.simulation.is_host_running(name.as_str()) {
@@ -260,15 +267,25 @@ fn crash_replica(cluster: &mut Cluster, replica: ReplicaId) {
     cluster.nodes.get_machine(replica).borrow_mut().node = None;
 }
 
+/// Returns the shared memory of the machine whose disk is `directory`.
+pub fn get_memory_directory(directory: &Path) -> PathBuf {
+    directory.with_extension("memory")
+}
+
+fn remove_directory(directory: &Path) -> io::Result<()> {
+    if directory.exists() {
+        fs::remove_dir_all(directory)?;
+    }
+    Ok(())
+}
+
 fn get_saved_directory(directory: &Path) -> PathBuf {
     directory.with_extension("saved")
 }
 
 /// Makes `destination` a copy of `source`, or an empty directory.
 fn replace_directory(destination: &Path, source: Option<&Path>) -> io::Result<()> {
-    if destination.exists() {
-        fs::remove_dir_all(destination)?;
-    }
+    remove_directory(destination)?;
     fs::create_dir(destination)?;
     for entry in source.map(fs::read_dir).transpose()?.into_iter().flatten() {
         let entry = entry?;

@@ -18,6 +18,7 @@ use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::{BASE_CLOCK_OFFSET_MS, Nodes, PORT, get_time};
+use crate::faults::get_memory_directory;
 use crate::history::Observation;
 
 /// Small, so that a replica that was down for a few seconds needs a state transfer.
@@ -169,6 +170,7 @@ pub async fn run_node(nodes: Nodes, replica: ReplicaId) -> turmoil::Result {
     };
     let config = LogConfig {
         seed_urls: urls,
+        flush_record_directory: Some(get_memory_directory(&directory)),
         retention_bytes: RETENTION_BYTES,
         ..LogConfig::new(directory.join("log"), member)
     };
