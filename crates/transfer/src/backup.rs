@@ -19,7 +19,7 @@ use tidegate_store::file::{FileFormat, FileReader, FileWriter};
 
 use crate::cluster::{Cluster, ClusterArgs};
 use crate::dump::{Dump, DumpValidator, count_rows};
-use crate::output::StagedFile;
+use crate::staging::StagedFile;
 use crate::progress::{create_progress_bar, report_progress};
 use crate::upload::Uploader;
 
@@ -103,10 +103,11 @@ fn read_backup(
 /// Writes all collections, at one watermark that covers every acknowledged write, to one file.
 pub fn run_backup(args: BackupArgs) -> Result<()> {
     let start = Instant::now();
+    let cluster = Cluster::connect(&args.cluster)?;
+    cluster.catch_interrupts()?;
     let staged = StagedFile::new(&args.file, args.overwrite)?;
     let mut writer = FileWriter::create(&staged.get_path(), BACKUP_FORMAT)?;
     writer.defer_sync();
-    let cluster = Cluster::connect(&args.cluster)?;
     let mut dump = Dump::open(&cluster, "")?;
     write_message(
         &mut writer,

@@ -1,20 +1,24 @@
 //! The connection to the cluster, with a blocking interface for the threads that handle files.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use tidegate_client::{Client, ClientOptions, ConnectionOptions, CredentialArgs, Route};
 use tidegate_core::CollectionSettings;
 use tidegate_proto::{
     Collection, Consistency, ListCollectionsRequest, ReadOptions, WriteOperation, WriteResponse,
 };
 use tokio::runtime::Runtime;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::Notify;
 use uuid::Uuid;
 
 const REQUEST_TIMEOUT_MS: u32 = 20_000;
 /// Retries end before their `request_id` leaves the deduplication window.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(90);
 const RETRY_INTERVAL_MS: u32 = 100;
+const INTERRUPT_EXIT_CODE: i32 = 130;
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct ClusterArgs {
@@ -35,6 +39,7 @@ pub(crate) struct Cluster {
     pub urls: Vec<String>,
     pub connection_options: ConnectionOptions,
     pub runtime: Runtime,
+    interrupt: Arc<Notify>,
 }
 
 impl Cluster {
@@ -54,6 +59,33 @@ impl Cluster {
             urls: args.url.clone(),
             connection_options,
             runtime,
+            interrupt: Arc::default(),
+        })
+    }
+
+    /// Makes SIGINT and SIGTERM fail [`run_until_interrupt`](Self::run_until_interrupt), so that
+    /// the command cleans up. A repeated signal ends the process.
+    pub fn catch_interrupts(&self) -> Result<()> {
+        let _context = self.runtime.enter();
+        for kind in [SignalKind::interrupt(), SignalKind::terminate()] {
+            let (mut signals, interrupt) = (signal(kind)?, Arc::clone(&self.interrupt));
+            self.runtime.spawn(async move {
+                signals.recv().await;
+                interrupt.notify_one();
+                signals.recv().await;
+                std::process::exit(INTERRUPT_EXIT_CODE);
+            });
+        }
+        Ok(())
+    }
+
+    pub fn run_until_interrupt<T>(&self, future: impl Future<Output = T>) -> Result<T> {
+        self.runtime.block_on(async {
+            tokio::select! {
+                biased;
+                () = self.interrupt.notified() => bail!("interrupted by a signal"),
+                output = future => Ok(output),
+            }
         })
     }
 

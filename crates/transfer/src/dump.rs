@@ -73,9 +73,7 @@ impl<'a> Dump<'a> {
     pub fn open(cluster: &'a Cluster, collection: &str) -> Result<Self> {
         let mut failures = Vec::new();
         for url in &cluster.urls {
-            match cluster
-                .runtime
-                .block_on(start_stream(cluster, url, collection))
+            match cluster.run_until_interrupt(start_stream(cluster, url, collection))?
             {
                 Ok((header, stream)) => {
                     return Ok(Self {
@@ -94,7 +92,7 @@ impl<'a> Dump<'a> {
 
     /// Returns the next rows, or `None` once all have arrived.
     pub fn receive_message(&mut self) -> Result<Option<DumpResponse>> {
-        let message = self.cluster.runtime.block_on(self.stream.message());
+        let message = self.cluster.run_until_interrupt(self.stream.message())?;
         let message = message.map_err(|status| {
             anyhow!("the node stopped sending rows: {}", convert_status(status))
         })?;

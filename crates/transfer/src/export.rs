@@ -1,6 +1,6 @@
 //! `tidegate export`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use anyhow::{Context, Result};
@@ -9,6 +9,7 @@ use tidegate_core::validation::validate_collection_name;
 use crate::cluster::{Cluster, ClusterArgs};
 use crate::dump::Dump;
 use crate::formats::{Format, create_sink};
+use crate::output::STANDARD_STREAM;
 use crate::progress::{create_progress_bar, report_progress};
 
 /// The arguments of `tidegate export`.
@@ -41,6 +42,9 @@ pub fn run_export(args: ExportArgs) -> Result<()> {
         .collections
         .first()
         .context("the node sent no collection")?;
+    if args.file != Path::new(STANDARD_STREAM) {
+        cluster.catch_interrupts()?;
+    }
     let mut sink = create_sink(
         format,
         &args.file,

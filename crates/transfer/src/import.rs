@@ -11,6 +11,7 @@ use tidegate_proto::{CreateCollectionRequest, Upsert};
 use crate::cluster::{Cluster, ClusterArgs, parse_settings};
 use crate::formats::{Format, InputArgs, RowSource, open_source};
 use crate::progress::{create_progress_bar, report_progress};
+use crate::staging::clean_up_abandoned_directories;
 use crate::upload::Uploader;
 
 /// The arguments of `tidegate import`.
@@ -151,6 +152,10 @@ pub fn run_import(args: ImportArgs) -> Result<()> {
         args.files.len()
     );
     let open_file = |path: &PathBuf, first_row_number: u64| {
+        if !path.exists() {
+            // A killed export may have moved the file aside.
+            clean_up_abandoned_directories(path);
+        }
         let format = Format::resolve(args.format, path)?;
         open_source(format, path, &args.input, first_row_number)
             .with_context(|| format!("cannot read {}", path.display()))

@@ -12,6 +12,7 @@ mod formats;
 mod import;
 mod output;
 mod progress;
+mod staging;
 mod upload;
 
 pub use backup::{BackupArgs, RestoreArgs, run_backup, run_restore};

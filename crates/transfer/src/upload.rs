@@ -118,7 +118,7 @@ impl<'a> Uploader<'a> {
             .pending_batches
             .pop_front_if(|batch| batch.number <= last_number)
         {
-            self.cluster.runtime.block_on(batch.response)??;
+            self.cluster.run_until_interrupt(batch.response)???;
             for key in batch.keys {
                 if let Entry::Occupied(entry) = self.positions.entry(key)
                     && entry.get().0 == batch.number

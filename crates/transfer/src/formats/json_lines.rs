@@ -143,7 +143,7 @@ impl RowSource for JsonLinesSource {
 }
 
 pub(super) struct JsonLinesSink {
-    output: Output,
+    pub output: Output,
     has_vectors: bool,
 }
 

@@ -274,13 +274,6 @@ impl RowSink for NpySink {
 
     fn finish(self: Box<Self>) -> Result<Vec<PathBuf>> {
         self.writer.finish()?;
-        // Old vectors beside new ids would be imported without an error. So both files are durable
-        // before either is moved.
-        self.output.sync()?;
-        let metadata_paths = Box::new(self.metadata).finish()?;
-        Ok([self.output.commit()?]
-            .into_iter()
-            .chain(metadata_paths)
-            .collect())
+        self.output.commit_pair(self.metadata.output)
     }
 }

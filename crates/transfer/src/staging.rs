@@ -1,0 +1,283 @@
+//! Files that are written in a private directory beside their destination, and moved when complete.
+//!
+//! The process that owns such a directory locks a file in it. A directory whose lock is free was
+//! left by a killed process, and the next command that writes beside it cleans it up. See
+//! `journal/import-export.md`.
+
+use std::ffi::OsString;
+use std::fs::{self, File, Permissions};
+use std::io::{self, Write};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use tempfile::{NamedTempFile, TempPath};
+use tidegate_store::file::sync_directory;
+
+const DIRECTORY_PREFIX: &str = "tidegate-output-";
+const DIRECTORY_SUFFIX: &str = ".tmp";
+const LOCK_NAME: &str = "lock";
+const OUTPUT_NAME: &str = "output";
+const COMPANION_NAME: &str = "companion";
+/// Holds the file names of the two destinations, from before the first rename of a pair.
+const JOURNAL_NAME: &str = "destinations.json";
+/// A running command's directory lacks its lock file only while it is created or removed.
+const UNLOCKED_DIRECTORY_TIMEOUT: Duration = Duration::from_hours(24);
+
+/// Refuses a `path` that exists, unless it is a regular file and `is_overwriting` is set.
+fn check_destination(path: &Path, is_overwriting: bool) -> Result<()> {
+    if let Ok(metadata) = path.metadata() {
+        ensure!(metadata.is_file(), "{} exists and is not a regular file", path.display());
+        ensure!(is_overwriting, "{} exists; pass --overwrite to replace it", path.display());
+    }
+    Ok(())
+}
+
+/// A file that neither other users nor a second command can open before it is committed.
+pub(crate) struct StagedFile {
+    destination: PathBuf,
+    is_overwriting: bool,
+    directory: PathBuf,
+    /// Closed before the directory is removed, which NFS requires.
+    lock: Option<File>,
+}
+
+impl StagedFile {
+    pub fn new(destination: &Path, is_overwriting: bool) -> Result<Self> {
+        clean_up_abandoned_directories(destination);
+        check_destination(destination, is_overwriting)?;
+        let (directory, lock) = create_locked_directory(destination)
+            .with_context(|| format!("cannot create {}", destination.display()))?;
+        Ok(Self {
+            destination: destination.to_owned(),
+            is_overwriting,
+            directory,
+            lock: Some(lock),
+        })
+    }
+
+    /// Returns the path at which the caller must write and synchronize the file.
+    pub fn get_path(&self) -> PathBuf {
+        self.directory.join(OUTPUT_NAME)
+    }
+
+    /// Gives the file mode 0600, or that of the file which it replaces. Returns whether there is one.
+    fn prepare_commit(&self) -> Result<bool> {
+        check_destination(&self.destination, self.is_overwriting)?;
+        let replaced = self.destination.metadata().ok();
+        let permissions = (replaced.as_ref()).map_or(Permissions::from_mode(0o600), fs::Metadata::permissions);
+        fs::set_permissions(self.get_path(), permissions)?;
+        Ok(replaced.is_some())
+    }
+
+    /// Moves the file to its destination, and returns that.
+    pub fn commit(self) -> Result<PathBuf> {
+        let file = TempPath::try_from_path(self.get_path())?;
+        if self.prepare_commit()? {
+            file.persist(&self.destination)?;
+        } else {
+            file.persist_noclobber(&self.destination)?;
+        }
+        sync_directory(&get_parent(&self.destination))?;
+        Ok(self.destination.clone())
+    }
+
+    /// Moves this file and `companion`, which describes it, to destinations in one directory.
+    ///
+    /// This file's destination is absent while the companion changes, so the two always match.
+    /// After a failure, or a kill and the next cleanup, both old files are back.
+    pub fn commit_pair(self, companion: Self) -> Result<Vec<PathBuf>> {
+        for (source, target) in self.prepare_pair(&companion)? {
+            rename_durably(&source, &target)?;
+        }
+        Ok(vec![self.destination.clone(), companion.destination.clone()])
+    }
+
+    fn prepare_pair(&self, companion: &Self) -> Result<[(PathBuf, PathBuf); 4]> {
+        self.prepare_commit()?;
+        companion.prepare_commit()?;
+        fs::rename(companion.get_path(), self.directory.join(COMPANION_NAME))?;
+        let names = [self, companion].map(|file| file.destination.file_name().unwrap_or_default().to_owned());
+        let mut journal = NamedTempFile::new_in(&self.directory)?;
+        journal.write_all(&serde_json::to_vec(&names)?)?;
+        journal.as_file().sync_all()?;
+        journal.persist(self.directory.join(JOURNAL_NAME))?;
+        sync_directory(&self.directory)?;
+        Ok(list_renames(&self.directory, names))
+    }
+}
+
+impl Drop for StagedFile {
+    fn drop(&mut self) {
+        clean_up_directory(&self.directory, self.lock.take());
+    }
+}
+
+fn get_parent(path: &Path) -> PathBuf {
+    path.with_file_name(".")
+}
+
+fn create_locked_directory(destination: &Path) -> io::Result<(PathBuf, File)> {
+    let directory = tempfile::Builder::new()
+        .prefix(DIRECTORY_PREFIX)
+        .suffix(DIRECTORY_SUFFIX)
+        .permissions(Permissions::from_mode(0o700))
+        .tempdir_in(get_parent(destination))?;
+    // The file is locked before it has its name, so no other command finds it free.
+    let lock = NamedTempFile::new_in(&directory)?;
+    lock.as_file().lock()?;
+    let lock = lock.persist(directory.path().join(LOCK_NAME))?;
+    Ok((directory.keep(), lock))
+}
+
+/// Returns the source and target of each rename that replaces the files `names` beside `directory`.
+fn list_renames(directory: &Path, names: [OsString; 2]) -> [(PathBuf, PathBuf); 4] {
+    let [output, companion] = names.map(|name| directory.with_file_name(name));
+    [
+        (output.clone(), directory.join("old-output")),
+        (companion.clone(), directory.join("old-companion")),
+        (directory.join(COMPANION_NAME), companion),
+        (directory.join(OUTPUT_NAME), output),
+    ]
+}
+
+/// Does nothing if `source` is absent, as a destination can be.
+fn rename_durably(source: &Path, target: &Path) -> io::Result<()> {
+    if !source.try_exists()? {
+        return Ok(());
+    }
+    fs::rename(source, target)?;
+    sync_directory(&get_parent(target))?;
+    sync_directory(&get_parent(source))
+}
+
+/// Undoes the renames of an incomplete [`StagedFile::commit_pair`]. It can itself be repeated.
+fn roll_back_renames(directory: &Path) -> io::Result<()> {
+    let journal = match fs::read(directory.join(JOURNAL_NAME)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        result => result?,
+    };
+    let renames = list_renames(directory, serde_json::from_slice(&journal)?);
+    let (output, _) = &renames[0];
+    if output.try_exists()? {
+        return Ok(());
+    }
+    for (source, target) in renames.iter().rev() {
+        if !source.try_exists()? {
+            rename_durably(target, source)?;
+        }
+    }
+    Ok(())
+}
+
+fn clean_up_directory(directory: &Path, lock: Option<File>) {
+    let result = roll_back_renames(directory);
+    drop(lock);
+    if let Err(error) = result.and_then(|()| fs::remove_dir_all(directory))
+        && directory.exists()
+    {
+        eprintln!("cannot clean up {}: {error}", directory.display());
+    }
+}
+
+/// Cleans up what this user's killed commands left beside `path`.
+pub(crate) fn clean_up_abandoned_directories(path: &Path) {
+    for entry in fs::read_dir(get_parent(path)).into_iter().flatten().flatten() {
+        let name = entry.file_name().into_string().unwrap_or_default();
+        if name.starts_with(DIRECTORY_PREFIX)
+            && name.ends_with(DIRECTORY_SUFFIX)
+            && let Ok(metadata) = entry.metadata()
+            && metadata.is_dir()
+            && metadata.uid() == rustix::process::geteuid().as_raw()
+        {
+            let lock = File::options().write(true).open(entry.path().join(LOCK_NAME)).ok();
+            let age = metadata.modified().ok().and_then(|time| time.elapsed().ok());
+            let is_abandoned = match &lock {
+                Some(lock) => lock.try_lock().is_ok(),
+                None => age > Some(UNLOCKED_DIRECTORY_TIMEOUT),
+            };
+            if is_abandoned {
+                clean_up_directory(&entry.path(), lock);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tempfile::TempDir;
+
+    use super::*;
+
+    fn stage_text(path: &Path, is_overwriting: bool, text: &str) -> StagedFile {
+        let staged = StagedFile::new(path, is_overwriting).unwrap();
+        fs::write(staged.get_path(), text).unwrap();
+        staged
+    }
+
+    /// Leaves the files as a killed process does.
+    fn simulate_kill(mut staged: StagedFile) {
+        staged.lock = None;
+        std::mem::forget(staged);
+    }
+
+    #[test]
+    fn second_of_two_concurrent_commands_replaces_nothing() {
+        let directory = TempDir::new().unwrap();
+        let path = directory.path().join("rows");
+        let [first, second] = ["first", "second"].map(|text| stage_text(&path, false, text));
+        first.commit().unwrap();
+        let message = second.commit().unwrap_err().to_string();
+        assert!(message.contains("--overwrite"), "{message}");
+        assert_eq!(fs::read(&path).unwrap(), b"first");
+        assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 1);
+    }
+
+    #[test]
+    fn new_file_is_private_and_replaced_file_keeps_its_permissions() {
+        let directory = TempDir::new().unwrap();
+        let path = directory.path().join("rows");
+        stage_text(&path, false, "old").commit().unwrap();
+        assert_eq!(path.metadata().unwrap().mode() & 0o777, 0o600);
+        fs::set_permissions(&path, Permissions::from_mode(0o640)).unwrap();
+        stage_text(&path, true, "new").commit().unwrap();
+        assert_eq!(fs::read(&path).unwrap(), b"new");
+        assert_eq!(path.metadata().unwrap().mode() & 0o777, 0o640);
+    }
+
+    #[test]
+    fn pair_that_stops_after_any_rename_is_never_mixed_and_ends_whole() {
+        let new_texts = [Some("new vectors"), Some("new ids")];
+        for old_texts in [[Some("vectors"), Some("ids")], [Some("vectors"), None], [None; 2]] {
+            for (rename_count, is_killed) in (0..=4).flat_map(|count| [(count, false), (count, true)]) {
+                let directory = TempDir::new().unwrap();
+                let paths = ["a.npy", "a.jsonl"].map(|name| directory.path().join(name));
+                let has_texts = |expected: [Option<&str>; 2]| {
+                    let texts = paths.each_ref().map(|path| fs::read_to_string(path).ok());
+                    texts.each_ref().map(Option::as_deref) == expected
+                };
+                let files = [0, 1].map(|index| {
+                    if let Some(text) = old_texts[index] {
+                        fs::write(&paths[index], text).unwrap();
+                    }
+                    stage_text(&paths[index], true, new_texts[index].unwrap())
+                });
+                for (source, target) in &files[0].prepare_pair(&files[1]).unwrap()[..rename_count] {
+                    rename_durably(source, target).unwrap();
+                }
+                assert!(!paths[0].exists() || has_texts(old_texts) || has_texts(new_texts));
+                if is_killed {
+                    files.into_iter().for_each(simulate_kill);
+                    clean_up_abandoned_directories(&paths[0]);
+                } else {
+                    drop(files);
+                }
+                let expected = if rename_count == 4 { new_texts } else { old_texts };
+                assert!(has_texts(expected), "{old_texts:?} after {rename_count} renames");
+                let file_count = fs::read_dir(directory.path()).unwrap().count();
+                assert_eq!(file_count, expected.iter().flatten().count());
+            }
+        }
+    }
+}
