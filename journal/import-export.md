@@ -48,3 +48,32 @@ every later vector the wrong id.
 
 A seeded test mutates small files of each format, and requires valid rows or an error. 40,000
 mutations of each format caused no panic. It is not coverage-guided.
+
+## Output that survives a kill
+
+A `.npy` export renamed its metadata file and then its array. A kill in between left new ids beside old
+vectors, which imported without an error. Any kill also leaked the temporary directory.
+
+| Option | Assessment |
+|---|---|
+| A checksum of the array in the metadata file | Only `import` would notice, NumPy would not, and the old ids are lost. |
+| Files without a name (`O_TMPFILE`) | Nothing leaks, but NFS and macOS lack them, and the pair is still two steps. |
+| Move the old array aside first and the new one in last, with a journal | Chosen. An array that exists always matches its metadata. |
+
+The directory holds a locked file, so the next command can tell an abandoned one, undo its renames and
+remove it. A test stops after each of the four renames, with and without old files.
+
+## Ids that are row numbers
+
+A second `.npy` started at 0 again and overwrote the first. Continuing after the collection's row count
+would make a repeated import add duplicates. Instead each chunk is compared with the stored rows, unless
+the collection is new: equal rows pass, and a different one stops the import. The comparison is not
+atomic with the write, so two concurrent imports need distinct `--first-id` values.
+
+## Types of text values
+
+CSV cells and partition directories have no types. Inferring one for each cell would make `10115` a
+number and `01067` a string in one column, and filters would miss half of the rows. So a column has one
+type, which costs CSV a second pass. pandas records the types of partition columns, except categorical
+ones. It also copies the range index of the whole frame into each partition, where it is wrong; such a
+file is refused if the index is the id.

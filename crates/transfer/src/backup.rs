@@ -19,8 +19,8 @@ use tidegate_store::file::{FileFormat, FileReader, FileWriter};
 
 use crate::cluster::{Cluster, ClusterArgs};
 use crate::dump::{Dump, DumpValidator, count_rows};
-use crate::staging::StagedFile;
 use crate::progress::{create_progress_bar, report_progress};
+use crate::staging::StagedFile;
 use crate::upload::Uploader;
 
 const BACKUP_FORMAT: FileFormat = FileFormat {
@@ -184,8 +184,9 @@ pub fn run_restore(args: RestoreArgs) -> Result<()> {
         let Some(collection) = collections.get(index as usize).filter(is_selected) else {
             return Ok(());
         };
-        if let Some((_, previous)) = uploader.take_if(|(other_index, _)| *other_index != index) {
-            previous.finish()?;
+        if let Some((_, mut previous)) = uploader.take_if(|(other_index, _)| *other_index != index)
+        {
+            previous.flush()?;
         }
         let (_, uploader) =
             uploader.get_or_insert_with(|| (index, Uploader::new(&cluster, &collection.name)));
@@ -200,7 +201,7 @@ pub fn run_restore(args: RestoreArgs) -> Result<()> {
         })
     };
     read_backup(&args.file, upload_rows)
-        .and_then(|_| uploader.map_or(Ok(()), |(_, uploader)| uploader.finish()))
+        .and_then(|_| uploader.map_or(Ok(()), |(_, mut uploader)| uploader.flush()))
         .context("the restore is incomplete; repeat it with --replace")?;
     eprintln!(
         "restored {row_count} rows of {} collections from watermark {} in {:.1?}",

@@ -7,7 +7,8 @@ use anyhow::{Result, bail};
 use tidegate_client::{Client, ClientOptions, ConnectionOptions, CredentialArgs, Route};
 use tidegate_core::CollectionSettings;
 use tidegate_proto::{
-    Collection, Consistency, ListCollectionsRequest, ReadOptions, WriteOperation, WriteResponse,
+    Collection, Consistency, ListCollectionsRequest, ReadOperation, ReadOptions, WriteOperation,
+    WriteResponse,
 };
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
@@ -94,10 +95,12 @@ impl Cluster {
         let request = ListCollectionsRequest {
             options: Some(create_strong_read_options()),
         };
-        let response = self.runtime.block_on(retry_until_timeout(|| {
-            self.client.read(request.clone(), &Route::Any)
-        }))?;
-        Ok(response.collections)
+        Ok(self.read(request)?.collections)
+    }
+
+    pub fn read<R: ReadOperation>(&self, request: R) -> Result<R::Response> {
+        let response = retry_until_timeout(|| self.client.read(request.clone(), &Route::Any));
+        Ok(self.run_until_interrupt(response)??)
     }
 
     pub fn write(

@@ -73,8 +73,7 @@ impl<'a> Dump<'a> {
     pub fn open(cluster: &'a Cluster, collection: &str) -> Result<Self> {
         let mut failures = Vec::new();
         for url in &cluster.urls {
-            match cluster.run_until_interrupt(start_stream(cluster, url, collection))?
-            {
+            match cluster.run_until_interrupt(start_stream(cluster, url, collection))? {
                 Ok((header, stream)) => {
                     return Ok(Self {
                         validator: DumpValidator::new(&header),

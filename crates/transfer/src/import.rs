@@ -9,7 +9,8 @@ use tidegate_core::{CollectionSettings, Metric};
 use tidegate_proto::{CreateCollectionRequest, Upsert};
 
 use crate::cluster::{Cluster, ClusterArgs, parse_settings};
-use crate::formats::{Format, InputArgs, RowSource, open_source};
+use crate::formats::{Format, InputArgs, InputFile, RowSource, list_input_files, open_source};
+use crate::generated_ids::check_generated_ids;
 use crate::progress::{create_progress_bar, report_progress};
 use crate::staging::clean_up_abandoned_directories;
 use crate::upload::Uploader;
@@ -17,7 +18,7 @@ use crate::upload::Uploader;
 /// The arguments of `tidegate import`.
 #[derive(Debug, clap::Args)]
 pub struct ImportArgs {
-    /// The files to read in order, or - for JSON Lines on standard input
+    /// The files or Parquet directories to read in order, or - for JSON Lines on standard input
     #[arg(required = true)]
     files: Vec<PathBuf>,
     /// The collection. If it does not exist, it is created with the dimension of the first row
@@ -29,6 +30,9 @@ pub struct ImportArgs {
     /// Report each invalid row and continue, instead of stopping at the first
     #[arg(long)]
     skip_invalid: bool,
+    /// For NumPy files without ids, replace the existing rows that have the same row numbers
+    #[arg(long)]
+    overwrite: bool,
     /// Only check the rows, without contacting a cluster
     #[arg(long)]
     dry_run: bool,
@@ -68,10 +72,21 @@ impl Importer<'_> {
         mut source: Box<dyn RowSource>,
     ) -> Result<Option<String>> {
         let progress = create_progress_bar(source.get_length());
+        let may_collide =
+            source.has_generated_ids() && self.settings.is_some() && !self.args.overwrite;
+        if may_collide && let Some((_, uploader)) = &mut self.cluster {
+            uploader.flush()?;
+        }
         while let Some(rows) = source
             .read_rows()
             .with_context(|| format!("cannot read {}", path.display()))?
         {
+            if may_collide && let Some((cluster, _)) = &self.cluster {
+                let name = self.args.collection.as_deref().unwrap_or_default();
+                let valid_rows: Vec<_> = rows.iter().flat_map(|(_, row)| row).collect();
+                check_generated_ids(cluster, name, &valid_rows)
+                    .with_context(|| format!("cannot import {}", path.display()))?;
+            }
             for (position, row) in rows {
                 let row = row.and_then(|row| {
                     validate_vector_for_collection(
@@ -151,22 +166,25 @@ pub fn run_import(args: ImportArgs) -> Result<()> {
         "--metadata applies to one file, got {}",
         args.files.len()
     );
-    let open_file = |path: &PathBuf, first_row_number: u64| {
-        if !path.exists() {
-            // A killed export may have moved the file aside.
-            clean_up_abandoned_directories(path);
-        }
-        let format = Format::resolve(args.format, path)?;
-        open_source(format, path, &args.input, first_row_number)
-            .with_context(|| format!("cannot read {}", path.display()))
+    // A killed export may have moved a file aside.
+    for path in args.files.iter().filter(|path| !path.exists()) {
+        clean_up_abandoned_directories(path);
+    }
+    let files = list_input_files(&args.files, args.format)?;
+    let open_file = |file: &InputFile, previous_row_count: u64| {
+        let first_row_number = args.input.first_id.unwrap_or(0) + previous_row_count;
+        open_source(file, &args.input, first_row_number)
+            .with_context(|| format!("cannot read {}", file.path.display()))
     };
     // A missing file or column is found before any row is written. A pipe can be read only once.
-    for path in args
-        .files
-        .iter()
-        .filter(|path| path.metadata().map_or(true, |metadata| metadata.is_file()))
-    {
-        open_file(path, 0)?;
+    for file in &files {
+        if file
+            .path
+            .metadata()
+            .map_or(true, |metadata| metadata.is_file())
+        {
+            open_file(file, 0)?;
+        }
     }
 
     let name = args.collection.as_deref().unwrap_or_default();
@@ -185,9 +203,9 @@ pub fn run_import(args: ImportArgs) -> Result<()> {
         skipped_count: 0,
     };
     let mut result = Ok(None);
-    for path in &args.files {
-        let source = open_file(path, importer.row_count + importer.skipped_count);
-        result = source.and_then(|source| importer.import_file(path, source));
+    for file in &files {
+        let source = open_file(file, importer.row_count + importer.skipped_count);
+        result = source.and_then(|source| importer.import_file(&file.path, source));
         if !matches!(result, Ok(None)) {
             break;
         }
@@ -202,7 +220,7 @@ pub fn run_import(args: ImportArgs) -> Result<()> {
     let invalid_row = result
         .and_then(|invalid_row| {
             cluster
-                .map_or(Ok(()), |(_, uploader)| uploader.finish())
+                .map_or(Ok(()), |(_, mut uploader)| uploader.flush())
                 .map(|()| invalid_row)
         })
         .map_err(|error| {

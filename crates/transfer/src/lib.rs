@@ -9,6 +9,7 @@ mod cluster;
 mod dump;
 mod export;
 mod formats;
+mod generated_ids;
 mod import;
 mod output;
 mod progress;

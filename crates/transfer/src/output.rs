@@ -35,7 +35,9 @@ impl Output {
 
     /// Makes the written bytes durable. A full disk may be reported only now.
     fn finish_file(self) -> io::Result<Option<StagedFile>> {
-        self.0.map(|(staged, file)| file.sync_all().map(|()| staged)).transpose()
+        self.0
+            .map(|(staged, file)| file.sync_all().map(|()| staged))
+            .transpose()
     }
 
     pub fn commit(self) -> Result<PathBuf> {

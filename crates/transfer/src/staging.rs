@@ -28,8 +28,16 @@ const UNLOCKED_DIRECTORY_TIMEOUT: Duration = Duration::from_hours(24);
 /// Refuses a `path` that exists, unless it is a regular file and `is_overwriting` is set.
 fn check_destination(path: &Path, is_overwriting: bool) -> Result<()> {
     if let Ok(metadata) = path.metadata() {
-        ensure!(metadata.is_file(), "{} exists and is not a regular file", path.display());
-        ensure!(is_overwriting, "{} exists; pass --overwrite to replace it", path.display());
+        ensure!(
+            metadata.is_file(),
+            "{} exists and is not a regular file",
+            path.display()
+        );
+        ensure!(
+            is_overwriting,
+            "{} exists; pass --overwrite to replace it",
+            path.display()
+        );
     }
     Ok(())
 }
@@ -66,7 +74,8 @@ impl StagedFile {
     fn prepare_commit(&self) -> Result<bool> {
         check_destination(&self.destination, self.is_overwriting)?;
         let replaced = self.destination.metadata().ok();
-        let permissions = (replaced.as_ref()).map_or(Permissions::from_mode(0o600), fs::Metadata::permissions);
+        let permissions =
+            (replaced.as_ref()).map_or(Permissions::from_mode(0o600), fs::Metadata::permissions);
         fs::set_permissions(self.get_path(), permissions)?;
         Ok(replaced.is_some())
     }
@@ -91,14 +100,18 @@ impl StagedFile {
         for (source, target) in self.prepare_pair(&companion)? {
             rename_durably(&source, &target)?;
         }
-        Ok(vec![self.destination.clone(), companion.destination.clone()])
+        Ok(vec![
+            self.destination.clone(),
+            companion.destination.clone(),
+        ])
     }
 
     fn prepare_pair(&self, companion: &Self) -> Result<[(PathBuf, PathBuf); 4]> {
         self.prepare_commit()?;
         companion.prepare_commit()?;
         fs::rename(companion.get_path(), self.directory.join(COMPANION_NAME))?;
-        let names = [self, companion].map(|file| file.destination.file_name().unwrap_or_default().to_owned());
+        let names = [self, companion]
+            .map(|file| file.destination.file_name().unwrap_or_default().to_owned());
         let mut journal = NamedTempFile::new_in(&self.directory)?;
         journal.write_all(&serde_json::to_vec(&names)?)?;
         journal.as_file().sync_all()?;
@@ -183,7 +196,11 @@ fn clean_up_directory(directory: &Path, lock: Option<File>) {
 
 /// Cleans up what this user's killed commands left beside `path`.
 pub(crate) fn clean_up_abandoned_directories(path: &Path) {
-    for entry in fs::read_dir(get_parent(path)).into_iter().flatten().flatten() {
+    for entry in fs::read_dir(get_parent(path))
+        .into_iter()
+        .flatten()
+        .flatten()
+    {
         let name = entry.file_name().into_string().unwrap_or_default();
         if name.starts_with(DIRECTORY_PREFIX)
             && name.ends_with(DIRECTORY_SUFFIX)
@@ -191,8 +208,14 @@ pub(crate) fn clean_up_abandoned_directories(path: &Path) {
             && metadata.is_dir()
             && metadata.uid() == rustix::process::geteuid().as_raw()
         {
-            let lock = File::options().write(true).open(entry.path().join(LOCK_NAME)).ok();
-            let age = metadata.modified().ok().and_then(|time| time.elapsed().ok());
+            let lock = File::options()
+                .write(true)
+                .open(entry.path().join(LOCK_NAME))
+                .ok();
+            let age = metadata
+                .modified()
+                .ok()
+                .and_then(|time| time.elapsed().ok());
             let is_abandoned = match &lock {
                 Some(lock) => lock.try_lock().is_ok(),
                 None => age > Some(UNLOCKED_DIRECTORY_TIMEOUT),
@@ -249,8 +272,14 @@ mod tests {
     #[test]
     fn pair_that_stops_after_any_rename_is_never_mixed_and_ends_whole() {
         let new_texts = [Some("new vectors"), Some("new ids")];
-        for old_texts in [[Some("vectors"), Some("ids")], [Some("vectors"), None], [None; 2]] {
-            for (rename_count, is_killed) in (0..=4).flat_map(|count| [(count, false), (count, true)]) {
+        for old_texts in [
+            [Some("vectors"), Some("ids")],
+            [Some("vectors"), None],
+            [None; 2],
+        ] {
+            for (rename_count, is_killed) in
+                (0..=4).flat_map(|count| [(count, false), (count, true)])
+            {
                 let directory = TempDir::new().unwrap();
                 let paths = ["a.npy", "a.jsonl"].map(|name| directory.path().join(name));
                 let has_texts = |expected: [Option<&str>; 2]| {
@@ -273,8 +302,15 @@ mod tests {
                 } else {
                     drop(files);
                 }
-                let expected = if rename_count == 4 { new_texts } else { old_texts };
-                assert!(has_texts(expected), "{old_texts:?} after {rename_count} renames");
+                let expected = if rename_count == 4 {
+                    new_texts
+                } else {
+                    old_texts
+                };
+                assert!(
+                    has_texts(expected),
+                    "{old_texts:?} after {rename_count} renames"
+                );
                 let file_count = fs::read_dir(directory.path()).unwrap().count();
                 assert_eq!(file_count, expected.iter().flatten().count());
             }

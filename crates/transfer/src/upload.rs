@@ -78,7 +78,7 @@ impl<'a> Uploader<'a> {
     }
 
     /// Returns once every row is saved.
-    pub fn finish(mut self) -> Result<()> {
+    pub fn flush(&mut self) -> Result<()> {
         if !self.upserts.is_empty() {
             self.send_batch()?;
         }

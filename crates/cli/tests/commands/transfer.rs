@@ -1,7 +1,10 @@
 //! `import`, `export`, `backup` and `restore` against running nodes.
 
+mod round_trip;
+
 use std::collections::BTreeSet;
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::process::Command;
 
@@ -88,6 +91,51 @@ fn last_row_of_each_id_wins_and_survives_every_format() {
         "import rows.npy --collection notes --metric dot",
         "exists with metric l2",
     );
+}
+
+#[test]
+fn second_npy_without_ids_does_not_overwrite_the_first() {
+    let directory = tempfile::tempdir().unwrap();
+    let server = Server::start(directory.path());
+    for (name, value) in [("first", 1), ("second", 2)] {
+        fs::write(directory.path().join("input.jsonl"), format_line(1, value)).unwrap();
+        server.run("import input.jsonl --collection source");
+        server.run(&format!("export {name}.npy --collection source"));
+        fs::remove_file(directory.path().join(format!("{name}.metadata.jsonl"))).unwrap();
+    }
+    let format_row =
+        |(id, value)| format!(r#"{{"id":"{id}","vector":[1.5,{value}.0],"attributes":{{}}}}"#);
+    server.run("import first.npy --collection notes");
+    server.run("import first.npy --collection notes");
+    server.expect_failure("import second.npy --collection notes", "--first-id 1 ");
+    server.run("import second.npy --collection notes --first-id 1");
+    assert_eq!(
+        server.export_lines("notes"),
+        [(0, 1), (1, 2)].map(format_row).into()
+    );
+    server.run("import second.npy --collection notes --overwrite");
+    assert_eq!(
+        server.export_lines("notes"),
+        [(0, 2), (1, 2)].map(format_row).into()
+    );
+    server.expect_failure(
+        "import input.jsonl first.npy --collection mixed",
+        "the id \"1\"",
+    );
+}
+
+#[test]
+fn backups_and_exports_are_private() {
+    let directory = tempfile::tempdir().unwrap();
+    let server = Server::start(directory.path());
+    fs::write(directory.path().join("input.jsonl"), format_line(1, 1)).unwrap();
+    server.run("import input.jsonl --collection notes");
+    server.run("export rows.npy --collection notes");
+    server.run("backup all.backup");
+    for name in ["rows.npy", "rows.metadata.jsonl", "all.backup"] {
+        let mode = directory.path().join(name).metadata().unwrap().mode();
+        assert_eq!(mode & 0o777, 0o600, "{name}");
+    }
 }
 
 #[test]

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use encoding_rs_io::DecodeReaderBytesBuilder;
+use flate2::read::MultiGzDecoder;
 use rayon::prelude::*;
 use tidegate_core::Error;
 use tidegate_core::limits::MAX_REQUEST_BYTES;
@@ -14,6 +15,7 @@ use tidegate_proto::Row;
 use super::fields::Record;
 use super::{
     CHUNK_BYTES, InputArgs, InputRow, Output, Position, RowSink, RowSource, STANDARD_STREAM,
+    is_gzip_path,
 };
 
 const MAX_LINE_BYTES: usize = MAX_REQUEST_BYTES;
@@ -39,7 +41,30 @@ impl Line {
     }
 }
 
-/// Reads UTF-8, or UTF-16 with a byte-order mark.
+/// Opens UTF-8 text, or UTF-16 with a byte-order mark. Also returns its size, if that is known.
+pub(super) fn open_text(path: &Path) -> Result<(Box<dyn BufRead>, Option<u64>)> {
+    let (input, file_bytes): (Box<dyn Read>, _) = if path == Path::new(STANDARD_STREAM) {
+        (Box::new(io::stdin()), None)
+    } else {
+        let file = File::open(path)?;
+        let metadata = file.metadata()?;
+        ensure!(!metadata.is_dir(), "it is a directory");
+        if is_gzip_path(path) {
+            (Box::new(MultiGzDecoder::new(file)), None)
+        } else {
+            (Box::new(file), metadata.is_file().then_some(metadata.len()))
+        }
+    };
+    let decoder = DecodeReaderBytesBuilder::new()
+        .utf8_passthru(true)
+        .strip_bom(true)
+        .build(input);
+    Ok((
+        Box::new(BufReader::with_capacity(256 << 10, decoder)),
+        file_bytes,
+    ))
+}
+
 pub(super) struct LineReader {
     reader: Box<dyn BufRead>,
     file_bytes: Option<u64>,
@@ -49,19 +74,7 @@ pub(super) struct LineReader {
 
 impl LineReader {
     pub fn open(path: &Path) -> Result<Self> {
-        let (input, file_bytes): (Box<dyn Read>, _) = if path == Path::new(STANDARD_STREAM) {
-            (Box::new(io::stdin()), None)
-        } else {
-            let file = File::open(path)?;
-            let metadata = file.metadata()?;
-            ensure!(!metadata.is_dir(), "it is a directory");
-            (Box::new(file), metadata.is_file().then_some(metadata.len()))
-        };
-        let decoder = DecodeReaderBytesBuilder::new()
-            .utf8_passthru(true)
-            .strip_bom(true)
-            .build(input);
-        let reader = Box::new(BufReader::with_capacity(256 << 10, decoder));
+        let (reader, file_bytes) = open_text(path)?;
         Ok(Self {
             reader,
             file_bytes,

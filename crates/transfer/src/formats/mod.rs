@@ -1,12 +1,17 @@
 //! The file formats of `import` and `export`.
 
+mod csv;
 mod fields;
 mod infinity;
 mod json_lines;
 mod npy;
+mod npz;
+mod pandas;
 mod parquet;
+mod partitions;
 #[cfg(test)]
 mod tests;
+mod text_values;
 mod uuid_text;
 
 use std::fmt;
@@ -15,6 +20,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, bail, ensure};
 use tidegate_proto::{Row, Upsert};
 
+pub(crate) use self::partitions::{InputFile, list_input_files};
 use crate::output::{Output, STANDARD_STREAM};
 
 /// A source reads about this many bytes at a time.
@@ -25,13 +31,28 @@ pub(crate) enum Format {
     Jsonl,
     Parquet,
     Npy,
+    /// Import only
+    Npz,
+    /// Import only
+    Csv,
+}
+
+fn is_gzip_path(path: &Path) -> bool {
+    path.extension()
+        .is_some_and(|extension| extension.eq_ignore_ascii_case("gz"))
 }
 
 impl Format {
     /// Returns `format`, or else the one that the extension of `path` denotes.
     pub fn resolve(format: Option<Self>, path: &Path) -> Result<Self> {
         let is_stream = path == Path::new(STANDARD_STREAM);
-        let extension = path
+        let is_gzip = is_gzip_path(path);
+        let uncompressed_path = if is_gzip {
+            &path.with_extension("")
+        } else {
+            path
+        };
+        let extension = uncompressed_path
             .extension()
             .unwrap_or_default()
             .to_string_lossy()
@@ -41,15 +62,22 @@ impl Format {
             (None, "jsonl" | "ndjson" | "json") => Self::Jsonl,
             (None, "parquet" | "pq") => Self::Parquet,
             (None, "npy") => Self::Npy,
+            (None, "npz") => Self::Npz,
+            (None, "csv" | "tsv") => Self::Csv,
             (None, _) if is_stream => Self::Jsonl,
             (None, _) => bail!(
-                "the extension of {} is not .jsonl, .parquet or .npy; pass --format if the file has one of these formats",
+                "the extension of {} is not .jsonl, .parquet, .npy, .npz or .csv; pass --format if the file has one of these formats",
                 path.display()
             ),
         };
         ensure!(
             !is_stream || format == Self::Jsonl,
             "only JSON Lines can use a standard stream; name a file"
+        );
+        ensure!(
+            !is_gzip || matches!(format, Self::Jsonl | Self::Csv | Self::Parquet),
+            "a NumPy file cannot be read through gzip; decompress {}",
+            path.display()
         );
         Ok(format)
     }
@@ -71,6 +99,9 @@ pub(crate) struct InputArgs {
     /// NAME.metadata.jsonl if it exists; otherwise the ids are the row numbers]
     #[arg(long, value_name = "FILE")]
     pub metadata: Option<PathBuf>,
+    /// For NumPy files without ids, the id of the first row [default: 0]
+    #[arg(long, value_name = "NUMBER", value_parser = clap::value_parser!(u64).range(..1 << 63))]
+    pub first_id: Option<u64>,
 }
 
 /// The position of a row in its file.
@@ -103,6 +134,11 @@ pub(crate) trait RowSource {
 
     /// Returns how much was read, in the unit of [`get_length`](Self::get_length).
     fn get_position(&self) -> u64;
+
+    /// Returns whether the ids are row numbers, which the user did not choose.
+    fn has_generated_ids(&self) -> bool {
+        false
+    }
 }
 
 pub(crate) trait RowSink {
@@ -114,18 +150,20 @@ pub(crate) trait RowSink {
 
 /// Rows without ids are numbered from `first_row_number`.
 pub(crate) fn open_source(
-    format: Format,
-    path: &Path,
+    file: &InputFile,
     args: &InputArgs,
     first_row_number: u64,
 ) -> Result<Box<dyn RowSource>> {
+    let (format, path) = (file.format, &*file.path);
     ensure!(
-        format == Format::Npy || args.metadata.is_none(),
-        "--metadata applies only to .npy files"
+        matches!(format, Format::Npy | Format::Npz) || args.metadata.is_none(),
+        "--metadata applies only to .npy and .npz files"
     );
     Ok(match format {
         Format::Jsonl => Box::new(json_lines::JsonLinesSource::open(path, args)?),
-        Format::Parquet => Box::new(parquet::ParquetSource::open(path, args)?),
+        Format::Parquet => Box::new(parquet::ParquetSource::open(path, &file.partitions, args)?),
+        Format::Csv => Box::new(csv::CsvSource::open(path, args)?),
+        Format::Npz => Box::new(npz::NpzSource::open(path, args, first_row_number)?),
         Format::Npy => Box::new(npy::NpySource::open(path, args, first_row_number)?),
     })
 }
@@ -137,8 +175,16 @@ pub(crate) fn create_sink(
     is_overwriting: bool,
     shape: [u64; 2],
 ) -> Result<Box<dyn RowSink>> {
+    ensure!(
+        !is_gzip_path(path) || format != Format::Jsonl,
+        "export does not compress {}; pipe the output of `tidegate export -` to gzip",
+        path.display()
+    );
     let output = Output::create(path, is_overwriting)?;
     Ok(match format {
+        Format::Csv | Format::Npz => {
+            bail!("CSV and .npz are for import only; export to .jsonl, .parquet or .npy")
+        }
         Format::Jsonl => Box::new(json_lines::JsonLinesSink::new(output, true)),
         Format::Parquet => Box::new(parquet::ParquetSink::new(output, shape[1] as i32)?),
         Format::Npy => {

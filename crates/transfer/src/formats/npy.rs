@@ -41,11 +41,10 @@ fn create_value_reader<T: npyz::Deserialize + 'static>(
     })
 }
 
-fn check_header(file: &mut File) -> Result<()> {
+pub(super) fn check_header(file: impl Read) -> Result<()> {
     let mut prefix = Vec::new();
     file.take(MAX_HEADER_BYTES.into())
         .read_to_end(&mut prefix)?;
-    file.rewind()?;
     let (length, text) = match prefix.strip_prefix(b"\x93NUMPY") {
         Some([1, _, low, high, text @ ..]) => (u32::from_le_bytes([*low, *high, 0, 0]), text),
         Some([_, _, first, second, third, fourth, text @ ..]) => {
@@ -75,11 +74,21 @@ pub(super) struct NpySource {
 
 impl NpySource {
     pub fn open(path: &Path, args: &InputArgs, first_row_number: u64) -> Result<Self> {
-        let mut file = File::open(path)?;
-        check_header(&mut file)?;
+        Self::from_file(File::open(path)?, path, args, first_row_number)
+    }
+
+    /// `path` only locates the metadata file.
+    pub fn from_file(
+        mut file: File,
+        path: &Path,
+        args: &InputArgs,
+        first_row_number: u64,
+    ) -> Result<Self> {
+        check_header(&file)?;
+        file.rewind()?;
         let file_bytes = file.metadata()?.len();
         let array = NpyFile::new(BufReader::with_capacity(64 << 10, file))
-            .context("its header does not describe an array of floats")?;
+            .context("its header does not describe an array of numbers")?;
         let &[row_count, dimension] = array.shape() else {
             bail!(
                 "its shape must be (rows, dimension), got {:?}",
@@ -88,16 +97,18 @@ impl NpySource {
         };
         validate_range("dimension", dimension as usize, 1, MAX_DIMENSION)?;
         let (order, dtype) = (array.order(), array.dtype());
-        let value_bytes = match &dtype {
-            DType::Plain(scalar) if scalar.type_char() == TypeChar::Float => scalar.size_field(),
-            _ => 0,
+        let (type_char, value_bytes) = match &dtype {
+            DType::Plain(scalar) => (scalar.type_char(), scalar.size_field()),
+            _ => (TypeChar::RawData, 0),
         };
-        let read_values = match value_bytes {
-            2 => create_value_reader(array.data()?, f16::to_f32),
-            4 => create_value_reader(array.data()?, |value: f32| value),
-            8 => create_value_reader(array.data()?, |value: f64| value as f32),
+        let read_values = match (type_char, value_bytes) {
+            (TypeChar::Float, 2) => create_value_reader(array.data()?, f16::to_f32),
+            (TypeChar::Float, 4) => create_value_reader(array.data()?, |value: f32| value),
+            (TypeChar::Float, 8) => create_value_reader(array.data()?, |value: f64| value as f32),
+            (TypeChar::Int, 1) => create_value_reader::<i8>(array.data()?, f32::from),
+            (TypeChar::Uint, 1) => create_value_reader::<u8>(array.data()?, f32::from),
             _ => bail!(
-                "its dtype must be float16, float32 or float64, got {}",
+                "its dtype must be float16, float32, float64, int8 or uint8, got {}",
                 dtype.descr()
             ),
         };
@@ -241,6 +252,10 @@ impl RowSource for NpySource {
 
     fn get_position(&self) -> u64 {
         self.next_index
+    }
+
+    fn has_generated_ids(&self) -> bool {
+        self.metadata.is_none()
     }
 }
 

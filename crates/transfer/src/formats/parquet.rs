@@ -25,6 +25,8 @@ use uuid::Uuid;
 
 use super::fields::Record;
 use super::infinity::InfinityEncoderFactory;
+use super::pandas::{PandasMetadata, RangeIndex};
+use super::partitions::Partition;
 use super::uuid_text::UuidEncoderFactory;
 use super::{InputArgs, InputRow, Output, Position, RowSink, RowSource};
 
@@ -42,6 +44,9 @@ pub(super) struct ParquetSource {
     reader: ParquetRecordBatchReader,
     vector_column: usize,
     other_columns: Vec<usize>,
+    /// The name and JSON text of each partition column that the file itself lacks.
+    partition_fields: Vec<(String, String)>,
+    range_index: Option<RangeIndex>,
     row_count: u64,
     next_index: u64,
     args: InputArgs,
@@ -64,10 +69,34 @@ fn find_column(schema: &Schema, name: &str, flag: &str) -> Result<usize> {
 }
 
 impl ParquetSource {
-    pub fn open(path: &Path, args: &InputArgs) -> Result<Self> {
+    pub fn open(path: &Path, partitions: &[Partition], args: &InputArgs) -> Result<Self> {
         let builder = ParquetRecordBatchReaderBuilder::try_new(File::open(path)?)?;
         let schema = builder.schema();
-        let id_column = find_column(schema, &args.id_field, "--id-field")?;
+        let row_count = builder.metadata().file_metadata().num_rows().max(0) as u64;
+        let pandas = PandasMetadata::from_schema(schema);
+        let is_absent = |name: &str| schema.column_with_name(name).is_none();
+        let mut range_index = pandas
+            .find_range_index()
+            .filter(|index| is_absent(&index.name));
+        // Each file of a partitioned data frame repeats the range of the whole frame.
+        if let Some(index) = range_index.take_if(|index| index.get_length() != row_count)
+            && index.name == args.id_field
+        {
+            bail!(
+                "it has only a part of the pandas range index {}, so its ids are unknown; write it with index=True",
+                quote(&index.name)
+            );
+        }
+        let partition_fields: Vec<_> = (partitions.iter())
+            .filter(|partition| is_absent(&partition.name))
+            .map(|partition| (partition.name.clone(), partition.encode_value(&pandas)))
+            .collect();
+        let has_external_id = (range_index.iter().map(|index| &index.name))
+            .chain(partition_fields.iter().map(|(name, _)| name))
+            .any(|name| *name == args.id_field);
+        let id_column = (!has_external_id)
+            .then(|| find_column(schema, &args.id_field, "--id-field"))
+            .transpose()?;
         let vector_column = find_column(schema, &args.vector_field, "--vector-field")?;
         match schema.field(vector_column).data_type() {
             DataType::List(item) | DataType::LargeList(item) | DataType::FixedSizeList(item, _)
@@ -78,14 +107,16 @@ impl ParquetSource {
             ),
         }
         let is_kept = |&index: &usize| {
-            index == id_column
+            Some(index) == id_column
                 || (index != vector_column
                     && !schema.field(index).name().starts_with(PANDAS_INDEX_PREFIX))
         };
         Ok(Self {
             vector_column,
             other_columns: (0..schema.fields().len()).filter(is_kept).collect(),
-            row_count: builder.metadata().file_metadata().num_rows().max(0) as u64,
+            partition_fields,
+            range_index,
+            row_count,
             next_index: 0,
             args: args.clone(),
             reader: builder.with_batch_size(BATCH_ROWS).build()?,
@@ -119,12 +150,11 @@ fn select_fields(batch: &RecordBatch, indexes: &[usize], id_field: &str) -> Resu
         };
         Ok((name, column))
     };
-    Ok(RecordBatch::try_from_iter(
-        indexes
-            .iter()
-            .map(select_field)
-            .collect::<Result<Vec<_>>>()?,
-    )?)
+    if indexes.is_empty() {
+        return Ok(batch.project(indexes)?);
+    }
+    let columns: Result<Vec<_>> = indexes.iter().map(select_field).collect();
+    Ok(RecordBatch::try_from_iter(columns?)?)
 }
 
 impl RowSource for ParquetSource {
@@ -157,9 +187,24 @@ impl RowSource for ParquetSource {
             .split(|&byte| byte == b'\n')
             .take(batch.num_rows())
             .collect();
-        let args = &self.args;
+        let Self {
+            args,
+            partition_fields,
+            range_index,
+            ..
+        } = &*self;
         let create_row = |index: usize, line: &[u8]| {
+            let range_field = range_index.as_ref().map(|range| {
+                (
+                    range.name.clone(),
+                    range.get_value(first_index + index as u64).to_string(),
+                )
+            });
             let mut record = Record::parse(line, args)?;
+            // Of two directories with one column name, the nearer one comes first.
+            for (name, json) in range_field.iter().chain(partition_fields) {
+                record.fields.entry(name.into()).or_insert(json);
+            }
             if vectors.is_valid(index) {
                 let range =
                     vectors.offsets()[index] as usize..vectors.offsets()[index + 1] as usize;

@@ -1,5 +1,7 @@
 //! Round trips, ordinary variations, invalid rows and mutated files.
 
+mod foreign_files;
+
 use std::fs;
 use std::sync::Arc;
 
@@ -32,14 +34,14 @@ struct Flags {
 /// Returns each row, or its position and the cause.
 fn read_file(path: &Path, flags: &[&str]) -> Result<Vec<Result<Upsert, String>>> {
     let args = Flags::parse_from(["import"].iter().chain(flags)).input;
-    let mut source = open_source(Format::resolve(None, path)?, path, &args, 0)?;
     let mut rows = Vec::new();
-    while let Some(chunk) = source.read_rows()? {
-        rows.extend(
-            chunk.into_iter().map(|(position, row)| {
+    for file in list_input_files(&[path.to_owned()], None)? {
+        let mut source = open_source(&file, &args, 0)?;
+        while let Some(chunk) = source.read_rows()? {
+            rows.extend(chunk.into_iter().map(|(position, row)| {
                 row.map_err(|error| format!("{position}: {}", error.message))
-            }),
-        );
+            }));
+        }
     }
     Ok(rows)
 }

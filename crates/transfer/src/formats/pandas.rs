@@ -1,0 +1,49 @@
+//! What pandas records about a data frame in the metadata of a Parquet file.
+
+use arrow_schema::Schema;
+use serde::Deserialize;
+use serde_json::Value;
+
+/// Null for a file from another program.
+pub(super) struct PandasMetadata(Value);
+
+/// A named index of evenly spaced integers, for which pandas writes no column.
+#[derive(Deserialize)]
+pub(super) struct RangeIndex {
+    pub name: String,
+    start: i64,
+    stop: i64,
+    step: i64,
+}
+
+impl RangeIndex {
+    pub fn get_value(&self, row_index: u64) -> i128 {
+        i128::from(self.start) + i128::from(row_index) * i128::from(self.step)
+    }
+
+    pub fn get_length(&self) -> u64 {
+        self.stop
+            .abs_diff(self.start)
+            .div_ceil(self.step.unsigned_abs().max(1))
+    }
+}
+
+impl PandasMetadata {
+    pub fn from_schema(schema: &Schema) -> Self {
+        let text = schema.metadata().get("pandas");
+        Self(text.and_then(|text| text.parse().ok()).unwrap_or_default())
+    }
+
+    pub fn find_range_index(&self) -> Option<RangeIndex> {
+        RangeIndex::deserialize(&self.0["index_columns"][0]).ok()
+    }
+
+    /// Returns a type such as `int64`. That of the values of a categorical column is not recorded.
+    pub fn find_column_type(&self, name: &str) -> Option<&str> {
+        let mut columns = self.0["columns"].as_array()?.iter();
+        let column = columns.find(|column| column["field_name"] == name)?;
+        column["pandas_type"]
+            .as_str()
+            .filter(|&name| name != "categorical")
+    }
+}
