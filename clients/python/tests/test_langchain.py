@@ -6,7 +6,7 @@ import pytest
 from langchain_core.embeddings import DeterministicFakeEmbedding
 from langchain_tests.integration_tests import VectorStoreIntegrationTests
 
-from tidegate import Session
+from tidegate import Session, TidegateError
 from tidegate.langchain import TidegateVectorStore
 
 
@@ -33,5 +33,6 @@ def test_filters_scores_and_diversity(session: Session) -> None:
     assert [document.page_content for document in diverse] == ["refund", "password"]
     store.delete(filter={"team": "billing"})
     assert len(store.as_retriever().invoke("refund")) == 1
-    store.delete(filter={})
-    assert store.similarity_search("refund") == []
+    with pytest.raises(TidegateError, match="empty filter"):
+        store.delete(filter={})
+    assert len(store.similarity_search("refund")) == 1

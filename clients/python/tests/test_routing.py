@@ -1,8 +1,9 @@
 """Node selection from reported states. Nothing is sent."""
 
 from tidegate import _messages_pb2 as messages
-from tidegate._connection import Connection, Credentials
+from tidegate._connection import Connection
 from tidegate._routing import Member, find_leader, select_for_read
+from tidegate._stream import Credentials
 from tidegate._token import COUNTER_BITS
 
 NOW = 100.0

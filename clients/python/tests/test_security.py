@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 from conftest import start_cluster
+from test_fork import check_forked_children
 
 from tidegate import Client, TidegateError
 
@@ -37,7 +38,24 @@ def test_tls_and_api_keys(tmp_path: Path) -> None:
             with Client(cluster.get_urls(), api_key=api_key, tls_ca=tls_ca) as client:
                 client.create_session().create_collection("notes", 2, timeout_ms=timeout_ms)
 
-        create_collection(settings["admin_key"], ca_path, TIMEOUT_MS)
+        create_collection(settings["admin_key"] + "\r\n", ca_path, TIMEOUT_MS)
+        with Client(cluster.get_urls(), api_key=settings["admin_key"], tls_ca=ca_path) as client:
+            session = client.create_session()
+            session.list_collections(consistency="strong", timeout_ms=TIMEOUT_MS)
+            check_forked_children(session, "notes", 2)
+            # The request and the response exceed the flow-control windows.
+            ids, attributes = range(400), [{"text": "x" * 60_000}] * 400
+            session.upsert("notes", ids, [[1, 1]] * 400, attributes, timeout_ms=TIMEOUT_MS)
+            rows = session.get("notes", ids, timeout_ms=TIMEOUT_MS).rows
+            assert [row.attributes for row in rows] == attributes
+        wrong_host_url = cluster.get_urls()[0].replace("127.0.0.1", "localhost")
+        with (
+            Client(wrong_host_url, tls_ca=ca_path) as client,
+            pytest.raises(TidegateError, match="Hostname mismatch"),
+        ):
+            client.create_session().list_collections(timeout_ms=2000)
+        with pytest.raises(TidegateError, match=r"api_key .* at index 1"):
+            create_collection("a\nb", ca_path, TIMEOUT_MS)
         with pytest.raises(TidegateError, match="PERMISSION_DENIED"):
             create_collection(settings["read_key"], ca_path, TIMEOUT_MS)
         for api_key in (None, "wrong"):

@@ -9,8 +9,9 @@ from tqdm.auto import tqdm
 from tidegate import _encoding as encoding
 from tidegate._call import Call
 from tidegate._errors import TidegateError, create_argument_error
+from tidegate._json import encode_attributes
 from tidegate._task import Context, Done, Task
-from tidegate._types import Attributes, WriteResult
+from tidegate._types import Attributes, RowId, WriteResult
 from tidegate._writes import create_write_call
 
 _BATCH_BYTES = 1 << 20
@@ -69,7 +70,7 @@ class BulkLoad:
 
 def bulk_load(
     collection: str,
-    ids: Iterable[str | int],
+    ids: Iterable[RowId],
     vectors: ArrayLike,
     attributes: Sequence[Attributes | None] | None = None,
     *,
@@ -100,7 +101,7 @@ def bulk_load(
             texts: list[bytes] = []
             byte_count = 0
             for value in attribute_list[start : start + _MAX_BATCH_ROWS]:
-                texts.append(encoding.encode_object("attributes", value))
+                texts.append(encode_attributes("attributes", value))
                 byte_count += vector_bytes + len(texts[-1])
                 if byte_count >= _BATCH_BYTES:
                     break

@@ -6,16 +6,29 @@ from pathlib import Path
 from typing import Self
 
 from tidegate._cluster import Cluster
-from tidegate._connection import Credentials
+from tidegate._errors import create_argument_error
 from tidegate._session import AsyncSession, Session
+from tidegate._stream import Credentials
 from tidegate._token import TokenCell
+
+
+def _parse_api_key(text: str) -> str:
+    """Return the key without surrounding whitespace, such as the newline that ends a key file."""
+    api_key = text.strip()
+    for index, character in enumerate(api_key):
+        if not (character.isascii() and character.isprintable()):
+            raise create_argument_error(
+                f"api_key must be printable ASCII, got {character!r} at index {index}"
+            )
+    return api_key
 
 
 class Client:
     """A client of one cluster, for threads and asyncio alike. Create one per process.
 
     It connects on first use, discovers the other members, sends writes to the leader and routes
-    reads around replicas that lag or do not answer.
+    reads around replicas that lag or do not answer. A forked child can go on using the client and
+    its sessions; it opens connections of its own.
 
     Args:
         urls: One or more nodes. A string may list several, separated by commas.
@@ -37,7 +50,7 @@ class Client:
     ) -> None:
         tls_ca = tls_ca or os.environ.get("TIDEGATE_TLS_CA")
         credentials = Credentials(
-            api_key or os.environ.get("TIDEGATE_API_KEY"),
+            _parse_api_key(api_key or os.environ.get("TIDEGATE_API_KEY", "")),
             Path(tls_ca).read_bytes() if tls_ca else None,
         )
         url_list = [url.strip() for url in urls.split(",")] if isinstance(urls, str) else urls

@@ -4,13 +4,15 @@ import itertools
 import os
 import random
 import threading
+import weakref
 from collections.abc import Collection, Sequence
 
 from tidegate import _messages_pb2 as messages
 from tidegate import _routing as routing
-from tidegate._connection import Connection, Credentials, Outcome
+from tidegate._connection import Connection, Outcome
 from tidegate._errors import TidegateError, create_argument_error
 from tidegate._routing import Member
+from tidegate._stream import Credentials
 
 _DISCOVERY_INTERVAL_SECONDS = 5.0
 _DISCOVERY_RETRY_INTERVAL_SECONDS = 0.25
@@ -36,14 +38,24 @@ class Cluster:
         if not urls:
             raise create_argument_error("urls must not be empty")
         self.members = [Member(Connection(url, credentials), is_seed=True) for url in urls]
-        self._index_nodes: list[Member] = []
-        self.request_ids = itertools.count(1)
         self._credentials = credentials
         self._zone = zone
         self._is_discovering = is_discovering
-        self._process_id = os.getpid()
-        self._lock = threading.Lock()
         self._is_closed = False
+        self.request_ids = itertools.count(1)
+        self._reset_state()
+        _clusters.add(self)
+
+    def reset_after_fork(self) -> None:
+        """Keep the members' URLs, but none of the parent's connections, threads or locks."""
+        self.members = [
+            Member(Connection(m.connection.url, self._credentials), m.is_seed) for m in self.members
+        ]
+        self._reset_state()
+
+    def _reset_state(self) -> None:
+        self._index_nodes: list[Member] = []
+        self._lock = threading.Lock()
         self._has_discovered_members = False
         self._request_count = 0
         self._maintained_at = 0.0
@@ -60,10 +72,6 @@ class Cluster:
 
     def record_request(self) -> None:
         """Count a new request toward the retry budget."""
-        if os.getpid() != self._process_id:
-            raise RuntimeError(
-                "a tidegate.Client cannot be used after fork; create it in the child"
-            )
         with self._lock:
             self._request_count += 1
             self._retry_credit += _RETRY_CREDIT_PER_REQUEST
@@ -200,3 +208,15 @@ class Cluster:
         connection = Connection(url, self._credentials)
         connection.send_ping()
         return Member(connection, is_seed=False)
+
+
+_clusters: weakref.WeakSet[Cluster] = weakref.WeakSet()
+
+
+def _reset_inherited_clusters() -> None:
+    for cluster in list(_clusters):
+        cluster.reset_after_fork()
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_reset_inherited_clusters)

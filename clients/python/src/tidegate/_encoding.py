@@ -8,12 +8,12 @@ from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 
 import numpy as np
-import orjson
 from numpy.typing import ArrayLike, NDArray
 
 from tidegate import _messages_pb2 as messages
 from tidegate._errors import create_argument_error
-from tidegate._types import Attributes, Collection, Hit, ReadOptions, Row, WriteOptions
+from tidegate._json import decode_attributes
+from tidegate._types import Attributes, Collection, Hit, ReadOptions, Row, RowId, WriteOptions
 
 _DEFAULT_READ_TIMEOUT_MS = 1000
 _DEFAULT_WRITE_TIMEOUT_MS = 5000
@@ -34,6 +34,9 @@ def convert_array(name: str, values: ArrayLike, axis_count: int) -> NDArray[Any]
     """Return `values` as an array of real numbers with `axis_count` axes, without copying one."""
     try:
         array = np.asarray(values)
+        if array.dtype == object:
+            # A pandas column of vectors holds one list or array for each row.
+            array = np.asarray(array.tolist())
     except ValueError as error:
         raise create_argument_error(f"{name} must be a rectangular array: {error}") from None
     if array.shape == (0,):
@@ -54,49 +57,21 @@ def encode_vectors(vectors: NDArray[Any]) -> list[bytes]:
     return [data[index * row_bytes : (index + 1) * row_bytes] for index in range(len(vectors))]
 
 
-def convert_ids(name: str, ids: Iterable[str | int]) -> list[str]:
-    """Return `ids` as strings. Integers are written in decimal."""
-    if isinstance(ids, str | bytes):
+def convert_ids(name: str, ids: Iterable[RowId]) -> list[str]:
+    """Return `ids` as strings. Integers are written in decimal, and UUIDs with hyphens."""
+    if isinstance(ids, str | bytes | bytearray) or not np.iterable(ids):
         raise create_argument_error(f"{name} must be a sequence of ids, got the single id {ids!r}")
     values = ids.tolist() if isinstance(ids, np.ndarray) else list(ids)
     for value_type in set(map(type, values)):
-        if value_type is bool or not issubclass(value_type, str | numbers.Integral):
+        if value_type is bool or not issubclass(value_type, str | numbers.Integral | uuid.UUID):
             raise create_argument_error(
-                f"{name} must be strings or integers, got {value_type.__name__}"
+                f"{name} must be strings, integers or UUIDs, got {value_type.__name__}"
             )
     return list(map(str, values))
 
 
-def _convert_mapping(value: object) -> dict[Any, Any]:
-    if isinstance(value, Mapping):
-        return dict(value)
-    raise TypeError
-
-
-def _contains_infinity(value: object) -> bool:
-    if isinstance(value, Mapping):
-        return any(map(_contains_infinity, value.values()))
-    if isinstance(value, list | tuple):
-        return any(map(_contains_infinity, value))
-    return isinstance(value, float | np.floating | np.ndarray) and bool(np.isinf(value).any())
-
-
-def encode_object(name: str, value: Mapping[str, Any] | None) -> bytes:
-    """Return the JSON text of attributes or a filter, which is empty for `None`."""
-    if value is None:
-        return b""
-    try:
-        text = orjson.dumps(value, _convert_mapping, orjson.OPT_SERIALIZE_NUMPY)
-    except TypeError as error:
-        raise create_argument_error(f"{name} cannot be encoded as JSON: {error}") from None
-    # orjson writes an infinity as null, which would remove an attribute or match absent ones.
-    if b"null" in text and _contains_infinity(value):
-        raise create_argument_error(f"{name} contains an infinite number, which JSON cannot hold")
-    return text
-
-
 def convert_rows(
-    ids: Iterable[str | int], vectors: ArrayLike, attributes: Sequence[Attributes | None] | None
+    ids: Iterable[RowId], vectors: ArrayLike, attributes: Sequence[Attributes | None] | None
 ) -> tuple[list[str], NDArray[Any], Sequence[Attributes | None]]:
     """Return the three columns of some rows, after checking that their lengths agree."""
     id_list, matrix = convert_ids("ids", ids), convert_array("vectors", vectors, 2)
@@ -153,7 +128,7 @@ def _create_uuid7() -> str:
 def decode_hits(hits: Iterable[messages.Hit]) -> list[Hit]:
     """Return the hits of a response."""
     return [
-        Hit(hit.id, hit.score, hit.commit_timestamp, orjson.loads(hit.attributes or b"{}"))
+        Hit(hit.id, hit.score, hit.commit_timestamp, decode_attributes(hit.attributes))
         for hit in hits
     ]
 
@@ -165,7 +140,7 @@ def decode_rows(rows: Iterable[messages.Row]) -> list[Row]:
             row.id,
             np.frombuffer(row.vector, _FLOAT32),
             row.commit_timestamp,
-            orjson.loads(row.attributes or b"{}"),
+            decode_attributes(row.attributes),
         )
         for row in rows
     ]

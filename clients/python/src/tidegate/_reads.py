@@ -8,6 +8,7 @@ from numpy.typing import ArrayLike
 from tidegate import _encoding as encoding
 from tidegate import _messages_pb2 as messages
 from tidegate._call import Call
+from tidegate._json import encode_filter
 from tidegate._types import (
     BatchSearchResult,
     Collection,
@@ -15,6 +16,7 @@ from tidegate._types import (
     Filter,
     GetResult,
     ReadOptions,
+    RowId,
     ScanResult,
     SearchResult,
 )
@@ -57,7 +59,7 @@ def search(
     vector: ArrayLike | None = None,
     k: int = 10,
     *,
-    id: str | int | None = None,
+    id: RowId | None = None,
     filter: Filter | None = None,
     exact: bool = False,
     include_attributes: bool = True,
@@ -86,7 +88,7 @@ def search(
         )
     if id is not None:
         [request.id] = encoding.convert_ids("id", [id])
-    filter_text = encoding.encode_object("filter", filter)
+    filter_text = encode_filter("filter", filter)
     _set_query_fields(request, k, filter_text, exact, include_attributes, score_threshold)
 
     def create_result(response: messages.Response, watermark: int, node_id: str) -> SearchResult:
@@ -110,7 +112,7 @@ def search_batch(
     frame = messages.RequestFrame()
     request = frame.requests.add().batch_search
     request.collection = collection
-    filter_text = encoding.encode_object("filter", filter)
+    filter_text = encode_filter("filter", filter)
     for vector in encoding.encode_vectors(encoding.convert_array("vectors", vectors, 2)):
         query = request.searches.add(vector=vector)
         _set_query_fields(query, k, filter_text, exact, include_attributes, score_threshold)
@@ -124,9 +126,7 @@ def search_batch(
     return _create_call(frame, request.options, options, create_result)
 
 
-def get(
-    collection: str, ids: Iterable[str | int], **options: Unpack[ReadOptions]
-) -> Call[GetResult]:
+def get(collection: str, ids: Iterable[RowId], **options: Unpack[ReadOptions]) -> Call[GetResult]:
     """Return up to 10,000 rows by id, leaving out absent ones."""
     frame = messages.RequestFrame()
     request = frame.requests.add().get
@@ -145,7 +145,7 @@ def count(
     """Return the number of rows that match `filter`."""
     frame = messages.RequestFrame()
     request = frame.requests.add().count
-    request.collection, request.filter = collection, encoding.encode_object("filter", filter)
+    request.collection, request.filter = collection, encode_filter("filter", filter)
 
     def create_result(response: messages.Response, watermark: int, node_id: str) -> CountResult:
         return CountResult(watermark, node_id, response.count.count)
@@ -165,7 +165,7 @@ def scan(
     """Return one page of up to `limit` matching rows. Pass its `next_cursor` to get the next."""
     frame = messages.RequestFrame()
     request = frame.requests.add().scan
-    request.collection, request.filter = collection, encoding.encode_object("filter", filter)
+    request.collection, request.filter = collection, encode_filter("filter", filter)
     request.limit, request.cursor = encoding.convert_unsigned("limit", limit), cursor or ""
     request.include_vectors = include_vectors
 

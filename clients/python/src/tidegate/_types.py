@@ -1,5 +1,6 @@
 """The options and results of requests."""
 
+import uuid
 from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Any, Literal, TypeAlias, TypedDict
@@ -11,6 +12,8 @@ Attributes: TypeAlias = Mapping[str, Any]
 """A JSON object."""
 Filter: TypeAlias = Mapping[str, Any]
 """A condition on attributes, such as `{"team": "billing", "created": {"$gte": 17}}`."""
+RowId: TypeAlias = str | int | uuid.UUID
+"""An id, which is stored as its `str`."""
 Metric: TypeAlias = Literal["cosine", "dot", "l2"]
 IndexKind: TypeAlias = Literal["graph", "partitioned"]
 

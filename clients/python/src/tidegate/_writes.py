@@ -8,7 +8,8 @@ from numpy.typing import ArrayLike
 from tidegate import _encoding as encoding
 from tidegate import _messages_pb2 as messages
 from tidegate._call import Call
-from tidegate._types import Attributes, Filter, IndexKind, Metric, WriteOptions, WriteResult
+from tidegate._json import encode_attributes, encode_delete_filter
+from tidegate._types import Attributes, Filter, IndexKind, Metric, RowId, WriteOptions, WriteResult
 
 
 def _parse_write(response: messages.Response) -> tuple[WriteResult, str]:
@@ -70,11 +71,11 @@ def rebuild_index(
 def write(
     collection: str,
     *,
-    ids: Iterable[str | int] = (),
+    ids: Iterable[RowId] = (),
     vectors: ArrayLike = (),
     attributes: Sequence[Attributes | None] | None = None,
     updates: Mapping[str, Attributes] | None = None,
-    deletes: Iterable[str | int] = (),
+    deletes: Iterable[RowId] = (),
     delete_filter: Filter | None = None,
     conditions: Mapping[str, int] | None = None,
     **options: Unpack[WriteOptions],
@@ -94,14 +95,14 @@ def write(
         options: See `WriteOptions`.
     """
     id_list, matrix, attribute_list = encoding.convert_rows(ids, vectors, attributes)
-    texts = (encoding.encode_object("attributes", value) for value in attribute_list)
+    texts = (encode_attributes("attributes", value) for value in attribute_list)
     upserts = zip(id_list, encoding.encode_vectors(matrix), texts, strict=True)
     request, call = create_write_call(collection, upserts, options)
     request.deletes.extend(encoding.convert_ids("deletes", deletes))
-    request.delete_filter = encoding.encode_object("delete_filter", delete_filter)
+    request.delete_filter = encode_delete_filter("delete_filter", delete_filter)
     updates, conditions = updates or {}, conditions or {}
     for id, value in zip(encoding.convert_ids("updates", updates), updates.values(), strict=True):
-        request.updates.add(id=id, attributes=encoding.encode_object("updates", value))
+        request.updates.add(id=id, attributes=encode_attributes("updates", value))
     condition_ids = encoding.convert_ids("conditions", conditions)
     for id, timestamp in zip(condition_ids, conditions.values(), strict=True):
         commit_timestamp = encoding.convert_unsigned("conditions", timestamp, 2**64 - 1)
@@ -111,7 +112,7 @@ def write(
 
 def upsert(
     collection: str,
-    ids: Iterable[str | int],
+    ids: Iterable[RowId],
     vectors: ArrayLike,
     attributes: Sequence[Attributes | None] | None = None,
     *,
@@ -142,7 +143,7 @@ def update(
 
 def delete(
     collection: str,
-    ids: Iterable[str | int] = (),
+    ids: Iterable[RowId] = (),
     *,
     filter: Filter | None = None,
     conditions: Mapping[str, int] | None = None,

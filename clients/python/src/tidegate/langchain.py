@@ -112,9 +112,9 @@ class TidegateVectorStore(VectorStore):
     def delete(
         self, ids: list[str] | None = None, *, filter: Filter | None = None, **kwargs: Any
     ) -> bool:
-        """Delete the documents `ids` and those that match `filter`. `filter={}` matches all."""
+        """Delete the documents `ids` and those that match `filter`."""
         if ids is None and filter is None:
-            raise ValueError("delete needs ids or filter; filter={} deletes all documents")
+            raise ValueError("delete needs ids or filter")
         with _ignore_missing_collection():
             for batch in _split_ids(list(dict.fromkeys(ids or ()))):
                 self.session.delete(self.collection, batch)

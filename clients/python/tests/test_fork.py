@@ -1,0 +1,64 @@
+"""Clients and sessions that a process inherits, as under `gunicorn --preload`."""
+
+import multiprocessing
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+from conftest import DIMENSION, RunningCluster
+
+from tidegate import Client, Session
+
+CHILD_COUNT = 32
+TIMEOUT_MS = 60_000
+
+
+def check_forked_children(session: Session, collection: str, dimension: int) -> None:
+    """Fork while threads use `session`. Each child writes one row through it."""
+    is_finished = threading.Event()
+
+    def read_until_finished() -> None:
+        while not is_finished.is_set():
+            session.count(collection, timeout_ms=TIMEOUT_MS)
+
+    def write_and_read_row(id: str) -> None:
+        session.upsert(collection, [id], [[1.0] * dimension], timeout_ms=TIMEOUT_MS)
+        assert [row.id for row in session.get(collection, [id], timeout_ms=TIMEOUT_MS).rows] == [id]
+
+    context = multiprocessing.get_context("fork")
+    children = [
+        context.Process(target=write_and_read_row, args=[str(index)], daemon=True)
+        for index in range(CHILD_COUNT)
+    ]
+    with ThreadPoolExecutor() as executor:
+        readers = [executor.submit(read_until_finished) for _ in range(2)]
+        try:
+            for child in children:
+                child.start()
+        finally:
+            is_finished.set()
+        for reader in readers:
+            reader.result()
+    for child in children:
+        child.join(TIMEOUT_MS / 1000)
+        assert child.exitcode == 0
+    result = session.count(collection, consistency="strong", timeout_ms=TIMEOUT_MS)
+    assert result.count == CHILD_COUNT
+
+
+def test_children_use_the_session_of_a_busy_parent(session: Session, collection: str) -> None:
+    check_forked_children(session, collection, DIMENSION)
+
+
+def test_a_child_replaces_the_inherited_client(
+    cluster: RunningCluster, client: Client, session: Session, collection: str
+) -> None:
+    def replace_client() -> None:
+        client.close()
+        with Client(cluster.get_urls()) as new_client:
+            new_client.create_session().upsert(collection, ["a"], [[1.0] * DIMENSION])
+
+    child = multiprocessing.get_context("fork").Process(target=replace_client, daemon=True)
+    child.start()
+    child.join(TIMEOUT_MS / 1000)
+    assert child.exitcode == 0
+    assert session.count(collection, consistency="strong", timeout_ms=TIMEOUT_MS).count == 1
