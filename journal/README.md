@@ -40,6 +40,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Filters](filters.md)
 - [Filters that no search has used before](filter-codes.md)
 - [Broad filters and conjunctions](filter-columns.md)
+- [Comparing UUIDs, date-times and large integers](filter-values.md)
 
 ## Serving
 
@@ -63,6 +64,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Routing reads in the client](client-routing.md)
 - [Coalescing requests into frames](client-coalescing.md)
 - [The Python client](python-client.md)
+- [The Python client across `fork`](python-fork.md)
 
 ## Verification
 

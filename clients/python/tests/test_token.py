@@ -1,3 +1,5 @@
+"""Merging session tokens."""
+
 from tidegate._token import COUNTER_BITS, _decode_token, _encode_token, _Token, merge_tokens
 
 

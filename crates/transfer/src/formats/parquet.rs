@@ -128,7 +128,8 @@ impl ParquetSource {
 /// hexadecimal.
 fn select_fields(batch: &RecordBatch, indexes: &[usize], id_field: &str) -> Result<RecordBatch> {
     let select_field = |&index: &usize| {
-        let (name, column) = (batch.schema_ref().field(index).name(), batch.column(index));
+        let field = batch.schema_ref().field(index);
+        let (name, column) = (field.name(), batch.column(index));
         let column: ArrayRef = match column.data_type() {
             DataType::FixedSizeBinary(16) if name == id_field => {
                 let format_uuid =
@@ -148,13 +149,21 @@ fn select_fields(batch: &RecordBatch, indexes: &[usize], id_field: &str) -> Resu
             }
             _ => Arc::clone(column),
         };
-        Ok((name, column))
+        // The metadata of the field marks a UUID column.
+        Ok((
+            field.clone().with_data_type(column.data_type().clone()),
+            column,
+        ))
     };
     if indexes.is_empty() {
         return Ok(batch.project(indexes)?);
     }
-    let columns: Result<Vec<_>> = indexes.iter().map(select_field).collect();
-    Ok(RecordBatch::try_from_iter(columns?)?)
+    let (fields, columns): (Vec<_>, Vec<_>) =
+        indexes.iter().map(select_field).collect::<Result<_>>()?;
+    Ok(RecordBatch::try_new(
+        Arc::new(Schema::new(fields)),
+        columns,
+    )?)
 }
 
 impl RowSource for ParquetSource {
