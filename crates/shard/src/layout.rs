@@ -10,6 +10,9 @@ use tidegate_store::Snapshot;
 use crate::{Placement, PlacementPolicy, TrainedCollection};
 
 const METADATA_KEY_PREFIX: &str = "layout/";
+/// The version of [`Layout::assign_row`], which follows a stored layout. Release 0.1 stores none,
+/// and assigns by version 1. A layout is always served by the function of its own version.
+const ASSIGNMENT_VERSION: u8 = 1;
 /// Beyond this size, the remaining and smaller collections are placed by hash.
 const MAX_LAYOUT_BYTES: usize = 8 << 20;
 
@@ -122,12 +125,20 @@ impl Layout {
 
     /// Returns the stored representation.
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("every sequence in a layout has a known length")
+        postcard::to_stdvec(&(self, ASSIGNMENT_VERSION))
+            .expect("every sequence in a layout has a known length")
     }
 
     /// Parses the stored representation.
     pub fn decode(bytes: &[u8]) -> Result<Self> {
-        postcard::from_bytes(bytes)
-            .map_err(|error| Error::invalid_argument(format!("layout is malformed: {error}")))
+        let (layout, rest): (Self, _) = postcard::take_from_bytes(bytes)
+            .map_err(|error| Error::invalid_argument(format!("layout is malformed: {error}")))?;
+        match rest {
+            [] | [ASSIGNMENT_VERSION] => Ok(layout),
+            [version, ..] => Err(Error::invalid_argument(format!(
+                "layout {} has assignment version {version}, expected {ASSIGNMENT_VERSION}",
+                layout.id
+            ))),
+        }
     }
 }

@@ -1,5 +1,7 @@
 //! How one collection's rows are divided among shards.
 
+#[cfg(test)]
+mod golden_tests;
 mod neighborhoods;
 mod packing;
 #[cfg(test)]
