@@ -10,7 +10,7 @@ use clap::{Args, Subcommand, ValueEnum, value_parser};
 use tidegate_client::CredentialArgs;
 
 use crate::cluster::ClusterOptions;
-use crate::faults::{Fault, Schedule, run_faults};
+use crate::faults::{Fault, Schedule, run_upgrade};
 use crate::history::History;
 use crate::outcome::Outcome;
 use crate::transport::Endpoint;
@@ -57,6 +57,9 @@ struct FaultsArgs {
     /// Keep the default log retention, so that nodes catch up by replay, not by state transfer
     #[arg(long)]
     default_log_retention: bool,
+    /// Start the cluster with this older binary, and upgrade one node at a time between faults
+    #[arg(long, value_name = "BINARY")]
+    upgrade_from: Option<PathBuf>,
     #[command(flatten)]
     credentials: CredentialArgs,
     #[command(flatten)]
@@ -139,7 +142,13 @@ async fn run_local_faults(mut args: FaultsArgs) -> Result<Outcome> {
         args.faults
             .retain(|fault| args.shards.is_some() || !fault.changes_shard_map());
     }
-    let mut cluster = ClusterOptions::new(std::env::current_exe()?, args.replicas.into());
+    let binary = std::env::current_exe()?;
+    let new_binary = args.upgrade_from.is_some().then_some(&*binary);
+    args.workload.has_version_1_nodes |= new_binary.is_some();
+    let mut cluster = ClusterOptions::new(
+        args.upgrade_from.as_ref().unwrap_or(&binary),
+        args.replicas.into(),
+    );
     if let Some(shard_count) = args.shards {
         cluster = cluster.with_shards(shard_count.into(), args.copies.into());
     }
@@ -158,7 +167,14 @@ async fn run_local_faults(mut args: FaultsArgs) -> Result<Outcome> {
         .prefix("tidegate-check-")
         .tempdir()?;
     eprintln!("the cluster is in {}", directory.path().display());
-    let outcome = run_faults(cluster, args.workload, schedule, directory.path()).await?;
+    let outcome = run_upgrade(
+        cluster,
+        new_binary,
+        args.workload,
+        schedule,
+        directory.path(),
+    )
+    .await?;
     if !outcome.has_passed() {
         let directory = directory.keep();
         outcome.history.save(&directory.join("history"))?;

@@ -5,6 +5,7 @@ mod inject;
 mod power_loss;
 mod runner;
 mod shards;
+mod upgrade;
 
 pub use inject::Fault;
-pub use runner::{Schedule, run_faults};
+pub use runner::{Schedule, run_faults, run_upgrade};

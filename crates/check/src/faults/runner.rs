@@ -52,7 +52,18 @@ pub(super) struct Runner {
 ///
 /// An error means that the run could not start. Whatever goes wrong later is in the outcome.
 pub async fn run_faults(
+    cluster_options: ClusterOptions,
+    workload_options: WorkloadOptions,
+    schedule: Schedule,
+    directory: &Path,
+) -> Result<Outcome> {
+    run_upgrade(cluster_options, None, workload_options, schedule, directory).await
+}
+
+/// Does the same as [`run_faults`], but with a `new_binary` it begins with a rolling upgrade to that.
+pub async fn run_upgrade(
     mut cluster_options: ClusterOptions,
+    new_binary: Option<&Path>,
     workload_options: WorkloadOptions,
     schedule: Schedule,
     directory: &Path,
@@ -92,7 +103,7 @@ pub async fn run_faults(
         fault_counts: BTreeMap::new(),
     };
 
-    let result = runner.run_rounds().await;
+    let result = runner.run_rounds(new_binary).await;
     let Runner {
         mut cluster,
         workload,
@@ -125,9 +136,12 @@ impl Runner {
         self.events.push(event);
     }
 
-    async fn run_rounds(&mut self) -> Result<()> {
+    async fn run_rounds(&mut self, new_binary: Option<&Path>) -> Result<()> {
         let mut round_count = 0;
         let mut faults = self.schedule.faults.clone();
+        if let Some(binary) = new_binary {
+            self.upgrade_nodes(binary, &faults).await?;
+        }
         while round_count < faults.len() || self.start.elapsed() < self.schedule.minimum_duration {
             let position = round_count % faults.len();
             if position == 0 {
@@ -143,13 +157,13 @@ impl Runner {
         Ok(())
     }
 
-    async fn wait_for_recovery(&mut self) -> Result<()> {
+    pub(super) async fn wait_for_recovery(&mut self) -> Result<()> {
         self.cluster.wait_until_healthy().await?;
         self.note_event("healthy".into());
         self.workload.wait_for_progress(20).await
     }
 
-    async fn run_round(&mut self, fault: Fault) -> Result<()> {
+    pub(super) async fn run_round(&mut self, fault: Fault) -> Result<()> {
         let starts_healthy = fault.needs_healthy_cluster() || self.rng.random_bool(0.7);
         if starts_healthy {
             self.wait_for_recovery().await?;

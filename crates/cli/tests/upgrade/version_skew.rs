@@ -1,0 +1,139 @@
+//! The cluster version waits for every node, and then keeps the released build out.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::{Value, json};
+use tidegate_check::cluster::{ClusterOptions, LocalCluster};
+use tidegate_check::faults::disk::{empty_directory, list_files};
+use tidegate_check::transport::Method;
+use tidegate_check::wait::wait_until;
+use tidegate_core::{ClusterVersion, RELEASE_VERSION};
+use tokio::time::sleep;
+
+use crate::{expect_success, get_current_binary, get_released_binary};
+
+/// Many times what it takes to raise the version or to join. A correct cluster does neither.
+const OBSERVATION_TIME: Duration = Duration::from_secs(3);
+/// With three replicas of one shard: a log node and an index node, and their entries in a status.
+const NODES: [(usize, &str); 2] = [(2, "/members/2"), (5, "/index_nodes/2")];
+
+#[tokio::test]
+#[ignore = "needs the released binary"]
+async fn one_released_or_stopped_node_holds_the_version_back() -> Result<()> {
+    for (old_index, entry) in NODES {
+        let directory = tempfile::tempdir()?;
+        let options = ClusterOptions::new(get_released_binary(), 3).with_shards(1, 1);
+        let mut cluster = LocalCluster::start(&options, directory.path()).await?;
+        for index in (0..cluster.nodes.len()).filter(|&index| index != old_index) {
+            cluster
+                .restart_with_binary(index, get_current_binary())
+                .await?;
+            cluster.wait_until_healthy().await?;
+        }
+        sleep(OBSERVATION_TIME).await;
+        let status = cluster.nodes[0].endpoint.get_status().await?;
+        assert_eq!(status["cluster_version"], 1);
+        assert_eq!(status["build"]["release"], RELEASE_VERSION);
+        let expected = json!({"release": "0.1.0", "max_cluster_version": 1});
+        assert_eq!(
+            status.pointer(entry).context("no entry")?["build"],
+            expected
+        );
+
+        cluster.nodes[old_index].kill().await?;
+        sleep(OBSERVATION_TIME).await;
+        assert_eq!(
+            cluster.nodes[0].endpoint.get_status().await?["cluster_version"],
+            1
+        );
+
+        cluster
+            .restart_with_binary(old_index, get_current_binary())
+            .await?;
+        assert_eq!(
+            cluster.wait_until_upgraded().await?,
+            u64::from(ClusterVersion::CURRENT.to_number())
+        );
+    }
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs the released binary"]
+async fn a_node_can_return_to_the_released_build_until_the_version_rises() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let options = ClusterOptions::new(get_released_binary(), 3);
+    let mut cluster = LocalCluster::start(&options, directory.path()).await?;
+    cluster.restart_with_binary(0, get_current_binary()).await?;
+    let node = &cluster.nodes[0];
+    expect_success(
+        node,
+        Method::PUT,
+        "notes",
+        json!({"dimension": 2, "metric": "l2"}),
+    )
+    .await?;
+    let request_id = uuid::Uuid::now_v7().to_string();
+    let write = json!({"upserts": [{"id": "note", "vector": [1, 2]}], "request_id": request_id});
+    expect_success(node, Method::POST, "notes/write", write).await?;
+    cluster.wait_until_healthy().await?;
+
+    cluster
+        .restart_with_binary(0, &get_released_binary())
+        .await?;
+    cluster.wait_until_healthy().await?;
+    let (node, read) = (
+        &cluster.nodes[0],
+        json!({"consistency": "strong", "on_lag": "wait"}),
+    );
+    assert_eq!(
+        expect_success(node, Method::POST, "notes/count", read).await?["count"],
+        1
+    );
+    assert!(!node.read_log().contains("corrupt"), "{}", node.read_log());
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs the released binary"]
+async fn the_released_build_can_neither_open_a_directory_nor_join() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let options = ClusterOptions::new(get_current_binary(), 3).with_shards(1, 1);
+    let mut cluster = LocalCluster::start(&options, directory.path()).await?;
+    for (index, _) in NODES {
+        cluster.nodes[index].kill().await?;
+        let data_directory = cluster.nodes[index].description.data_dir.clone();
+        let files = list_files(&data_directory)?;
+        cluster
+            .restart_with_binary(index, &get_released_binary())
+            .await?;
+        let node = &mut cluster.nodes[index];
+        wait_until("the released build to exit", async || {
+            ensure!(node.check_process().is_err(), "it is running");
+            Ok(())
+        })
+        .await?;
+        assert!(
+            node.read_log()
+                .contains("cannot write to the data directory")
+        );
+        assert_eq!(list_files(&data_directory)?, files);
+
+        empty_directory(&data_directory)?;
+        node.restart()?;
+        wait_until("a status", async || node.endpoint.get_status().await).await?;
+        sleep(OBSERVATION_TIME).await;
+        let status = node.endpoint.get_status().await?;
+        assert_eq!(
+            [&status["cluster_id"], &status["is_ready"]],
+            [&Value::Null, &json!(false)]
+        );
+
+        cluster
+            .restart_with_binary(index, get_current_binary())
+            .await?;
+        cluster.wait_until_healthy().await?;
+    }
+    Ok(())
+}
