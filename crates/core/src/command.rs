@@ -158,8 +158,14 @@ impl<'a> Command<'a> {
 
     /// Parses the log representation.
     pub fn decode(bytes: &'a [u8]) -> Result<Self> {
-        postcard::from_bytes(bytes)
-            .map_err(|error| Error::invalid_argument(format!("command is malformed: {error}")))
+        let cause = match postcard::take_from_bytes(bytes) {
+            Ok((command, [])) => return Ok(command),
+            Ok((_, rest)) => format!("it ends with {} unknown bytes", rest.len()),
+            Err(error) => error.to_string(),
+        };
+        Err(Error::invalid_argument(format!(
+            "command is malformed: {cause}"
+        )))
     }
 }
 

@@ -3,23 +3,36 @@
 use std::fmt::Display;
 use std::io::{self, Write};
 
-use tidegate_core::{ClusterVersion, RELEASE_VERSION};
+use tidegate_core::{ClusterVersion, Command, RELEASE_VERSION};
 
 use crate::catalog::Catalog;
 use crate::{Snapshot, Store};
 
 /// Decodes a value of [`ClusterVersion::METADATA_KEY`].
-pub(crate) fn decode_cluster_version(value: &[u8]) -> Result<ClusterVersion, String> {
+fn decode_cluster_version(value: &[u8]) -> Result<ClusterVersion, String> {
     let bytes =
         (value.try_into()).map_err(|_| format!("cluster version {value:?} is malformed"))?;
     ClusterVersion::from_number(u32::from_le_bytes(bytes)).map_err(|error| error.to_string())
 }
 
 impl Catalog {
+    /// Decodes a committed command. A failure ends the process, except at version 1, where the
+    /// nodes of release 0.1 refuse the command and this one must agree with them.
+    #[inline]
+    pub fn decode_command<'a>(&self, bytes: &'a [u8]) -> tidegate_core::Result<Command<'a>> {
+        Command::decode(bytes).inspect_err(|error| {
+            if self.get_cluster_version() > ClusterVersion::V1 {
+                exit_on_uninterpretable_entry(&error.message);
+            }
+        })
+    }
+
+    /// Ends the process if this build does not support the version.
     pub fn get_cluster_version(&self) -> ClusterVersion {
         let entry = self.metadata.get(ClusterVersion::METADATA_KEY);
         entry.map_or(ClusterVersion::V1, |entry| {
-            decode_cluster_version(&entry.value).expect("the catalog holds a supported version")
+            decode_cluster_version(&entry.value)
+                .unwrap_or_else(|cause| exit_on_uninterpretable_entry(cause))
         })
     }
 }

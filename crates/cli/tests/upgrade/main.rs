@@ -1,5 +1,6 @@
-//! Compatibility with release 0.1.0. `.ci/test-upgrade` builds that and runs these tests.
+//! Compatibility with other releases. `.ci/test-upgrade` builds 0.1.0 and runs the tests that need it.
 
+mod later_releases;
 mod rolling;
 mod stored_data;
 mod version_skew;

@@ -95,7 +95,7 @@ impl State {
             group.extend(
                 encoded_group
                     .iter()
-                    .map(|bytes| Command::decode(bytes.as_ref())),
+                    .map(|bytes| self.catalog.decode_command(bytes.as_ref())),
             );
             self.prefetch_single_rows(&group);
             for command in &group {
@@ -264,6 +264,8 @@ impl State {
             }
             None => drop(entries.remove_mut(update.key)),
         }
+        // An unsupported version stops the node before any reader sees it.
+        self.catalog.get_cluster_version();
         self.effects.has_metadata_update = true;
         self.record_catalog();
     }
