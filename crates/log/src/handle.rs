@@ -10,6 +10,7 @@ use tidegate_core::{
     BuildVersion, ClusterIdentity, ClusterVersion, Command, Error, Result, Timestamp,
 };
 use tidegate_store::StoreWriter;
+use tokio_util::sync::CancellationToken;
 
 use crate::config::{LogConfig, Member, ReplicaId};
 use crate::context::Context;
@@ -51,21 +52,31 @@ impl ReplicatedLog {
     }
 
     /// Takes over a connection whose first byte, still unread, is [`crate::PEER_PREAMBLE`].
-    pub fn accept_peer_connection(&self, stream: std::net::TcpStream) {
+    ///
+    /// The token is cancelled when the handshake ends. Cancelling it earlier closes the connection.
+    pub fn accept_peer_connection(&self, stream: std::net::TcpStream) -> CancellationToken {
+        let token = CancellationToken::new();
+        let handshake = token.clone().drop_guard();
         let context = self.context.clone();
         let address = stream.peer_addr().ok();
         self.thread.spawn(async move {
             match host::adopt_stream(stream) {
-                Ok(socket) => transport::serve(context, socket, address).await,
+                Ok(socket) => transport::serve(context, socket, address, handshake).await,
                 Err(error) => tracing::debug!(%error, ?address, "refused a peer connection"),
             }
         });
+        token
     }
 
     /// Does the same as [`Self::accept_peer_connection`] for a [`host::Simulator`]'s connection.
     pub fn accept_simulated_connection(&self, socket: Box<dyn host::Socket>) {
         let context = self.context.clone();
-        self.thread.spawn(transport::serve(context, socket, None));
+        self.thread.spawn(transport::serve(
+            context,
+            socket,
+            None,
+            CancellationToken::new().drop_guard(),
+        ));
     }
 
     /// Queues `command`, an encoded [`tidegate_core::Command`], and returns its future result.

@@ -10,6 +10,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use tokio::io::AsyncReadExt;
 
 use tokio::sync::mpsc;
+use tokio_util::sync::DropGuard;
 
 use super::link::{self, HANDSHAKE_TIMEOUT, Link};
 use super::message::{Envelope, Lane, Request, RequestError, Response};
@@ -20,13 +21,19 @@ use crate::service;
 
 const MAX_RELAY_FETCHES: usize = 16;
 
-/// Serves `stream`, which comes from `address`, until the peer closes it.
+/// Serves `stream`, which comes from `address`, until the peer closes it. `handshake` is dropped
+/// when the handshake ends, and cancelling its token ends the handshake.
 pub(crate) async fn serve(
     context: Arc<Context>,
     stream: Box<dyn Socket>,
     address: Option<SocketAddr>,
+    handshake: DropGuard,
 ) {
-    let accepted = tokio::time::timeout(HANDSHAKE_TIMEOUT, accept(context, stream)).await;
+    let accepted = tokio::time::timeout(HANDSHAKE_TIMEOUT, accept(context, stream));
+    let Some(accepted) = handshake.token().run_until_cancelled(accepted).await else {
+        return;
+    };
+    drop(handshake);
     match accepted.unwrap_or_else(|elapsed| Err(elapsed.into())) {
         Ok((link, socket)) => {
             if let Err(error) = serve_requests(&link, socket).await {

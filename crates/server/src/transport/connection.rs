@@ -24,6 +24,7 @@ use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::task::TaskTracker;
 
+use super::connection_table::{ConnectionTable, Registration, get_connection_limit};
 use super::executor::InlineExecutor;
 use super::linger::LingeringBody;
 use super::socket::MigratingSocket;
@@ -36,20 +37,13 @@ const TLS_HANDSHAKE_BYTE: u8 = 0x16;
 /// Bounds each step before a connection's first request, and the wait for each HTTP/1.1 request.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(60);
-const MAX_CONNECTION_COUNT: usize = 50_000;
+const EVICTION_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_HEADER_BYTES: usize = 64 << 10;
 const MAX_CONCURRENT_STREAMS: u32 = 1024;
 const STREAM_WINDOW_BYTES: u32 = 4 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
 const MAX_HTTP2_FRAME_BYTES: u32 = 256 << 10;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
-
-/// Returns the number of client connections beyond which new ones are closed. It leaves a quarter
-/// of `file_limit` to peers and storage.
-fn get_connection_limit(file_limit: Option<u64>) -> usize {
-    let available_count = file_limit.map_or(u64::MAX, |limit| limit - limit / 4);
-    available_count.min(MAX_CONNECTION_COUNT as u64) as usize
-}
 
 /// Serves the connections of one listener.
 pub(crate) struct Acceptor {
@@ -63,12 +57,21 @@ pub(crate) struct Acceptor {
 impl Acceptor {
     /// Accepts connections until it is cancelled.
     pub(crate) async fn run(self: Arc<Self>, listener: TcpListener) {
+        let table = ConnectionTable::default();
         loop {
+            let limit = get_connection_limit(getrlimit(Resource::Nofile).current);
+            while table.is_above_limit(limit) {
+                tokio::time::sleep(EVICTION_POLL_INTERVAL).await;
+            }
             match listener.accept().await {
                 Ok((stream, address)) => {
-                    let acceptor = self.clone();
+                    let registration = table.register(limit);
+                    let eviction = registration.eviction.clone();
+                    let dispatch = self
+                        .clone()
+                        .dispatch_connection(stream, registration, limit);
                     tokio::spawn(async move {
-                        if let Err(error) = acceptor.dispatch_connection(stream).await {
+                        if let Some(Err(error)) = eviction.run_until_cancelled(dispatch).await {
                             tracing::debug!(%address, %error, "connection failed");
                         }
                     });
@@ -81,7 +84,12 @@ impl Acceptor {
         }
     }
 
-    async fn dispatch_connection(self: Arc<Self>, stream: TcpStream) -> io::Result<()> {
+    async fn dispatch_connection(
+        self: Arc<Self>,
+        stream: TcpStream,
+        registration: Registration,
+        limit: usize,
+    ) -> io::Result<()> {
         stream.set_nodelay(true)?;
         let mut first_byte = [0];
         if timeout(IDLE_TIMEOUT, stream.peek(&mut first_byte)).await?? == 0 {
@@ -89,20 +97,20 @@ impl Acceptor {
         }
         if first_byte == [PEER_PREAMBLE] {
             let log = self.service.node.get_log().map_err(io::Error::other)?;
-            log.accept_peer_connection(stream.into_std()?);
+            let handshake = log.accept_peer_connection(stream.into_std()?).drop_guard();
+            handshake.token().cancelled().await;
             return Ok(());
         }
-        let connection_limit = get_connection_limit(getrlimit(Resource::Nofile).current);
-        if self.connections.is_closed() || self.connections.len() >= connection_limit {
+        if self.connections.is_closed() || registration.count_established() >= limit {
             return Err(io::ErrorKind::ConnectionRefused.into());
         }
         // Frees the buffered response of a client that has vanished or stopped reading.
         #[cfg(target_os = "linux")]
         socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(IDLE_TIMEOUT))?;
         let is_tls = first_byte == [TLS_HANDSHAKE_BYTE];
-        let connection = self
-            .clone()
-            .serve_client(MigratingSocket::new(stream), is_tls);
+        let connection =
+            self.clone()
+                .serve_client(MigratingSocket::new(stream), registration, is_tls);
         let connection = self.connections.track_future(connection).map(|result| {
             if let Err(error) = result {
                 tracing::debug!(%error, "client connection failed");
@@ -115,32 +123,43 @@ impl Acceptor {
     async fn serve_client(
         self: Arc<Self>,
         socket: MigratingSocket,
+        registration: Registration,
         is_tls: bool,
     ) -> io::Result<()> {
         match (&self.tls, is_tls) {
             (Some(tls), true) => {
                 let handshake = self.service.pool.run_handshake(tls.accept(socket));
-                let stream = timeout(IDLE_TIMEOUT, handshake).await??;
-                self.serve_http(stream, None).await
+                let handshake = registration.eviction.run_until_cancelled(handshake);
+                let stream = timeout(IDLE_TIMEOUT, handshake)
+                    .await?
+                    .ok_or(io::ErrorKind::ConnectionAborted)??;
+                self.serve_http(stream, registration, None).await
             }
             (Some(_), false) => {
                 let error = Error::invalid_argument("this node requires TLS: use an https:// URL");
-                self.serve_http(socket, Some(error)).await
+                self.serve_http(socket, registration, Some(error)).await
             }
             (None, true) => Err(io::Error::other("the client started TLS, which is off")),
-            (None, false) => self.serve_http(socket, None).await,
+            (None, false) => self.serve_http(socket, registration, None).await,
         }
     }
 
     /// Serves HTTP/1.1 or HTTP/2 on `stream`. With a `refusal`, every request gets that error.
-    async fn serve_http<S>(self: Arc<Self>, stream: S, refusal: Option<Error>) -> io::Result<()>
+    async fn serve_http<S>(
+        self: Arc<Self>,
+        stream: S,
+        registration: Registration,
+        refusal: Option<Error>,
+    ) -> io::Result<()>
     where
         S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
     {
         let has_request = AtomicBool::new(false);
         let unsent_frames = Arc::<UnsentFrames>::default();
         let handler = service_fn(|request: Request<Incoming>| {
-            has_request.store(true, Ordering::Relaxed);
+            if !has_request.swap(true, Ordering::Relaxed) {
+                registration.establish();
+            }
             let request = if is_grpc_request(&request) {
                 request.map(Body::new)
             } else {
@@ -156,7 +175,7 @@ impl Acceptor {
         let connection = async {
             let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), handler));
             let never_used = async {
-                tokio::time::sleep(IDLE_TIMEOUT).await;
+                let _ = timeout(IDLE_TIMEOUT, registration.eviction.cancelled()).await;
                 if has_request.load(Ordering::Relaxed) {
                     std::future::pending().await
                 }
@@ -197,16 +216,4 @@ fn create_builder(executor: InlineExecutor) -> Builder<InlineExecutor> {
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
     builder
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn connection_limit_leaves_file_descriptors_for_storage() {
-        assert_eq!(get_connection_limit(Some(1024)), 768);
-        assert_eq!(get_connection_limit(Some(1 << 20)), MAX_CONNECTION_COUNT);
-        assert_eq!(get_connection_limit(None), MAX_CONNECTION_COUNT);
-    }
 }

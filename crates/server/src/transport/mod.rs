@@ -1,6 +1,7 @@
 //! Sockets and threads: one port for HTTP/1.1, HTTP/2, TLS and the peer protocol.
 
 mod connection;
+mod connection_table;
 mod executor;
 mod linger;
 mod pacer;
