@@ -11,29 +11,56 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 pub(crate) const LARGE_PAYLOAD_BYTES: usize = 64 << 10;
 /// The time within which a payload must arrive.
 pub(crate) const PAYLOAD_TIMEOUT: Duration = Duration::from_secs(30);
-/// The total size of the large payloads that a node holds at once.
+/// A larger payload has a separate budget and thread pool, so that it crowds out no frame of
+/// ordinary requests.
+pub(crate) const BULK_PAYLOAD_BYTES: usize = 1 << 20;
+/// The total size of the large payloads that a node holds at once, and that of the bulk ones.
 const MEMORY_BUDGET_BYTES: usize = 256 << 20;
 const BUDGET_RETRY_AFTER_MS: u32 = 200;
 
-/// Limits the total size of large payloads. Small ones are exempt, so that bulk loads cannot
-/// crowd out searches.
+/// Limits the total size of large and of bulk payloads. Small ones are exempt.
 #[derive(Clone)]
-pub(crate) struct MemoryBudget(Arc<Semaphore>);
+pub(crate) struct MemoryBudget {
+    large: Arc<Semaphore>,
+    bulk: Arc<Semaphore>,
+}
 
 impl Default for MemoryBudget {
     fn default() -> Self {
-        Self(Arc::new(Semaphore::new(MEMORY_BUDGET_BYTES)))
+        Self::new(MEMORY_BUDGET_BYTES)
     }
 }
 
 impl MemoryBudget {
+    pub(crate) fn new(size_bytes: usize) -> Self {
+        let [large, bulk] = [size_bytes; 2].map(|size| Arc::new(Semaphore::new(size)));
+        Self { large, bulk }
+    }
+
     /// Returns the bytes that are currently reserved.
     pub(crate) fn get_reserved_bytes(&self) -> usize {
-        MEMORY_BUDGET_BYTES - self.0.available_permits()
+        2 * MEMORY_BUDGET_BYTES - self.large.available_permits() - self.bulk.available_permits()
+    }
+
+    fn get_semaphore(&self, length: usize) -> &Arc<Semaphore> {
+        if length > BULK_PAYLOAD_BYTES {
+            &self.bulk
+        } else {
+            &self.large
+        }
+    }
+
+    /// Waits until a payload of `length` bytes fits, and returns it empty.
+    pub(crate) async fn wait_for_payload(self, length: usize) -> Payload {
+        let semaphore = self.get_semaphore(length).clone();
+        Payload {
+            reservation: semaphore.acquire_many_owned(length as u32).await.ok(),
+            ..Payload::default()
+        }
     }
 }
 
-/// The bytes of one request. Memory is reserved as they arrive, never for a declared length.
+/// The bytes of one request. Memory is reserved as they arrive, unless it was waited for.
 #[derive(Default)]
 pub(crate) struct Payload {
     /// Holds a payload that arrived in one piece, which needs no copy.
@@ -60,9 +87,15 @@ impl Payload {
     }
 
     fn reserve(&mut self, length: usize, budget: &MemoryBudget) -> Result<()> {
+        let semaphore = budget.get_semaphore(length);
+        self.reservation.take_if(|reservation| {
+            reservation.num_permits() < length && !Arc::ptr_eq(reservation.semaphore(), semaphore)
+        });
         let reserved = self.reservation.as_ref().map_or(0, |r| r.num_permits());
-        let permit = budget
-            .0
+        if reserved >= length {
+            return Ok(());
+        }
+        let permit = semaphore
             .clone()
             .try_acquire_many_owned((length - reserved) as u32)
             .map_err(|_| {
@@ -123,7 +156,7 @@ mod tests {
 
     #[test]
     fn exhausted_budget_refuses_only_large_payloads() {
-        let budget = MemoryBudget(Arc::new(Semaphore::new(3 * LARGE_PAYLOAD_BYTES)));
+        let budget = MemoryBudget::new(3 * LARGE_PAYLOAD_BYTES);
         let chunk = Bytes::from(vec![7; LARGE_PAYLOAD_BYTES]);
         let mut first = Payload::default();
         for _ in 0..3 {

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, ready};
 use prost::Message;
 use tidegate_core::{Error, Result};
-use tidegate_node::{Arrival, Node, PreparedWrite, wrap_result};
+use tidegate_node::{Arrival, Node, PreparedWrite, ResponseCharge, wrap_result};
 use tidegate_proto::{SearchRequest, WriteRequest, request, response};
 use tokio_util::sync::CancellationToken;
 
@@ -127,17 +127,23 @@ impl Service {
     ) -> Result<Bytes> {
         self.check_capacity(E::KIND, Arrival::Single)?;
         let pool = payload.is_large().then(|| self.pool.clone());
+        let request_bytes = payload.as_slice().len();
         let run = async move {
             let request = decode(payload.as_slice())?;
             let _reservation = payload.into_reservation();
             let response = E::unwrap_response(self.execute(role, Some(request.into_body())).await)?;
-            if response.encoded_len() > LARGE_PAYLOAD_BYTES {
-                return Ok(self.pool.spawn_compute(async { encode(response) }).await);
+            let response_bytes = response.encoded_len();
+            if response_bytes > LARGE_PAYLOAD_BYTES {
+                let _charge = ResponseCharge::record(response_bytes);
+                return Ok(self
+                    .pool
+                    .spawn_compute(response_bytes, async { encode(response) })
+                    .await);
             }
             Ok(encode(response))
         };
         match pool {
-            Some(pool) => pool.spawn_compute(run).await,
+            Some(pool) => pool.spawn_compute(request_bytes, run).await,
             None => run.await,
         }
     }

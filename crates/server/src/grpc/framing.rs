@@ -9,13 +9,16 @@ use std::task::{Context, Poll, ready};
 
 use axum::body::Body;
 use bytes::{BufMut, Bytes};
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use http_body::Body as _;
 use prost::Message;
 use tidegate_core::{Error, Result};
 use tokio::time::Sleep;
 
 use crate::payload::{
-    MemoryBudget, PAYLOAD_TIMEOUT, Payload, create_size_error, create_timeout_error,
+    LARGE_PAYLOAD_BYTES, MemoryBudget, PAYLOAD_TIMEOUT, Payload, create_size_error,
+    create_timeout_error,
 };
 
 /// A compression flag and a big-endian 32-bit length.
@@ -39,6 +42,9 @@ pub(super) struct MessageReader {
     unread_chunk: Bytes,
     prefix: Vec<u8>,
     payload: Payload,
+    /// Whether a message waits for the budget. Otherwise it is refused.
+    waits_for_budget: bool,
+    reserving: Option<BoxFuture<'static, Payload>>,
     /// Runs while a message has arrived in part.
     timeout: Option<Pin<Box<Sleep>>>,
 }
@@ -52,16 +58,33 @@ impl MessageReader {
             unread_chunk: Bytes::new(),
             prefix: Vec::with_capacity(PREFIX_BYTES),
             payload: Payload::default(),
+            waits_for_budget: false,
+            reserving: None,
             timeout: None,
+        }
+    }
+
+    /// Makes messages wait for the budget, on a stream that a refusal would end.
+    pub(super) fn with_backpressure(self) -> Self {
+        Self {
+            waits_for_budget: true,
+            ..self
         }
     }
 
     /// Polls for the next message. `None` marks the end of the body.
     pub(super) fn poll_message(&mut self, context: &mut Context) -> Poll<Result<Option<Payload>>> {
         loop {
+            if let Some(reserving) = &mut self.reserving {
+                self.payload = ready!(reserving.poll_unpin(context));
+                self.reserving = None;
+            }
             if let Some(payload) = self.consume_chunk()? {
                 self.timeout = None;
                 return Poll::Ready(Ok(Some(payload)));
+            }
+            if self.reserving.is_some() {
+                continue;
             }
             let is_between_messages = self.prefix.is_empty();
             match Pin::new(&mut self.body).poll_frame(context) {
@@ -101,6 +124,11 @@ impl MessageReader {
         let length = u32::from_be_bytes(length) as usize;
         if length > self.max_message_bytes {
             return Err(create_size_error(length, self.max_message_bytes));
+        }
+        // Streams that waited while each held a part of the budget would deadlock.
+        if self.waits_for_budget && length > LARGE_PAYLOAD_BYTES && !self.payload.is_large() {
+            self.reserving = Some(self.budget.clone().wait_for_payload(length).boxed());
+            return Ok(None);
         }
         let chunk = self.take_bytes(length - self.payload.as_slice().len());
         if !chunk.is_empty() {
@@ -160,6 +188,27 @@ mod tests {
             let error = read_messages(bytes, 2).await.unwrap_err();
             assert!(error.message.contains(expected), "{error}");
         }
+    }
+
+    #[tokio::test]
+    async fn a_stream_waits_for_the_budget_that_its_message_needs() {
+        use crate::payload::BULK_PAYLOAD_BYTES;
+        let budget = MemoryBudget::new(2 * BULK_PAYLOAD_BYTES);
+        let upload = budget
+            .clone()
+            .wait_for_payload(2 * BULK_PAYLOAD_BYTES)
+            .await;
+        let messages = [LARGE_PAYLOAD_BYTES, BULK_PAYLOAD_BYTES].map(|length| "x".repeat(length));
+        let body = Body::from(Vec::from_iter(messages.iter().flat_map(encode_message)));
+        let mut reader = MessageReader::new(body, budget, usize::MAX).with_backpressure();
+        let mut poll_message = || {
+            let payload = poll_fn(|context| reader.poll_message(context)).now_or_never()?;
+            Some(String::decode(payload.unwrap().unwrap().as_slice()).unwrap())
+        };
+        assert_eq!(poll_message().as_ref(), Some(&messages[0]));
+        assert_eq!(poll_message(), None);
+        drop(upload);
+        assert_eq!(poll_message().as_ref(), Some(&messages[1]));
     }
 
     #[tokio::test(start_paused = true)]

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
 use axum::body::Body;
@@ -20,6 +20,7 @@ use http_body::Frame;
 use prost::Message;
 use tidegate_core::limits::MAX_REQUEST_BYTES;
 use tidegate_core::{Error, Result, coalescing};
+use tidegate_node::ResponseCharge;
 use tidegate_proto::{Request, RequestFrame, Response, ResponseFrame, request, response};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Sleep;
@@ -28,7 +29,7 @@ use super::create_trailers;
 use super::decode::decode_message;
 use super::framing::{MessageReader, encode_message};
 use super::pending::{Completion, PendingRequests};
-use crate::payload::{LARGE_PAYLOAD_BYTES, Payload, create_size_error};
+use crate::payload::{BULK_PAYLOAD_BYTES, LARGE_PAYLOAD_BYTES, Payload, create_size_error};
 use crate::security::Role;
 use crate::service::Service;
 
@@ -120,6 +121,8 @@ pub(super) struct MultiplexStream {
     reader: MessageReader,
     /// A large frame on the compute pool.
     decoding: Option<BoxFuture<'static, Result<Vec<QueuedRequest>>>>,
+    /// A frame with a bulk response.
+    encoding: Option<BoxFuture<'static, Bytes>>,
     queued: RequestQueue,
     pending: PendingRequests,
     in_flight: InFlight,
@@ -139,11 +142,13 @@ pub(super) struct MultiplexStream {
 impl MultiplexStream {
     pub(super) fn new(service: Arc<Service>, role: Role, body: Body) -> Self {
         Self {
-            reader: MessageReader::new(body, service.budget.clone(), MAX_FRAME_BYTES),
+            reader: MessageReader::new(body, service.budget.clone(), MAX_FRAME_BYTES)
+                .with_backpressure(),
             shutdown: service.shutdown.child_token().cancelled_owned().boxed(),
             service,
             role,
             decoding: None,
+            encoding: None,
             queued: RequestQueue::default(),
             pending: PendingRequests::new(),
             in_flight: InFlight::default(),
@@ -170,8 +175,14 @@ impl MultiplexStream {
             } else {
                 match self.reader.poll_message(context)? {
                     Poll::Ready(Some(payload)) if payload.is_large() => {
+                        let size_bytes = payload.as_slice().len();
                         let decoding = async { decode_frame(payload) };
-                        self.decoding = Some(self.service.pool.spawn_compute(decoding).boxed());
+                        self.decoding = Some(
+                            self.service
+                                .pool
+                                .spawn_compute(size_bytes, decoding)
+                                .boxed(),
+                        );
                         continue;
                     }
                     Poll::Ready(Some(payload)) => decode_frame(payload)?,
@@ -201,9 +212,9 @@ impl MultiplexStream {
         let deadline = Instant::now() + TIME_SLICE;
         while let Some(queued) = self.queued.pop_front() {
             if queued.size > LARGE_PAYLOAD_BYTES {
-                let (service, role) = (self.service.clone(), self.role);
+                let (service, role, size) = (self.service.clone(), self.role, queued.size);
                 let start = async move { start_request(&service, role, queued) };
-                let task = self.service.pool.spawn_compute(start);
+                let task = self.service.pool.spawn_compute(size, start);
                 self.pending.push(task.then(Started::finish).boxed());
                 continue;
             }
@@ -232,22 +243,30 @@ impl MultiplexStream {
             && self.next_tick.as_mut().poll(context).is_pending()
     }
 
-    fn encode_responses(&mut self) -> Bytes {
+    /// Returns the next frame, or starts `encoding` it.
+    fn encode_responses(&mut self) -> Option<Bytes> {
         let mut frame_size = 0;
         let has_room = |response: &&Response| {
             let has_room = frame_size < RESPONSE_FRAME_BYTES;
-            frame_size += response.encoded_len();
+            if has_room {
+                frame_size += response.encoded_len();
+            }
             has_room
         };
-        let response_count = match self.in_flight.responses.len() {
-            1 => 1,
-            _ => self.in_flight.responses.iter().take_while(has_room).count(),
-        };
+        let response_count = self.in_flight.responses.iter().take_while(has_room).count();
         self.is_state_requested = false;
-        encode_message(&ResponseFrame {
+        let frame = ResponseFrame {
             responses: self.in_flight.responses.drain(..response_count).collect(),
             state: Some(self.service.node.get_state()),
-        })
+        };
+        if frame_size <= RESPONSE_FRAME_BYTES + BULK_PAYLOAD_BYTES {
+            return Some(encode_message(&frame));
+        }
+        let encoding = async move { encode_message(&frame) };
+        let charge = ResponseCharge::record(frame_size);
+        let encoding = self.service.pool.spawn_compute(frame_size, encoding);
+        self.encoding = Some(encoding.inspect(|_| drop(charge)).boxed());
+        None
     }
 }
 
@@ -261,6 +280,11 @@ impl http_body::Body for MultiplexStream {
     ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
         if self.is_finished {
             return Poll::Ready(None);
+        }
+        if let Some(encoding) = &mut self.encoding {
+            let frame = ready!(encoding.poll_unpin(context));
+            self.encoding = None;
+            return Poll::Ready(Some(Ok(Frame::data(frame))));
         }
         if (self.in_flight.responses.is_empty() || self.is_holding) && !self.must_yield {
             if self.outcome.is_none()
@@ -277,7 +301,10 @@ impl http_body::Body for MultiplexStream {
                 self.next_tick.as_mut().reset(tick.into());
             }
             self.pending.record_frame();
-            return Poll::Ready(Some(Ok(Frame::data(self.encode_responses()))));
+            return match self.encode_responses() {
+                Some(frame) => Poll::Ready(Some(Ok(Frame::data(frame)))),
+                None => self.poll_frame(context),
+            };
         }
         if std::mem::take(&mut self.must_yield) {
             // Unlike an immediate wake-up, this lets the runtime poll for I/O first.

@@ -4,6 +4,7 @@
 //! threads as the load needs. Each I/O thread runs a single-threaded runtime. Connection `n`
 //! belongs to thread `n % active_count`, and moves when `active_count` changes. Large payloads
 //! would occupy an I/O thread for long, so they are handled on a work-stealing runtime, the compute pool.
+//! Bulk payloads, which take up to a second, have another at a lower priority.
 //!
 //! TLS handshakes have one thread of their own. Clients open connections when answers are slow, so
 //! handshakes on the I/O threads would slow the answers further.
@@ -24,6 +25,7 @@ use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::pacer;
+use crate::payload::BULK_PAYLOAD_BYTES;
 
 /// The period over which thread utilization is measured.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
@@ -50,6 +52,7 @@ struct UtilizationSample {
 pub(crate) struct ThreadPool {
     io_threads: Vec<Handle>,
     compute_handle: Handle,
+    bulk_handle: Handle,
     handshake_handle: Handle,
     active_count: AtomicUsize,
     connection_count: AtomicUsize,
@@ -62,7 +65,7 @@ pub(crate) struct ThreadPoolGuard {
 }
 
 impl ThreadPool {
-    /// Starts `thread_count` I/O threads, as many compute threads, and the handshake thread.
+    /// Starts `thread_count` I/O threads, as many compute and bulk threads, and the handshake thread.
     pub(crate) fn start(thread_count: usize) -> io::Result<(Arc<Self>, ThreadPoolGuard)> {
         let mut stop_senders = Vec::new();
         let mut start_runtime = |builder: &mut Builder, name: String, index: Option<usize>| {
@@ -99,6 +102,14 @@ impl ThreadPool {
             "compute-owner".to_owned(),
             None,
         )?;
+        let bulk_handle = start_runtime(
+            Builder::new_multi_thread()
+                .worker_threads(thread_count)
+                .on_thread_start(|| ThreadPriority::Deferrable.apply_to_current_thread())
+                .thread_name("bulk"),
+            "bulk-owner".to_owned(),
+            None,
+        )?;
         let handshake_handle = start_runtime(
             &mut Builder::new_current_thread(),
             "handshake".to_owned(),
@@ -107,6 +118,7 @@ impl ThreadPool {
         let pool = Self {
             io_threads,
             compute_handle,
+            bulk_handle,
             handshake_handle,
             active_count: AtomicUsize::new(1),
             connection_count: AtomicUsize::new(0),
@@ -128,12 +140,20 @@ impl ThreadPool {
             .assign_connection(connection_number, connection);
     }
 
-    /// Starts `future` on the compute pool. Dropping the result cancels it.
-    pub(crate) fn spawn_compute<F>(&self, future: F) -> impl Future<Output = F::Output> + use<F>
+    /// Starts `future` on the pool for a payload of `size_bytes`. Dropping the result cancels it.
+    pub(crate) fn spawn_compute<F>(
+        &self,
+        size_bytes: usize,
+        future: F,
+    ) -> impl Future<Output = F::Output> + use<F>
     where
         F: Future<Output: Send> + Send + 'static,
     {
-        spawn_cancellable(&self.compute_handle, future)
+        if size_bytes > BULK_PAYLOAD_BYTES {
+            spawn_cancellable(&self.bulk_handle, future)
+        } else {
+            spawn_cancellable(&self.compute_handle, future)
+        }
     }
 
     /// Runs `handshake` on the handshake thread.
