@@ -8,6 +8,7 @@ pub mod command;
 mod error;
 mod hedge_delay;
 pub mod limits;
+pub mod preemption;
 pub mod priority;
 mod retry_budget;
 mod timestamp;

@@ -12,7 +12,7 @@ use tidegate_proto::NodeState;
 use tidegate_shard::coordinator::Coordinator;
 
 use crate::counters::{Counter, Limiter};
-use crate::executor::{Executor, Shed, Throttle};
+use crate::executor::{Executor, ReadSchedule, Shed, Throttle};
 use crate::forwarding::Forwarder;
 use crate::gate::{Gate, GateSource, WAIT_QUEUE_CAPACITY};
 use crate::sharded::LinkSettings;
@@ -90,9 +90,8 @@ impl<S: GateSource> Reader<S> {
     /// Runs `read` on a suitable thread, unless the node is overloaded.
     pub(crate) fn execute<Response: Message + 'static>(
         &self,
-        is_expensive: bool,
-        deadline: Instant,
-        read: impl FnOnce() -> Result<Response> + Send + 'static,
+        schedule: ReadSchedule,
+        read: impl Fn() -> Result<Response> + Send + Sync + 'static,
     ) -> impl Future<Output = Result<Response>> {
         let read = move || {
             let response = read()?;
@@ -100,9 +99,16 @@ impl<S: GateSource> Reader<S> {
             let charge = ResponseCharge::admit(response.encoded_len())?;
             Ok((response, charge))
         };
-        (self.executor.run(is_expensive, deadline, read)).map(|output| match output {
+        (self.executor.run(schedule, read)).map(|output| match output {
             Ok(result) => result.map(|(response, _charge)| response),
-            Err(Shed) => Err(self.shed_read()),
+            Err(Shed::Overloaded) => Err(self.shed_read()),
+            Err(Shed::TimedOut) => Err(Error {
+                message: format!(
+                    "node {} did not finish the read within timeout_ms",
+                    self.node_id
+                ),
+                ..self.shed_read()
+            }),
         })
     }
 

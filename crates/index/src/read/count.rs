@@ -2,18 +2,16 @@
 
 use std::ops::Range;
 
-use rayon::prelude::*;
 use tidegate_core::Result;
 use tidegate_filter::Filter;
 use tidegate_store::TableView;
 
 use super::ReadView;
+use super::parallel::{visit_chunks, visit_chunks_in_parallel};
 use crate::attribute::ColumnFilter;
 use crate::slot_filter::SlotFilter;
 use crate::slot_set::SlotSet;
 
-/// The slots that one task covers.
-const TASK_LENGTH: u32 = 16_384;
 /// Fewer candidates are counted on the calling thread, and are not worth a column.
 const MIN_PARALLEL_COUNT: usize = 4_096;
 /// How many slots ahead the timestamps are prefetched.
@@ -47,15 +45,22 @@ impl ReadView {
                 count.doubtful_slots = Some((failures.create_column_filter(), tail));
             }
         }
-        let slot_count = table.get_slot_count();
+        let slot_count = table.get_slot_count() as usize;
+        let add_matches = |match_count: &mut usize, slots: Range<usize>| {
+            *match_count +=
+                count.count_matches(count.list_candidates(slots.start as u32..slots.end as u32));
+        };
         if max_count < MIN_PARALLEL_COUNT {
-            return Ok(count.count_range(0..slot_count));
+            let slots = count.list_candidates(0..slot_count as u32);
+            let mut match_count = 0;
+            visit_chunks(slots.len(), |chunk| {
+                match_count += count.count_matches(slots[chunk].to_vec());
+            })?;
+            return Ok(match_count);
         }
-        let starts = (0..slot_count)
-            .into_par_iter()
-            .step_by(TASK_LENGTH as usize);
-        let ranges = starts.map(|start| start..slot_count.min(start.saturating_add(TASK_LENGTH)));
-        Ok(ranges.map(|slots| count.count_range(slots)).sum())
+        Ok(visit_chunks_in_parallel(slot_count, || 0, add_matches)?
+            .iter()
+            .sum())
     }
 }
 
@@ -70,11 +75,14 @@ struct Count<'a> {
 }
 
 impl Count<'_> {
-    fn count_range(&self, range: Range<u32>) -> usize {
-        let mut slots: Vec<u32> = match &self.candidates {
+    fn list_candidates(&self, range: Range<u32>) -> Vec<u32> {
+        match &self.candidates {
             Some(candidates) => candidates.list_range(range),
             None => range.collect(),
-        };
+        }
+    }
+
+    fn count_matches(&self, mut slots: Vec<u32>) -> usize {
         let Some(filter) = self.filter else {
             return self.count_visible_rows(&slots);
         };

@@ -4,6 +4,7 @@ mod count;
 mod exact;
 mod filtered;
 mod open;
+mod parallel;
 mod scan;
 pub(crate) mod search;
 pub(crate) mod top_hits;

@@ -48,6 +48,11 @@ pub enum ViewRefusal {
 }
 
 impl<'a> ReadTarget<'a> {
+    /// Returns the collection's name, which is empty for the catalog.
+    pub fn get_collection_name(self) -> &'a str {
+        self.get_requirements().0
+    }
+
     /// Returns the collection's name, and whether its vector and attribute indexes are needed.
     fn get_requirements(self) -> (&'a str, bool, bool) {
         match self {

@@ -7,12 +7,14 @@ use std::fmt;
 use std::str::FromStr;
 
 use tidegate_core::limits::MAX_IDS_PER_REQUEST;
+use tidegate_core::preemption::yield_thread;
 use tidegate_core::validation::{quote, validate_range};
 use tidegate_core::{Error, Result, RowKey};
 use tidegate_filter::Filter;
 use tidegate_store::{Row, TableView};
 
 use super::ReadView;
+use super::parallel::CHUNK_LENGTH;
 
 /// A page ends early once its rows exceed this size.
 const MAX_PAGE_BYTES: usize = 16 << 20;
@@ -80,14 +82,16 @@ impl ReadView {
             .as_ref()
             .filter(|slots| is_sorting_cheaper(slots.count_slots()))
         {
-            let mut rows: Vec<_> =
-                read_keyed_rows(table, slots.iter().collect::<Vec<_>>().into_iter())
-                    .filter(|(key, row)| *key >= cursor.0 && is_match(row))
-                    .collect();
+            let mut rows: Vec<_> = read_keyed_rows(
+                table,
+                stop_if_cancelled(slots.iter().collect::<Vec<_>>().into_iter()),
+            )
+            .filter(|(key, row)| *key >= cursor.0 && is_match(row))
+            .collect();
             rows.sort_unstable_by_key(|(key, _)| *key);
             return Ok(fill_page(rows.into_iter(), limit));
         }
-        let slots = table.scan_by_key(RowKey(cursor.0)).map(|(_, slot)| slot);
+        let slots = stop_if_cancelled(table.scan_by_key(RowKey(cursor.0)).map(|(_, slot)| slot));
         let slots =
             slots.filter(move |&slot| candidates.as_ref().is_none_or(|slots| slots.contains(slot)));
         Ok(fill_page(
@@ -95,6 +99,13 @@ impl ReadView {
             limit,
         ))
     }
+}
+
+/// Ends `slots` early if the executor cancels the read, which also discards the page.
+fn stop_if_cancelled(slots: impl Iterator<Item = u32>) -> impl Iterator<Item = u32> {
+    (slots.zip(1_usize..))
+        .take_while(|(_, count)| !count.is_multiple_of(CHUNK_LENGTH) || yield_thread().is_ok())
+        .map(|(slot, _)| slot)
 }
 
 fn read_keyed_rows<'a>(

@@ -9,8 +9,9 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 
+use super::job::Job;
 use super::pool::PoolHandle;
-use super::queue::{Job, JobQueue, run_batch};
+use super::queue::{JobQueue, run_batch};
 use super::{Arrival, TIME_SLICE};
 
 /// After a batch, the remaining reads move to the pool if the oldest has waited this long.
@@ -51,7 +52,9 @@ impl LocalQueue {
 
 async fn run_jobs(state: Arc<Mutex<State>>, pool: PoolHandle) {
     loop {
-        run_batch(TIME_SLICE, |now| state.lock().jobs.pop_job(now));
+        run_batch(TIME_SLICE, pool.get_expensive_pool(), |now| {
+            state.lock().jobs.pop_job(now)
+        });
         {
             let (jobs, now) = (&mut state.lock().jobs, Instant::now());
             if jobs.measure_delay(now) > MAX_LOCAL_DELAY {

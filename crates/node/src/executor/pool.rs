@@ -8,8 +8,10 @@ use std::{io, thread};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tidegate_core::priority::ThreadPriority;
 
-use super::Arrival;
-use super::queue::{Dequeued, Job, JobQueue, run_batch};
+use super::job::Job;
+use super::long_reads::{LongRead, LongReads};
+use super::queue::{Dequeued, JobQueue, run_batch};
+use super::{Arrival, TIME_SLICE};
 
 struct State {
     jobs: JobQueue,
@@ -18,7 +20,16 @@ struct State {
     is_closed: bool,
 }
 
+/// The reads that a pool runs.
+pub(super) enum PoolClass {
+    /// Those that take longer than a time slice start again in `expensive_pool`.
+    Cheap { expensive_pool: PoolHandle },
+    /// Those that take longer than a time slice take turns.
+    Expensive(Box<LongReads>),
+}
+
 struct Shared {
+    class: PoolClass,
     state: Mutex<State>,
     job_available: Condvar,
     capacity: usize,
@@ -34,16 +45,18 @@ pub(super) struct Pool(PoolHandle);
 pub(super) struct PoolHandle(Arc<Shared>);
 
 impl Pool {
-    /// Starts `thread_count` workers that run `jobs` in batches of `time_slice`. Jobs beyond
-    /// `capacity` are shed.
+    /// Starts `thread_count` workers. Jobs beyond `capacity` are shed.
     pub(super) fn start(
-        name: &str,
+        class: PoolClass,
         thread_count: usize,
-        jobs: JobQueue,
         capacity: usize,
-        time_slice: Duration,
     ) -> io::Result<Self> {
+        let jobs = match class {
+            PoolClass::Cheap { .. } => JobQueue::with_codel(),
+            PoolClass::Expensive(_) => JobQueue::default(),
+        };
         let pool = Self(PoolHandle(Arc::new(Shared {
+            class,
             state: Mutex::new(State {
                 jobs,
                 waking_worker_count: 0,
@@ -54,10 +67,7 @@ impl Pool {
             was_shedding: AtomicBool::new(false),
         })));
         for _ in 0..thread_count {
-            let shared = Arc::clone(&pool.get_handle().0);
-            thread::Builder::new()
-                .name(name.to_owned())
-                .spawn(move || shared.run_worker(time_slice))?;
+            pool.get_handle().start_worker()?;
         }
         Ok(pool)
     }
@@ -98,6 +108,45 @@ impl Drop for Pool {
 }
 
 impl PoolHandle {
+    fn start_worker(&self) -> io::Result<()> {
+        let (name, time_slice) = match self.0.class {
+            PoolClass::Cheap { .. } => ("read", TIME_SLICE),
+            PoolClass::Expensive(_) => ("read-expensive", Duration::ZERO),
+        };
+        // A replacement inherits the priority of the worker that starts it.
+        let has_priority = thread::current().name() == Some(name);
+        let pool = self.clone();
+        let run = move || {
+            if !has_priority {
+                ThreadPriority::Deferrable.apply_to_current_thread();
+            }
+            while pool.0.wait_for_job()
+                && !run_batch(time_slice, pool.get_expensive_pool(), |now| {
+                    pool.0.pop_job(now)
+                })
+            {}
+        };
+        thread::Builder::new()
+            .name(name.to_owned())
+            .spawn(run)
+            .map(drop)
+    }
+
+    pub(super) fn get_expensive_pool(&self) -> &Self {
+        match &self.0.class {
+            PoolClass::Cheap { expensive_pool } => expensive_pool,
+            PoolClass::Expensive(_) => self,
+        }
+    }
+
+    /// Replaces the calling worker, whose job becomes a long read of `collection_hash`.
+    pub(super) fn leave(&self, collection_hash: u64) -> Option<LongRead> {
+        let PoolClass::Expensive(long_reads) = &self.0.class else {
+            return None;
+        };
+        long_reads.enter(collection_hash, || self.start_worker())
+    }
+
     /// Queues as many of `jobs` as fit, and sheds the others.
     pub(super) fn push_jobs(&self, jobs: impl IntoIterator<Item = Job>, now: Instant) {
         let mut state = self.0.state.lock();
@@ -110,6 +159,16 @@ impl PoolHandle {
 }
 
 impl Shared {
+    /// Waits until a job is queued. Returns false if the pool is closed.
+    fn wait_for_job(&self) -> bool {
+        let mut state = self.state.lock();
+        while !state.is_closed && state.jobs.get_length() == 0 {
+            self.job_available.wait(&mut state);
+            state.waking_worker_count = state.waking_worker_count.saturating_sub(1);
+        }
+        !state.is_closed
+    }
+
     /// Wakes one worker at a time: a wake-up costs about as much as a search, and the woken worker
     /// wakes the next one if jobs remain.
     fn wake_worker(&self, state: &mut State) {
@@ -128,21 +187,6 @@ impl Shared {
         self.wake_worker(&mut state);
         job
     }
-
-    fn run_worker(&self, time_slice: Duration) {
-        ThreadPriority::Deferrable.apply_to_current_thread();
-        let mut state = self.state.lock();
-        while !state.is_closed {
-            if state.jobs.get_length() == 0 {
-                self.job_available.wait(&mut state);
-                state.waking_worker_count = state.waking_worker_count.saturating_sub(1);
-            } else {
-                MutexGuard::unlocked(&mut state, || {
-                    run_batch(time_slice, |now| self.pop_job(now));
-                });
-            }
-        }
-    }
 }
 
 #[cfg(test)]
@@ -153,21 +197,23 @@ mod tests {
     use tokio::sync::oneshot::Receiver;
 
     use super::*;
+    use crate::executor::Shed;
+    use crate::executor::tests::create_schedule;
 
     const LONG_TIMEOUT: Duration = Duration::from_secs(600);
 
     fn start_pool(thread_count: usize, capacity: usize) -> Pool {
-        let jobs = JobQueue::default();
-        Pool::start("test", thread_count, jobs, capacity, Duration::ZERO).unwrap()
+        let class = PoolClass::Expensive(Box::new(LongReads::new(thread_count)));
+        Pool::start(class, thread_count, capacity).unwrap()
     }
 
     fn submit_job<T: Send + 'static>(
         pool: &Pool,
         timeout: Duration,
-        read: impl FnOnce() -> T + Send + 'static,
-    ) -> Receiver<T> {
+        read: impl Fn() -> T + Send + Sync + 'static,
+    ) -> Receiver<Result<T, Shed>> {
         let now = Instant::now();
-        let (job, receiver) = Job::new(now, now + timeout, read);
+        let (job, receiver) = Job::new(create_schedule(true, timeout), read);
         pool.get_handle().push_jobs([job], now);
         receiver
     }
@@ -183,7 +229,7 @@ mod tests {
                 index
             })
         });
-        assert_eq!(try_join_all(jobs).await.unwrap(), [0, 1, 2, 3]);
+        assert_eq!(try_join_all(jobs).await.unwrap(), [0, 1, 2, 3].map(Ok));
     }
 
     #[tokio::test]
@@ -199,6 +245,7 @@ mod tests {
         let expired = submit_job(&pool, Duration::ZERO, || ());
         assert!(submit_job(&pool, LONG_TIMEOUT, || ()).await.is_err());
         barrier.wait();
-        assert!(blocking.await.is_ok() && expired.await.is_err());
+        assert_eq!(blocking.await, Ok(Ok(())));
+        assert_eq!(expired.await, Ok(Err(Shed::Overloaded)));
     }
 }

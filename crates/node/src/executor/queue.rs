@@ -3,65 +3,9 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use tokio::sync::oneshot;
-
 use super::codel::{Arrival, Codel};
-
-trait Task: Send {
-    fn execute(&mut self);
-
-    fn send_output(self: Box<Self>);
-}
-
-struct ReadTask<F, T> {
-    read: Option<F>,
-    output: Option<T>,
-    sender: oneshot::Sender<T>,
-}
-
-impl<F: FnOnce() -> T + Send, T: Send> Task for ReadTask<F, T> {
-    fn execute(&mut self) {
-        if !self.sender.is_closed() {
-            self.output = self.read.take().map(|read| read());
-        }
-    }
-
-    fn send_output(self: Box<Self>) {
-        if let Some(output) = self.output {
-            // The submitter may have been cancelled since the job started.
-            let _ = self.sender.send(output);
-        }
-    }
-}
-
-/// A read that waits for a thread. Dropping it closes its receiver, which means that it was shed.
-pub(super) struct Job {
-    enqueued_at: Instant,
-    deadline: Instant,
-    task: Box<dyn Task>,
-}
-
-impl Job {
-    /// Returns a job that runs `read` unless it would start after `deadline`, and its receiver.
-    pub(super) fn new<T: Send + 'static>(
-        now: Instant,
-        deadline: Instant,
-        read: impl FnOnce() -> T + Send + 'static,
-    ) -> (Self, oneshot::Receiver<T>) {
-        let (sender, receiver) = oneshot::channel();
-        let task = Box::new(ReadTask {
-            read: Some(read),
-            output: None,
-            sender,
-        });
-        let job = Self {
-            enqueued_at: now,
-            deadline,
-            task,
-        };
-        (job, receiver)
-    }
-}
+use super::job::{FinishedJob, Job, enable_preemption};
+use super::pool::PoolHandle;
 
 /// A job that has left its queue.
 pub(super) enum Dequeued {
@@ -72,7 +16,8 @@ pub(super) enum Dequeued {
 /// Jobs in arrival order.
 #[derive(Default)]
 pub(super) struct JobQueue {
-    jobs: VecDeque<Job>,
+    /// Each job with the time at which it entered this queue.
+    jobs: VecDeque<(Instant, Job)>,
     /// Without it, jobs are shed only at their deadlines.
     codel: Option<Codel>,
 }
@@ -92,18 +37,15 @@ impl JobQueue {
 
     /// Adds `job`, whose delay in this queue counts from `now`.
     pub(super) fn push_job(&mut self, job: Job, now: Instant) {
-        self.jobs.push_back(Job {
-            enqueued_at: now,
-            ..job
-        });
+        self.jobs.push_back((now, job));
     }
 
     pub(super) fn pop_job(&mut self, now: Instant) -> Option<Dequeued> {
-        let job = self.jobs.pop_front()?;
-        let delay = now - job.enqueued_at;
+        let (enqueued_at, job) = self.jobs.pop_front()?;
+        let delay = now - enqueued_at;
         let is_overloaded =
             (self.codel.as_mut()).is_some_and(|codel| codel.should_shed(now, delay));
-        Some(if is_overloaded || now > job.deadline {
+        Some(if is_overloaded || now > job.schedule.deadline {
             Dequeued::Shed(job)
         } else {
             Dequeued::Admitted(job)
@@ -111,12 +53,12 @@ impl JobQueue {
     }
 
     pub(super) fn drain_jobs(&mut self) -> impl Iterator<Item = Job> {
-        self.jobs.drain(..)
+        self.jobs.drain(..).map(|(_, job)| job)
     }
 
     /// Returns how long the oldest job has waited, or zero if there is none.
     pub(super) fn measure_delay(&self, now: Instant) -> Duration {
-        (self.jobs.front()).map_or(Duration::ZERO, |oldest| now - oldest.enqueued_at)
+        (self.jobs.front()).map_or(Duration::ZERO, |(enqueued_at, _)| now - *enqueued_at)
     }
 
     /// Returns whether jobs are being shed because of sustained delay.
@@ -134,39 +76,46 @@ impl JobQueue {
 /// Runs the jobs of `pop_job` until it has none or `time_slice` has elapsed, and only then wakes
 /// their submitters. A search evicts much of the L2 cache, so any code between two searches would
 /// run from cold caches.
+///
+/// Returns whether a long job has taken the thread out of `expensive_pool`.
 pub(super) fn run_batch(
     time_slice: Duration,
+    expensive_pool: &PoolHandle,
     mut pop_job: impl FnMut(Instant) -> Option<Dequeued>,
-) {
+) -> bool {
     let started_at = Instant::now();
     let mut now = started_at;
-    let mut tasks = Vec::with_capacity(32);
-    while let Some(dequeued) = pop_job(now) {
-        tasks.push(match dequeued {
-            Dequeued::Admitted(mut job) => {
-                job.task.execute();
-                job.task
+    let mut finished_jobs = Vec::with_capacity(32);
+    enable_preemption(expensive_pool, || {
+        while let Some(dequeued) = pop_job(now) {
+            finished_jobs.extend(match dequeued {
+                Dequeued::Admitted(job) => job.execute(now),
+                Dequeued::Shed(job) => Some(job.shed()),
+            });
+            now = Instant::now();
+            if now - started_at >= time_slice {
+                break;
             }
-            Dequeued::Shed(job) => job.task,
-        });
-        now = Instant::now();
-        if now - started_at >= time_slice {
-            break;
         }
-    }
-    tasks.into_iter().for_each(Task::send_output);
+    });
+    let has_left_pool = finished_jobs.last().is_some_and(|job| job.has_left_pool);
+    finished_jobs.into_iter().for_each(FinishedJob::send_output);
+    has_left_pool
 }
 
 #[cfg(test)]
 mod tests {
+    use tokio::sync::oneshot::Receiver;
     use tokio::sync::oneshot::error::TryRecvError;
 
     use super::*;
+    use crate::executor::tests::create_schedule;
+    use crate::executor::{Executor, Shed};
 
     const LONG_TIMEOUT: Duration = Duration::from_secs(600);
 
-    fn push_job(queue: &mut JobQueue, now: Instant) -> oneshot::Receiver<()> {
-        let (job, receiver) = Job::new(now, now + LONG_TIMEOUT, || ());
+    fn push_job(queue: &mut JobQueue, now: Instant) -> Receiver<Result<(), Shed>> {
+        let (job, receiver) = Job::new(create_schedule(false, LONG_TIMEOUT), || ());
         queue.push_job(job, now);
         receiver
     }
@@ -175,7 +124,8 @@ mod tests {
     fn outputs_are_sent_after_the_last_job_of_a_batch() {
         let mut queue = JobQueue::default();
         let mut receivers = [(); 3].map(|()| push_job(&mut queue, Instant::now()));
-        run_batch(LONG_TIMEOUT, |now| {
+        let executor = Executor::start(1).unwrap();
+        run_batch(LONG_TIMEOUT, executor.expensive_pool.get_handle(), |now| {
             assert_eq!(receivers[0].try_recv(), Err(TryRecvError::Empty));
             queue.pop_job(now)
         });
@@ -186,7 +136,12 @@ mod tests {
     fn a_batch_ends_with_its_time_slice() {
         let mut queue = JobQueue::default();
         let _receivers = [(); 3].map(|()| push_job(&mut queue, Instant::now()));
-        run_batch(Duration::ZERO, |now| queue.pop_job(now));
+        let executor = Executor::start(1).unwrap();
+        run_batch(
+            Duration::ZERO,
+            executor.expensive_pool.get_handle(),
+            |now| queue.pop_job(now),
+        );
         assert_eq!(queue.get_length(), 2);
     }
 

@@ -33,10 +33,14 @@ impl Throttle {
     ) -> Result<SemaphorePermit<'_>, Shed> {
         let enqueued_at = Instant::now();
         let acquired = tokio::time::timeout_at(deadline, self.permits.acquire()).await;
-        let permit = acquired.ok().and_then(Result::ok).ok_or(Shed)?;
+        let permit = acquired.ok().and_then(Result::ok).ok_or(Shed::Overloaded)?;
         let now = Instant::now();
         let should_shed = self.codel.lock().should_shed(now, now - enqueued_at);
-        if should_shed { Err(Shed) } else { Ok(permit) }
+        if should_shed {
+            Err(Shed::Overloaded)
+        } else {
+            Ok(permit)
+        }
     }
 }
 
@@ -59,7 +63,7 @@ mod tests {
         };
         let results = join_all((0..100).map(|_| search())).await;
         assert_eq!((results[0], results[1]), (Ok(()), Ok(())));
-        assert_eq!(results[99], Err(Shed));
+        assert_eq!(results[99], Err(Shed::Overloaded));
         assert_eq!(search().await, Ok(()));
     }
 }

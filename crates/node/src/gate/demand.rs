@@ -18,6 +18,8 @@ pub struct Demand {
     pub(crate) max_staleness: Duration,
     pub(crate) arrived_at: Instant,
     pub(crate) timeout: Duration,
+    /// Whether the caller chose `timeout`, which then also ends a read that is running.
+    pub(crate) is_deadline_strict: bool,
 }
 
 impl Demand {
@@ -38,6 +40,7 @@ impl Demand {
             is_forwarded: options.is_forwarded,
             max_staleness: Duration::from_millis(max_staleness_ms.into()),
             arrived_at: Instant::now(),
+            is_deadline_strict: options.timeout_ms.is_some(),
             timeout: parse_timeout(options.timeout_ms.unwrap_or(DEFAULT_READ_TIMEOUT_MS))?,
         })
     }

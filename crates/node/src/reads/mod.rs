@@ -7,6 +7,7 @@ mod search;
 use prost::Message;
 use smallvec::SmallVec;
 use tidegate_core::limits::{MAX_OWN_ROWS, MAX_RESPONSE_BYTES};
+use tidegate_core::preemption::yield_thread;
 use tidegate_core::{ClusterIdentity, Error, ErrorCode, Result, RowKey, SessionToken, Watermark};
 use tidegate_filter::Filter;
 use tidegate_index::{ReadTarget, ReadView};
@@ -14,6 +15,7 @@ use tidegate_proto::{ReadOperation, ReadReceipt};
 
 pub(crate) use self::rows::copy_row;
 pub(crate) use self::search::{SearchRead, collect_hits, select_target};
+use crate::executor::ReadSchedule;
 use crate::gate::{Admission, Demand};
 use crate::reader::Reader;
 use crate::{LogNode, ResponseCharge};
@@ -41,15 +43,27 @@ pub trait LocalRead: ReadOperation {
     ) -> Result<Self::Response>;
 }
 
+/// A response is charged, and its read can be preempted, each time that it grows by this size.
+const RESPONSE_STEP_BYTES: usize = 1 << 20;
+
 /// Counts the payload of a response, so that no request can exhaust the node's memory.
 #[derive(Default)]
-pub(crate) struct ResponseSize(usize);
+pub(crate) struct ResponseSize {
+    byte_count: usize,
+    /// One for each [`RESPONSE_STEP_BYTES`] so far.
+    charges: Vec<Option<ResponseCharge>>,
+}
 
 impl ResponseSize {
     fn add(&mut self, byte_count: usize) -> Result<()> {
-        self.0 += byte_count;
-        if self.0 > MAX_RESPONSE_BYTES {
+        self.byte_count += byte_count;
+        if self.byte_count > MAX_RESPONSE_BYTES {
             return Err(Error::response_too_large());
+        }
+        if self.byte_count / RESPONSE_STEP_BYTES > self.charges.len() {
+            self.charges
+                .push(ResponseCharge::admit(RESPONSE_STEP_BYTES)?);
+            yield_thread()?;
         }
         Ok(())
     }
@@ -83,10 +97,14 @@ impl LogNode {
         };
 
         let own_rows = collect_own_rows(&demand);
-        let is_expensive = request.is_expensive(&parsed, &view);
+        let schedule = ReadSchedule {
+            is_expensive: request.is_expensive(&parsed, &view),
+            deadline: demand.get_deadline().into_std(),
+            is_deadline_strict: demand.is_deadline_strict,
+            collection_hash: RowKey::from_id(request.get_target(&parsed).get_collection_name()).0,
+        };
         let execute = move || request.execute(&parsed, &view, &own_rows);
-        let deadline = demand.get_deadline().into_std();
-        let result = reader.execute(is_expensive, deadline, execute).await;
+        let result = reader.execute(schedule, execute).await;
         let identity = self
             .replica
             .log

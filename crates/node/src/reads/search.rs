@@ -2,6 +2,7 @@
 
 use smallvec::{SmallVec, smallvec};
 use tidegate_core::limits::{MAX_BATCH_SEARCHES, MAX_K};
+use tidegate_core::preemption::yield_thread;
 use tidegate_core::validation::{
     validate_collection_name, validate_id, validate_range, validate_vector,
 };
@@ -202,6 +203,7 @@ impl LocalRead for BatchSearchRequest {
                 .zip(filters)
                 .enumerate()
                 .map(|(index, (search, filter))| {
+                    yield_thread()?;
                     let hits = execute_search(
                         borrow_search!(search, filter.as_ref()),
                         view,

@@ -12,6 +12,7 @@ use tidegate_shard::coordinator::Part;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
+use crate::executor::ReadSchedule;
 use crate::gate::GateSource;
 use crate::reader::Reader;
 use crate::reads::{ResponseSize, collect_hits, parse_filter, select_target};
@@ -84,9 +85,14 @@ impl<S: GateSource> Reader<S> {
         if query.is_throttled && !is_expensive {
             return search_part(part, &query, filter.as_ref(), &view);
         }
-        let deadline = std::time::Instant::now() + Duration::from_millis(query.timeout_ms.into());
+        let schedule = ReadSchedule {
+            is_expensive,
+            deadline: std::time::Instant::now() + Duration::from_millis(query.timeout_ms.into()),
+            is_deadline_strict: query.is_deadline_strict,
+            collection_hash: RowKey::from_id(&query.collection).0,
+        };
         let search = move || search_part(part, &query, filter.as_ref(), &view);
-        self.execute(is_expensive, deadline, search).await
+        self.execute(schedule, search).await
     }
 }
 

@@ -55,6 +55,7 @@ impl<S: CoordinatorSource> Reader<S> {
             may_wait: demand.on_lag != tidegate_proto::OnLag::Fail,
             coalescing_interval: coalescing::get_interval(),
             deadline: demand.get_deadline(),
+            is_deadline_strict: demand.is_deadline_strict,
         };
         let answer = self.coordinator.search(&batch, throttle_permit).await?;
         assert!(

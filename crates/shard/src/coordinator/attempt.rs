@@ -16,6 +16,8 @@ use crate::{ProbeQuery, ShardKey};
 
 /// The searches of a batch that run at once request at most about this many hits from each shard.
 const MAX_CONCURRENT_HITS: usize = 16_384;
+/// Each uses all cores of its copies, and continues there if its caller leaves.
+const MAX_CONCURRENT_EXACT_SEARCHES: usize = 8;
 const MAX_CACHED_COLLECTIONS: usize = 4096;
 
 /// What probing must know about a collection.
@@ -55,8 +57,12 @@ impl Attempt<'_> {
             return Ok(vec![run_search(0).await?]);
         }
         let max_k = searches.iter().map(|search| search.query.k).max();
-        let mut pending = stream::iter((0..searches.len()).map(run_search))
-            .buffered(MAX_CONCURRENT_HITS / max_k.unwrap_or(1));
+        let concurrency = if searches.iter().any(|search| search.query.is_exact) {
+            MAX_CONCURRENT_EXACT_SEARCHES
+        } else {
+            MAX_CONCURRENT_HITS / max_k.unwrap_or(1)
+        };
+        let mut pending = stream::iter((0..searches.len()).map(run_search)).buffered(concurrency);
         let (mut results, mut byte_count) = (Vec::with_capacity(searches.len()), 0);
         while let Some(hits) = pending.next().await {
             let hits = hits?;
@@ -162,6 +168,7 @@ impl Attempt<'_> {
             include_attributes: search.include_attributes,
             score_threshold: query.score_threshold,
             own_rows: own_rows.iter().map(|key| key.0).collect(),
+            is_deadline_strict: batch.is_deadline_strict,
             is_throttled: is_ordinary(batch.searches),
             ..PartialQuery::default()
         }

@@ -87,6 +87,8 @@ pub struct SearchBatch<'a> {
     pub coalescing_interval: Duration,
     /// No wait lasts beyond this time. A copy that is executing the search may.
     pub deadline: Instant,
+    /// Whether `deadline` also ends the parts that are running.
+    pub is_deadline_strict: bool,
 }
 
 /// Returns whether `searches` is a single search of the usual cost. The caller throttles such

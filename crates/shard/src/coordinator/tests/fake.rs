@@ -382,6 +382,7 @@ impl Cluster {
             may_wait: request.may_wait,
             coalescing_interval: request.coalescing_interval,
             deadline: Instant::now() + request.timeout,
+            is_deadline_strict: false,
         };
         self.coordinator.search(&batch, None::<()>).await
     }

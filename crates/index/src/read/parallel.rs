@@ -1,0 +1,101 @@
+//! Visits a long range on all cores, in time slices between which the read can be preempted.
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+use rayon::prelude::*;
+use tidegate_core::preemption::{Cancelled, yield_thread};
+
+/// The rows that are visited between two readings of the clock.
+pub(super) const CHUNK_LENGTH: usize = 256;
+const TIME_SLICE: Duration = Duration::from_millis(1);
+
+/// Passes each chunk of `0..length` to `visit`, on the calling thread.
+pub(super) fn visit_chunks(
+    length: usize,
+    mut visit: impl FnMut(Range<usize>),
+) -> Result<(), Cancelled> {
+    for start in (0..length).step_by(CHUNK_LENGTH) {
+        if start > 0 {
+            yield_thread()?;
+        }
+        visit(start..length.min(start + CHUNK_LENGTH));
+    }
+    Ok(())
+}
+
+/// Passes each chunk of `0..length` to `visit` with the state of one thread, and returns the states.
+pub(super) fn visit_chunks_in_parallel<S: Send>(
+    length: usize,
+    create_state: impl FnMut() -> S,
+    visit: impl Fn(&mut S, Range<usize>) + Sync,
+) -> Result<Vec<S>, Cancelled> {
+    /// Each thread claims this many chunks at once, so that it reads memory sequentially.
+    const CLAIMED_LENGTH: usize = 16 * CHUNK_LENGTH;
+    let states = std::iter::repeat_with(create_state).take(rayon::current_num_threads());
+    let mut workers = Vec::from_iter(states.map(|state| (state, 0..0)));
+    let next_start = AtomicUsize::new(0);
+    while next_start.load(Ordering::Relaxed) < length
+        || workers.iter().any(|(_, claimed)| !claimed.is_empty())
+    {
+        yield_thread()?;
+        let run_slice = |(mut state, mut claimed): (S, Range<usize>)| {
+            let started_at = Instant::now();
+            loop {
+                if claimed.is_empty() {
+                    let start = next_start.fetch_add(CLAIMED_LENGTH, Ordering::Relaxed);
+                    claimed = start.min(length)..length.min(start + CLAIMED_LENGTH);
+                }
+                let chunk = claimed.start..claimed.end.min(claimed.start + CHUNK_LENGTH);
+                claimed.start = chunk.end;
+                visit(&mut state, chunk.clone());
+                if chunk.is_empty() || started_at.elapsed() >= TIME_SLICE {
+                    return (state, claimed);
+                }
+            }
+        };
+        workers = workers.into_par_iter().map(run_slice).collect();
+    }
+    Ok(workers.into_iter().map(|(state, _)| state).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use tidegate_core::preemption::set_scheduler;
+
+    use super::*;
+
+    #[test]
+    fn every_index_is_visited_once_across_time_slices() {
+        let visit = |visited: &mut Vec<usize>, chunk: Range<usize>| {
+            std::thread::sleep(TIME_SLICE / 3);
+            visited.extend(chunk);
+        };
+        for length in [0, 1, 20_001] {
+            let mut visited = visit_chunks_in_parallel(length, Vec::new, visit)
+                .unwrap()
+                .concat();
+            visited.sort_unstable();
+            assert!(visited.into_iter().eq(0..length));
+        }
+    }
+
+    #[test]
+    fn a_cancelled_read_stops() {
+        let thread = std::thread::spawn(|| {
+            set_scheduler(|| Err(Cancelled));
+            let mut visited_count = 0;
+            let result = visit_chunks(10_000, |chunk| visited_count += chunk.len());
+            (
+                result,
+                visited_count,
+                visit_chunks_in_parallel(1, || (), |(), _| ()),
+            )
+        });
+        assert_eq!(
+            thread.join().unwrap(),
+            (Err(Cancelled), CHUNK_LENGTH, Err(Cancelled))
+        );
+    }
+}
