@@ -5,6 +5,7 @@ mod cluster;
 mod demo;
 mod member;
 mod process;
+mod purge;
 mod rebuild;
 mod serve;
 mod shards;
@@ -45,6 +46,8 @@ enum Command {
     Status(status::StatusArgs),
     /// Rebuild a collection's vector index online, or change its kind
     Rebuild(rebuild::RebuildArgs),
+    /// Remove deleted and overwritten data from every node's disk now
+    Purge(admin_client::NodeArgs),
     /// Load rows from JSON Lines, Parquet or .npy files
     Import(tidegate_transfer::ImportArgs),
     /// Write a collection to a JSON Lines, Parquet or .npy file
@@ -69,6 +72,7 @@ fn main() -> ExitCode {
         Command::Shards(command) => run_async(shards::run(command)),
         Command::Status(args) => run_async(status::run(args)),
         Command::Rebuild(args) => run_async(rebuild::run(args)),
+        Command::Purge(args) => run_async(purge::run(args)),
         Command::Import(args) => tidegate_transfer::run_import(args).map(|()| ExitCode::SUCCESS),
         Command::Export(args) => tidegate_transfer::run_export(args).map(|()| ExitCode::SUCCESS),
         Command::Backup(args) => tidegate_transfer::run_backup(args).map(|()| ExitCode::SUCCESS),

@@ -253,6 +253,12 @@ impl ReplicatedLog {
             .await
     }
 
+    /// Seals the current segment, and removes the segments and the abandoned download that were last
+    /// written at least `min_age` ago.
+    pub async fn purge_files(&self, min_age: Duration) -> std::io::Result<()> {
+        crate::purge::purge_files(&self.context, min_age).await
+    }
+
     /// Hands leadership to another replica if this node leads. It takes at most a second.
     pub async fn hand_over_leadership(&self) {
         let context = self.context.clone();

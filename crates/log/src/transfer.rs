@@ -1,6 +1,6 @@
 //! Copies a row checkpoint from one node to another: streamed, resumable and rate-limited.
 //!
-//! A checkpoint is a set of immutable files with globally unique names. The receiver therefore
+//! A checkpoint is a set of files with globally unique names. The receiver therefore
 //! keeps whatever it already has of a file, from an interrupted download or its own checkpoint.
 //! The row store verifies the files' checksums when it installs them.
 
@@ -36,7 +36,7 @@ const CHUNKS_IN_FLIGHT: usize = 8;
 const FLUSH_INTERVAL_BYTES: u64 = 16 << 20;
 /// How long a source keeps a superseded checkpoint after the last request for it.
 const LEASE_DURATION: Duration = Duration::from_secs(30);
-const DOWNLOAD_DIRECTORY_NAME: &str = "download";
+pub(crate) const DOWNLOAD_DIRECTORY_NAME: &str = "download";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct OfferedFile {

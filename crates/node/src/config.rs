@@ -1,6 +1,7 @@
 //! Settings of a node.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use tidegate_client::ConnectionOptions;
 use tidegate_log::{ClusterSecret, LogConfig, Member, ReplicaId, format_node_id};
@@ -49,6 +50,8 @@ pub struct NodeConfig {
     pub cluster_secret: Option<ClusterSecret>,
     /// Bytes of log to keep for replicas that are behind.
     pub log_retention_bytes: u64,
+    /// The longest time for which deleted data stays in `data_directory`.
+    pub deleted_data_retention: Duration,
     /// The API key and certificate authority with which reads are forwarded to other members.
     pub forwarding: ConnectionOptions,
     /// The API key for requests between the nodes of a sharded cluster, which need the admin role.
@@ -56,6 +59,9 @@ pub struct NodeConfig {
 }
 
 impl NodeConfig {
+    /// The default of [`Self::deleted_data_retention`].
+    pub const DEFAULT_DELETED_DATA_RETENTION: Duration = Duration::from_secs(3600);
+
     /// Returns the node's id.
     pub fn format_node_id(&self) -> String {
         self.role.format_node_id(self.member.replica)

@@ -17,6 +17,7 @@ mod index_node;
 mod log_node;
 mod monitor;
 mod node;
+mod purge;
 mod reader;
 mod reads;
 mod replay;

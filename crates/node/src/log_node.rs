@@ -7,8 +7,8 @@ use futures::future::Either;
 use parking_lot::Mutex;
 use tidegate_core::Result;
 use tidegate_proto::{
-    GetLayoutRequest, HeartbeatRequest, PullChangesRequest, ScoreRowsRequest, SearchRequest,
-    SearchResponse, request, response,
+    GetLayoutRequest, HeartbeatRequest, PullChangesRequest, PurgeNodeRequest, ScoreRowsRequest,
+    SearchRequest, SearchResponse, request, response,
 };
 use tidegate_shard::coordinator::Part;
 use tokio::sync::Semaphore;
@@ -17,6 +17,7 @@ use crate::counters::Limiter;
 use crate::dump::MAX_CONCURRENT_DUMPS;
 use crate::forwarding::Forwarder;
 use crate::node::{refuse_role, wrap_result};
+use crate::purge::{self, answer_purge};
 use crate::reader::Reader;
 use crate::reads::{LocalRead, SearchRead};
 use crate::replay::ReplayProgress;
@@ -28,6 +29,7 @@ use crate::{NodeConfig, NodeFaults, monitor};
 /// A node that holds the log and the rows. Its methods may be called from any tokio runtime.
 pub struct LogNode {
     pub(crate) member: tidegate_log::Member,
+    pub(crate) data_directory: std::path::PathBuf,
     pub(crate) replica: Replica,
     pub(crate) reader: Reader<Replica>,
     pub(crate) sharding: Sharding,
@@ -38,6 +40,7 @@ pub struct LogNode {
 
 impl LogNode {
     pub(crate) async fn start(config: NodeConfig) -> io::Result<Arc<Self>> {
+        let task_config = config.clone();
         let node = tokio::task::spawn_blocking(move || {
             let replica = Replica::start(&config)?;
             let log = replica.log.clone();
@@ -54,11 +57,13 @@ impl LogNode {
                 dump_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_DUMPS)),
                 replay: Mutex::default(),
                 member: config.member,
+                data_directory: config.data_directory,
                 replica,
             }))
         })
         .await??;
         tokio::spawn(monitor::run(Arc::downgrade(&node)));
+        tokio::spawn(purge::run_periodically(Arc::downgrade(&node), &task_config));
         tokio::spawn(sharded::follow_map(Arc::downgrade(&node)));
         Ok(node)
     }
@@ -102,6 +107,9 @@ impl LogNode {
             }
             Body::GetLayout(request) => {
                 wrap_result::<GetLayoutRequest>(topology.get_layout(&request))
+            }
+            Body::PurgeNode(request) => {
+                wrap_result::<PurgeNodeRequest>(answer_purge(self, request).await)
             }
             Body::ExchangeReports(request) => {
                 response::Body::ExchangeReports(topology.exchange_reports(request))

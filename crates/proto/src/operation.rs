@@ -101,6 +101,7 @@ implement_operation!(ScoreRowsRequest as ScoreRows => PartialResult as PartialRe
 implement_operation!(HeartbeatRequest as Heartbeat => HeartbeatResponse as Heartbeat);
 implement_operation!(GetLayoutRequest as GetLayout => GetLayoutResponse as GetLayout);
 implement_operation!(ExchangeReportsRequest as ExchangeReports => ExchangeReportsResponse as ExchangeReports);
+implement_operation!(PurgeNodeRequest as PurgeNode => PurgeNodeResponse as PurgeNode);
 implement_operation!(PullChangesRequest as PullChanges => PullChangesResponse as PullChanges);
 implement_read_operation!(Search: SearchRequest => SearchResponse, is_search: true);
 implement_read_operation!(BatchSearch: BatchSearchRequest => BatchSearchResponse, is_search: true);

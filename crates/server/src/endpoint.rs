@@ -94,6 +94,7 @@ define_operations! {
     Heartbeat(HeartbeatRequest) requires Admin;
     GetLayout(GetLayoutRequest) requires Admin;
     PullChanges(PullChangesRequest) requires Admin;
+    PurgeNode(PurgeNodeRequest) requires Admin;
     ExchangeReports(ExchangeReportsRequest) requires Admin;
 }
 

@@ -85,6 +85,10 @@ pub async fn run(args: ServeArgs) -> anyhow::Result<()> {
             member: member.clone(),
             thread_count: thread_count.map_or(1, NonZeroUsize::get),
             log_retention_bytes: log_retention_bytes.unwrap_or(LogConfig::DEFAULT_RETENTION_BYTES),
+            deleted_data_retention: (settings.shared.deleted_data_retention_s)
+                .map_or(NodeConfig::DEFAULT_DELETED_DATA_RETENTION, |seconds| {
+                    std::time::Duration::from_secs(seconds.get().into())
+                }),
             cluster_secret: None,
             forwarding: ConnectionOptions {
                 api_key: None,

@@ -3,7 +3,7 @@
 //! Secrets have no flags, because any user can read the arguments of a process.
 
 use std::ffi::OsString;
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{self, Path, PathBuf};
 use std::{env, fs, io};
 
@@ -69,6 +69,13 @@ pub struct SharedSettings {
     /// Log to keep for replicas that are behind [default: 512]
     #[arg(long, env = "TIDEGATE_LOG_RETENTION_MIB", value_name = "MIB")]
     pub log_retention_mib: Option<u32>,
+    /// Longest time for which deleted data stays on the node's disk [default: 3600]
+    #[arg(
+        long,
+        env = "TIDEGATE_DELETED_DATA_RETENTION_S",
+        value_name = "SECONDS"
+    )]
+    pub deleted_data_retention_s: Option<NonZeroU32>,
     /// PEM certificate chain; with it, clients must use TLS
     #[arg(long, env = "TIDEGATE_TLS_CERT", value_name = "FILE")]
     pub tls_cert: Option<PathBuf>,
@@ -195,6 +202,8 @@ impl SharedSettings {
             config: self.config.or(fallback.config),
             threads: self.threads.or(fallback.threads),
             log_retention_mib: self.log_retention_mib.or(fallback.log_retention_mib),
+            deleted_data_retention_s: (self.deleted_data_retention_s)
+                .or(fallback.deleted_data_retention_s),
             tls_cert: self.tls_cert.or(fallback.tls_cert),
             tls_key: self.tls_key.or(fallback.tls_key),
             tls_ca: self.tls_ca.or(fallback.tls_ca),
@@ -226,6 +235,10 @@ impl SharedSettings {
             (
                 "--log-retention-mib",
                 self.log_retention_mib.map(|size| size.to_string()),
+            ),
+            (
+                "--deleted-data-retention-s",
+                (self.deleted_data_retention_s).map(|seconds| seconds.to_string()),
             ),
             (
                 "--log-format",

@@ -6,6 +6,7 @@ mod fixture;
 mod freshness;
 mod guards;
 mod liveness;
+mod purge;
 mod restarts;
 mod shards;
 mod vectors;

@@ -38,6 +38,9 @@ pub(crate) const MAX_READ_BYTES: usize = 1 << 20;
 
 type FlushCallback = Box<dyn FnOnce(io::Result<()>) + Send>;
 
+/// The path of each sealed segment, oldest first, and one past its highest entry index.
+type SealedPaths = Vec<(PathBuf, u64)>;
+
 pub(crate) struct WalOptions {
     pub(crate) directory: PathBuf,
     /// The size at which a segment is sealed.
@@ -59,6 +62,7 @@ struct State {
     fence: Option<Fence>,
     index: EntryIndex,
     callbacks: Vec<FlushCallback>,
+    seal_requests: Vec<oneshot::Sender<SealedPaths>>,
     is_closed: bool,
 }
 
@@ -115,6 +119,7 @@ impl Wal {
                 fence: record_file.as_ref().and_then(RecordFile::get_fence),
                 index: log.index,
                 callbacks: Vec::new(),
+                seal_requests: Vec::new(),
                 is_closed: false,
             }),
             flush_requested: Condvar::new(),
@@ -207,6 +212,15 @@ impl Wal {
         let (sender, receiver) = oneshot::channel();
         self.request_flush(Box::new(|result| drop(sender.send(result))));
         receiver.await.map_err(io::Error::other)?
+    }
+
+    /// Continues the log in a new file. No existing file is reused afterwards, so purging its
+    /// entries removes their bytes.
+    pub(crate) async fn seal_segment(&self) -> io::Result<SealedPaths> {
+        let (sender, receiver) = oneshot::channel();
+        self.shared.state.lock().seal_requests.push(sender);
+        self.flush().await?;
+        receiver.await.map_err(io::Error::other)
     }
 
     fn request_flush(&self, callback: FlushCallback) {

@@ -42,6 +42,8 @@ pub(super) struct Writer {
     allocated_length: u64,
     /// Purged segments, kept for the next ones to reuse.
     reusable: Vec<Segment>,
+    /// Older segments are deleted instead, because a reused file keeps some of its content.
+    first_reusable_sequence: u64,
     buffer: Vec<u8>,
     record_file: Option<RecordFile>,
     failure: Option<io::Error>,
@@ -71,6 +73,7 @@ impl Writer {
             active_length: 0,
             active_end_index: 0,
             reusable: Vec::new(),
+            first_reusable_sequence: sequence,
             buffer: Vec::new(),
             record_file,
             failure: None,
@@ -129,6 +132,7 @@ impl Writer {
     /// Makes the current state durable with one write and one fsync.
     fn write_frame(&mut self) -> io::Result<()> {
         check_disk_space(&self.options.faults.borrow(), &self.options.directory)?;
+        self.answer_seal_requests()?;
         if self.active_length >= self.options.segment_bytes {
             self.start_segment()?;
         }
@@ -177,6 +181,27 @@ impl Writer {
         Ok(())
     }
 
+    fn answer_seal_requests(&mut self) -> io::Result<()> {
+        let mut state = self.shared.state.lock();
+        let (requests, last) = (mem::take(&mut state.seal_requests), state.index.get_last());
+        drop(state);
+        if requests.is_empty() {
+            return Ok(());
+        }
+        (self.reusable.drain(..)).try_for_each(|segment| fs::remove_file(segment.path))?;
+        self.start_segment()?;
+        self.first_reusable_sequence = self.active.sequence;
+        for sealed in &mut self.sealed {
+            // Entries that were truncated must not keep their segment.
+            sealed.end_index = sealed.end_index.min(last.next_index());
+        }
+        for request in requests {
+            let describe = |sealed: &SealedSegment| (sealed.segment.path.clone(), sealed.end_index);
+            drop(request.send(self.sealed.iter().map(describe).collect()));
+        }
+        Ok(())
+    }
+
     fn start_segment(&mut self) -> io::Result<()> {
         let sequence = self.active.sequence + 1;
         let segment = Segment::create(&self.options.directory, sequence, self.reusable.pop())?;
@@ -195,7 +220,10 @@ impl Writer {
             let path = sealed.segment.path.clone();
             // A segment that a reader still has open must not be overwritten.
             match Arc::into_inner(sealed.segment) {
-                Some(segment) if self.reusable.len() < MAX_REUSABLE_COUNT => {
+                Some(segment)
+                    if self.reusable.len() < MAX_REUSABLE_COUNT
+                        && segment.sequence >= self.first_reusable_sequence =>
+                {
                     self.reusable.push(segment)
                 }
                 _ => fs::remove_file(path)?,

@@ -125,6 +125,19 @@ impl Hosting {
         }
     }
 
+    /// Removes what was deleted through `timestamp` from every copy, and the copies of a node that
+    /// the cluster has removed.
+    pub async fn purge_files(&self, timestamp: Timestamp) -> io::Result<()> {
+        let mut result = match self.cluster.has_routes.load(Ordering::Relaxed) {
+            true => self.remove_unassigned_directories().await,
+            false => Err(io::Error::other("the node has no active layout")),
+        };
+        for entry in self.assignments.load_full().iter() {
+            result = result.and(entry.copy.shard.purge_files(timestamp).await);
+        }
+        result
+    }
+
     pub async fn shutdown(&self) {
         let assignments = self.assignments.load_full();
         join_all(assignments.iter().map(|entry| entry.copy.shard.shutdown())).await;

@@ -13,11 +13,12 @@ mod status;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
+use std::time::Duration;
 
-use tidegate_core::{Error, ErrorCode, Result, Watermark};
+use tidegate_core::{Error, ErrorCode, Result, Timestamp, Watermark};
 use tidegate_proto::{
-    BatchSearchRequest, OnLag, PartialQuery, PartialResult, ReadOperation, SearchRequest,
-    ShardSearchRequest, WriteOperation, request, response,
+    BatchSearchRequest, OnLag, PartialQuery, PartialResult, PurgeNodeRequest, ReadOperation,
+    SearchRequest, ShardSearchRequest, WriteOperation, request, response,
 };
 use tidegate_shard::ShardKey;
 use tidegate_shard::coordinator::Part;
@@ -28,6 +29,7 @@ use self::hosting::Hosting;
 use crate::forwarding::{Forwarder, hide_credential_error};
 use crate::gate::Demand;
 use crate::node::{refuse_role, wrap_result};
+use crate::purge::{self, Purge, answer_purge};
 use crate::reader::Reader;
 use crate::sharded::{LinkSettings, PartServer, build_refusal, get_part_identity, get_part_target};
 use crate::{NodeConfig, NodeFaults};
@@ -79,6 +81,8 @@ impl IndexNode {
             heartbeat::confirm_reads(Arc::downgrade(&node), Arc::clone(&node.cluster)),
             hosting::follow_map(Arc::downgrade(&node), Arc::clone(&node.cluster)),
         );
+        let purges = purge::run_periodically(Arc::downgrade(&node), &node.config);
+        tokio::spawn(node.stop.clone().run_until_cancelled_owned(purges));
         tokio::spawn(node.stop.clone().run_until_cancelled_owned(tasks));
         Ok(node)
     }
@@ -124,6 +128,9 @@ impl IndexNode {
             Body::Write(request) => self.pass_write(request).await,
             Body::CreateCollection(request) => self.pass_write(request).await,
             Body::DeleteCollection(request) => self.pass_write(request).await,
+            Body::PurgeNode(request) => {
+                wrap_result::<PurgeNodeRequest>(answer_purge(self, request).await)
+            }
             Body::RebuildIndex(request) => self.pass_write(request).await,
             _ => response::Body::Error(refuse_role(&self.reader.node_id, "a log node").into()),
         }
@@ -179,6 +186,15 @@ impl IndexNode {
 impl Drop for IndexNode {
     fn drop(&mut self) {
         self.stop.cancel();
+    }
+}
+
+impl Purge for IndexNode {
+    async fn purge_files(&self, timestamp: Timestamp, min_age: Duration) -> io::Result<()> {
+        let directory = self.config.data_directory.clone();
+        // The log nodes hold every row of a shard.
+        let remove = move || purge::remove_quarantines(&directory, min_age, true);
+        (tokio::task::spawn_blocking(remove).await?).and(self.hosting.purge_files(timestamp).await)
     }
 }
 

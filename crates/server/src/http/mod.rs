@@ -8,6 +8,7 @@ mod json;
 mod monitoring;
 mod openapi;
 mod options;
+mod purge;
 mod rows;
 mod search;
 mod shards;
@@ -41,6 +42,7 @@ pub(crate) fn create_router(service: Arc<Service>) -> axum::Router {
         .merge(status::create_routes())
         .merge(monitoring::create_routes())
         .merge(shards::create_routes())
+        .merge(purge::create_routes())
         .merge(admin::create_routes(service.is_fault_injection_enabled))
         .split_for_parts();
     let document = Bytes::from(openapi::finish_document(document));

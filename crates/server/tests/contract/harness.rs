@@ -107,6 +107,7 @@ pub fn create_config(listener: &TcpListener, directory: &TempDir) -> ServerConfi
             thread_count: 2,
             cluster_secret: None,
             log_retention_bytes: LogConfig::DEFAULT_RETENTION_BYTES,
+            deleted_data_retention: NodeConfig::DEFAULT_DELETED_DATA_RETENTION,
             forwarding: ConnectionOptions::default(),
         },
         credentials: Default::default(),

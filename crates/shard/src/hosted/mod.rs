@@ -190,6 +190,17 @@ impl HostedShard {
         }
     }
 
+    /// Removes from the copy's files what was deleted through `timestamp` or the applied timestamp,
+    /// whichever is later.
+    pub async fn purge_files(&self, timestamp: Timestamp) -> std::io::Result<()> {
+        let reader = self.shared.reader.load_full();
+        let reader = reader.ok_or_else(|| std::io::Error::other("a shard is being loaded"))?;
+        let timestamp = timestamp.max(reader.store.get_applied_timestamp());
+        let purge =
+            move || (reader.store.purge_expired_rows(timestamp)).and(reader.engine.purge_files());
+        tokio::task::spawn_blocking(purge).await?
+    }
+
     /// Stops the copy, and saves its rows and indexes.
     pub async fn shutdown(&self) {
         self.stop(Directive::Stop).await;

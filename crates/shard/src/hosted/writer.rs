@@ -111,6 +111,10 @@ impl ShardWriter {
     /// Forgets the pages of a snapshot that were not applied, after a failed request.
     pub fn abandon_snapshot(&mut self) {
         (self.pending, self.cursor) = (PendingBatch::default(), 0);
+        // A copy that is cut off must still purge its files.
+        if self.store.is_checkpoint_due() {
+            (self.store).start_checkpoint(self.encode_provenance(), report_checkpoint);
+        }
     }
 
     /// Applies the response to [`create_request`](Self::create_request). After an error the copy

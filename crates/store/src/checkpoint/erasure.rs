@@ -3,7 +3,7 @@
 //! The cost follows the number of dead rows, whereas compaction would copy the whole segment for one
 //! of them. Four bytes of each changed block are chosen so that the block keeps its CRC-32, so every
 //! checksum in the file and in the manifests stays valid. A redo file makes the writes to one
-//! segment atomic.
+//! segment atomic. See `journal/purge.md`.
 
 use std::fs::{self, File};
 use std::io;

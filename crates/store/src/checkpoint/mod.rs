@@ -19,7 +19,7 @@ mod stored_sizes;
 
 use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -121,6 +121,8 @@ struct Shared {
     stored_sizes: ArcSwap<StoredSizes>,
     /// Makes a checkpoint due, however little was written.
     is_requested: AtomicBool,
+    /// The timestamp of the last batch that expired a row or dropped a collection.
+    last_expiry_timestamp: AtomicU64,
 }
 
 impl Shared {
@@ -193,6 +195,7 @@ impl Checkpointer {
             shared: Arc::new(Shared {
                 stored_sizes: ArcSwap::from_pointee(StoredSizes::measure(&saved_state.segments)),
                 is_requested: AtomicBool::new(false),
+                last_expiry_timestamp: AtomicU64::new(0),
                 storage: Mutex::new(Storage {
                     directory,
                     saved_state,
@@ -250,6 +253,10 @@ impl Checkpointer {
     }
 
     pub fn record_deletes(&mut self, changes: &ChangeBatch) {
+        let has_expired_rows = changes.tables.iter().any(|table| !table.expired.is_empty());
+        if has_expired_rows || !changes.dropped.is_empty() {
+            (self.shared.last_expiry_timestamp).store(changes.timestamp.0, Ordering::Release);
+        }
         self.deleted_bytes += (self.shared.stored_sizes.load()).estimate_deleted_bytes(changes);
     }
 
@@ -310,6 +317,8 @@ impl Checkpointer {
         directory.remove_obsolete_files();
         let checkpoint = result?;
         self.shared.record_saved_state(&saved_state);
+        // Snapshots of the replaced state can share files with the new one.
+        (self.shared.last_expiry_timestamp).store(state.timestamp.0, Ordering::Release);
         storage.saved_state = saved_state;
         self.shared.vector_moves.lock().clear();
         drop(storage);

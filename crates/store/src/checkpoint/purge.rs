@@ -69,9 +69,11 @@ impl Store {
         // Readers get long vectors from the files.
         handle.wait_for(
             "a backup, an export or an index still reads deleted rows",
-            |_| {
+            |shared| {
+                // A subscriber releases timestamps only as far as rows have expired.
+                let last_expiry = Timestamp(shared.last_expiry_timestamp.load(Ordering::Acquire));
                 let oldest_timestamp = self.registry.get_protection().get_oldest_timestamp();
-                (oldest_timestamp >= manifest.timestamp).then_some(())
+                (oldest_timestamp >= manifest.timestamp.min(last_expiry)).then_some(())
             },
         )?;
         let vector_bytes = (manifest.collections.iter())

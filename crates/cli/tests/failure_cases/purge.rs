@@ -1,0 +1,139 @@
+//! Deleted data leaves the disks. The tests search the data directories for its bytes.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::process::Command;
+
+use anyhow::{Result, ensure};
+use serde_json::json;
+use tidegate_check::cluster::{ClusterOptions, Node};
+use tidegate_check::faults::disk::{copy_directory, empty_directory, list_files};
+use tidegate_check::rows::{Key, generate_vector};
+use tidegate_check::transport::Method;
+use tidegate_check::wait::wait_until;
+
+use crate::fixture::*;
+
+/// Enough for a segment that is not compacted, and for an index file.
+const ROW_COUNT: Key = 8000;
+const TEXT_MARKER: &str = "confidential";
+const COMPONENT_MARKER: f32 = 1234.5678;
+
+/// Returns the extensions of the node's files that hold a marker.
+fn find_markers(node: &Node) -> Result<BTreeSet<String>> {
+    let vector_marker = COMPONENT_MARKER.to_le_bytes().repeat(3);
+    let mut extensions = BTreeSet::new();
+    for path in list_files(&node.description.data_dir)? {
+        // The node may have removed the file since it was listed.
+        let content = fs::read(&path).unwrap_or_default();
+        let contains = |marker: &[u8]| content.windows(marker.len()).any(|bytes| bytes == marker);
+        if contains(TEXT_MARKER.as_bytes()) || contains(&vector_marker) {
+            extensions.insert(path.extension().unwrap_or_default().display().to_string());
+        }
+    }
+    Ok(extensions)
+}
+
+fn check_no_markers(fixture: &Fixture) -> Result<()> {
+    for node in (fixture.cluster.nodes.iter()).filter(|node| node.is_running()) {
+        let (id, extensions) = (&node.description.id, find_markers(node)?);
+        ensure!(extensions.is_empty(), "{id} has markers in {extensions:?}");
+    }
+    Ok(())
+}
+
+/// Stores two rows with markers in every node's files, and then deletes one and overwrites the other.
+async fn delete_marked_rows(fixture: &mut Fixture) -> Result<Commit> {
+    let client = fixture.clients[0].clone();
+    let deleted_id = format!("{TEXT_MARKER}-id");
+    let vector = [COMPONENT_MARKER; DIMENSION].to_vec();
+    let upserts = [&deleted_id, "overwritten"]
+        .map(|id| json!({"id": id, "vector": vector, "attributes": {"text": TEXT_MARKER}}));
+    client.write(json!({"upserts": upserts})).await?;
+    let token = client.load_rows(0..ROW_COUNT).await?.token;
+    for client in &fixture.clients {
+        client.get_rows(0..1, &token).await?;
+    }
+    // A node writes a checkpoint when it stops.
+    for node in &mut fixture.cluster.nodes {
+        node.terminate().await?;
+    }
+    fixture.recover().await?;
+    assert!(find_markers(&fixture.cluster.nodes[0])?.contains("rows"));
+    let upsert = json!({"id": "overwritten", "vector": generate_vector(0, DIMENSION)});
+    (client.write(json!({"upserts": [upsert], "deletes": [deleted_id]}))).await
+}
+
+/// Returns whether `tidegate purge` succeeded, and its output.
+fn run_purge(node: &Node) -> Result<(bool, String)> {
+    let arguments = ["purge", "--url", &node.description.url];
+    let output = Command::new(BINARY).args(arguments).output()?;
+    let text = String::from_utf8([output.stdout, output.stderr].concat())?;
+    Ok((output.status.success(), text))
+}
+
+#[tokio::test]
+async fn the_command_purges_every_node_and_reports_those_that_it_cannot_reach() -> Result<()> {
+    let mut fixture =
+        Fixture::start_with(&ClusterOptions::new(BINARY, 3).with_shards(1, 1)).await?;
+    let token = delete_marked_rows(&mut fixture).await?.token;
+    let nodes = &fixture.cluster.nodes;
+    assert!(find_markers(&nodes[0])?.contains("wal") && find_markers(&nodes[3])?.contains("rows"));
+    let directory = &nodes[1].description.data_dir;
+    for leftover in ["corrupt-0", "diverged-0", "log/download"] {
+        copy_directory(&directory.join("rows"), &directory.join(leftover))?;
+    }
+
+    let (is_success, output) = run_purge(&nodes[3])?;
+    assert!(
+        is_success && output.matches(": purged").count() == 6,
+        "{output}"
+    );
+    check_no_markers(&fixture)?;
+
+    fixture.cluster.nodes[2].kill().await?;
+    let (is_success, output) = run_purge(&fixture.cluster.nodes[0])?;
+    assert!(!is_success && output.contains("r2: failed"), "{output}");
+    assert_eq!(output.matches(": purged").count(), 5, "{output}");
+
+    empty_directory(&fixture.cluster.nodes[2].description.data_dir)?;
+    fixture.recover().await?;
+    check_no_markers(&fixture)?;
+    fixture.restart_cluster().await?;
+    for client in &fixture.clients[..3] {
+        let rows = client.get_rows(0..ROW_COUNT, &token).await?;
+        assert_eq!(collect_keys(&rows), BTreeSet::from_iter(0..ROW_COUNT));
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn idle_nodes_purge_deleted_rows_and_collections_by_themselves() -> Result<()> {
+    let unsharded = ClusterOptions::new(BINARY, 3);
+    for mut options in [unsharded, ClusterOptions::new(BINARY, 1).with_shards(1, 1)] {
+        (options.arguments).push("--deleted-data-retention-s=3".to_owned());
+        let mut fixture = Fixture::start_with(&options).await?;
+        delete_marked_rows(&mut fixture).await?;
+        wait_until("a purge of the rows", async || check_no_markers(&fixture)).await?;
+
+        let client = &fixture.clients[0];
+        let upsert = json!({"id": TEXT_MARKER, "vector": generate_vector(0, DIMENSION)});
+        client.write(json!({"upserts": [upsert]})).await?;
+        assert!(check_no_markers(&fixture).is_err());
+        (client.call_until_success(Method::DELETE, "", json!({}))).await?;
+        wait_until("a purge of the collection", async || {
+            for node in &fixture.cluster.nodes {
+                for path in list_files(&node.description.data_dir)? {
+                    let extension = path.extension().unwrap_or_default();
+                    ensure!(
+                        extension != "rows" && extension != "index",
+                        "{path:?} exists"
+                    );
+                }
+            }
+            check_no_markers(&fixture)
+        })
+        .await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,68 @@
+//! Removes old entries and abandoned downloads from the log's directory, whatever their size.
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+use std::{fs, io};
+
+use openraft::LogIdOptionExt;
+use tidegate_store::Store;
+
+use crate::context::Context;
+use crate::host::spawn_blocking;
+use crate::state_machine::get_checkpoint_state;
+use crate::transfer::DOWNLOAD_DIRECTORY_NAME;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Returns whether `path` was last modified at least `age` ago. A file that is missing, or from
+/// before a backward jump of the clock, counts as old.
+pub fn is_older_than(path: &Path, age: Duration) -> bool {
+    let modified_at = fs::metadata(path).and_then(|metadata| metadata.modified());
+    !modified_at.is_ok_and(|time| time.elapsed().is_ok_and(|elapsed| elapsed < age))
+}
+
+pub(crate) async fn purge_files(context: &Context, min_age: Duration) -> io::Result<()> {
+    let download = context.config.directory.join(DOWNLOAD_DIRECTORY_NAME);
+    if download.exists()
+        && is_older_than(&download, min_age)
+        && context.transfer_progress.lock().is_none()
+    {
+        spawn_blocking(|| fs::remove_dir_all(download)).await??;
+    }
+    purge_segments(context, min_age).await
+}
+
+async fn purge_segments(context: &Context, min_age: Duration) -> io::Result<()> {
+    let consensus = context.consensus.load_full();
+    let consensus = consensus.ok_or_else(|| io::Error::other("the log is not open"))?;
+    let mut segments = consensus.wal.seal_segment().await?;
+    let old_count = (segments.iter())
+        .rposition(|(path, _)| is_older_than(path, min_age))
+        .map_or(0, |index| index + 1);
+    segments.truncate(old_count);
+    let end_index = (segments.iter().map(|&(_, end_index)| end_index).max()).unwrap_or(0);
+    let deadline = Instant::now() + Store::PURGE_WAIT_TIMEOUT;
+    while segments.iter().any(|(path, _)| path.exists()) {
+        let checkpoint = get_checkpoint_state(&context.store)?.last_applied;
+        let cause = if checkpoint.next_index() < end_index {
+            context.store.request_checkpoint();
+            "no row checkpoint covers the log"
+        } else if (context.gossip.find_first_needed_index()).is_some_and(|index| index < end_index)
+        {
+            "a running replica still needs the log"
+        } else {
+            let trigger = consensus.raft.trigger();
+            let purged = trigger.purge_log(end_index.saturating_sub(1)).await;
+            purged.map_err(io::Error::other)?;
+            // Segments are deleted after a flush.
+            consensus.wal.flush().await?;
+            "the log was not truncated"
+        };
+        if Instant::now() > deadline {
+            let message = format!("timeout after {:?}: {cause}", Store::PURGE_WAIT_TIMEOUT);
+            return Err(io::Error::new(io::ErrorKind::TimedOut, message));
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
+}

@@ -1,0 +1,159 @@
+//! Removes deleted data from the disks: periodically on each node, and on request on all of them.
+//!
+//! A node purges three times in each retention period. The first purge after a delete erases the
+//! row and seals the log segment that wrote it, and the second one removes that segment. The log
+//! in between lets a replica that was down briefly catch up without a state transfer.
+
+use std::path::Path;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant, SystemTime};
+use std::{fs, io};
+
+use futures::future::join_all;
+use tidegate_core::{Error, Result, Timestamp};
+use tidegate_log::{format_node_id, is_older_than};
+use tidegate_proto::{PurgeNodeRequest, PurgeNodeResponse};
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
+
+use crate::{LogNode, NodeConfig};
+
+/// Its modification time is the start of the last periodic purge, which restarts must not postpone.
+const MARKER_FILE_NAME: &str = "last-purge";
+/// The prefixes of the directories in which a node sets unusable files aside.
+const QUARANTINE_PREFIXES: [&str; 2] = ["corrupt-", "diverged-"];
+/// How long a requested purge waits for the leader, and then for a node to apply the log.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
+const NODE_TIMEOUT: Duration = Duration::from_secs(600);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// A node whose files can hold deleted data.
+pub(crate) trait Purge: Send + Sync + 'static {
+    /// Removes what was deleted through `timestamp` or the applied timestamp, whichever is later.
+    /// Log segments and quarantined files stay until they are `min_age` old.
+    fn purge_files(
+        &self,
+        timestamp: Timestamp,
+        min_age: Duration,
+    ) -> impl Future<Output = io::Result<()>> + Send;
+}
+
+pub(crate) async fn answer_purge(
+    node: &impl Purge,
+    request: PurgeNodeRequest,
+) -> Result<PurgeNodeResponse> {
+    let purged = node.purge_files(Timestamp(request.timestamp), Duration::ZERO);
+    (purged.await).map_err(|error| Error::unavailable(error.to_string()))?;
+    tracing::info!(request.timestamp, "purged deleted data on request");
+    Ok(PurgeNodeResponse {})
+}
+
+/// Returns the task that purges `node` until that is dropped.
+pub(crate) fn run_periodically<N: Purge>(
+    node: Weak<N>,
+    config: &NodeConfig,
+) -> impl Future<Output = ()> + use<N> {
+    let retention = config.deleted_data_retention;
+    let marker = config.data_directory.join(MARKER_FILE_NAME);
+    async move {
+        // It fails if the marker exists. Without a marker, a purge is due.
+        let _ = fs::File::create_new(&marker);
+        // The jitter keeps replicas from purging together.
+        let interval = (retention / 3).mul_f64(rand::random_range(0.8..0.95));
+        loop {
+            sleep(retention / 120).await;
+            let Some(node) = node.upgrade() else { return };
+            if !is_older_than(&marker, interval) {
+                continue;
+            }
+            let started_at = SystemTime::now();
+            let result = node.purge_files(Timestamp::ZERO, retention / 4).await;
+            let record_purge = |()| fs::File::create(&marker)?.set_modified(started_at);
+            if let Err(error) = result.and_then(record_purge) {
+                tracing::warn!(%error, "cannot purge deleted data; retrying");
+            }
+        }
+    }
+}
+
+impl Purge for LogNode {
+    async fn purge_files(&self, timestamp: Timestamp, min_age: Duration) -> io::Result<()> {
+        let replica = self.replica.clone();
+        let deadline = Instant::now() + CATCH_UP_TIMEOUT;
+        while replica.store.get_applied_timestamp() < timestamp {
+            if Instant::now() > deadline {
+                let message = format!("the node has not applied timestamp {timestamp}");
+                return Err(io::Error::other(message));
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+        let timestamp = replica.store.get_applied_timestamp();
+        if timestamp == Timestamp::ZERO {
+            return Ok(());
+        }
+        let directory = self.data_directory.clone();
+        // A failed step does not hold up the others.
+        let log_result = replica.log.purge_files(min_age).await;
+        let is_rebuilt = replica.is_ready() && replica.log.get_status().is_voter;
+        let (store, engine) = (Arc::clone(&replica.store), Arc::clone(&replica.engine));
+        let purge = move || {
+            log_result
+                .and(store.purge_expired_rows(timestamp))
+                .and(engine.purge_files())
+                .and(remove_quarantines(&directory, min_age, is_rebuilt))
+        };
+        spawn_blocking(purge).await?
+    }
+}
+
+/// Until the node `is_rebuilt` from its peers, those files may be the only copy of some rows.
+pub(crate) fn remove_quarantines(
+    directory: &Path,
+    min_age: Duration,
+    is_rebuilt: bool,
+) -> io::Result<()> {
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        let name = entry.file_name().to_string_lossy().into_owned();
+        if (QUARANTINE_PREFIXES.iter()).any(|prefix| name.starts_with(prefix))
+            && entry.file_type()?.is_dir()
+            && is_older_than(&entry.path(), min_age)
+        {
+            if !is_rebuilt {
+                let message = format!("directory {name} stays until the node is ready and votes");
+                return Err(io::Error::other(message));
+            }
+            fs::remove_dir_all(entry.path())?;
+            tracing::info!(name, "removed files that were set aside");
+        }
+    }
+    Ok(())
+}
+
+impl LogNode {
+    /// Removes from every node's disk what was deleted before this call. Returns each node's id and
+    /// result.
+    pub async fn purge_cluster(&self) -> Result<Vec<(String, Result<()>)>> {
+        let log = &self.replica.log;
+        let confirmation = log.confirm_commit_timestamp(Instant::now() + CATCH_UP_TIMEOUT);
+        let request = PurgeNodeRequest {
+            timestamp: confirmation.await?.0,
+        };
+        let members = log.list_members().into_iter();
+        let index_nodes = self.sharding.list_index_nodes().into_iter();
+        let nodes = (members.map(|member| (format_node_id(member.replica), member.url)))
+            .chain(index_nodes.map(|node| (node.node_id, node.url)));
+        let purge_node = |(node_id, url): (String, String)| async move {
+            let result = if node_id == self.reader.node_id {
+                answer_purge(self, request).await
+            } else {
+                let link = self.reader.links.get_link(&node_id, &url);
+                let answer = timeout(NODE_TIMEOUT, link.send_bulk(request)).await;
+                let message = format!("no answer in {NODE_TIMEOUT:?}");
+                answer.unwrap_or(Err(Error::outcome_unknown(message)))
+            };
+            (node_id, result.map(drop))
+        };
+        Ok(join_all(nodes.map(purge_node)).await)
+    }
+}

@@ -1,0 +1,50 @@
+//! Removing deleted data from the disks. It needs the admin role.
+
+use serde::Serialize;
+use utoipa::ToSchema;
+use utoipa_axum::routes;
+
+use super::ApiRouter;
+use super::call::Call;
+use super::error::HttpResult;
+use super::json::Json;
+
+pub(super) fn create_routes() -> ApiRouter {
+    ApiRouter::new().routes(routes!(purge_deleted_data))
+}
+
+#[derive(Serialize, ToSchema)]
+struct PurgeResponse {
+    /// Whether every node has purged its disk.
+    is_complete: bool,
+    /// The log nodes, and then the index nodes.
+    nodes: Vec<NodePurgeResult>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct NodePurgeResult {
+    node_id: String,
+    /// Why deleted data may remain on the node. Absent if it has purged its disk.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    error: Option<String>,
+}
+
+/// Remove from every node's disk all data that was deleted or overwritten before this request.
+#[utoipa::path(post, path = "/v1/cluster/purge", tag = "admin",
+    responses((status = OK, description = "Each node's result", body = PurgeResponse)))]
+async fn purge_deleted_data(mut call: Call) -> HttpResult<Json<PurgeResponse>> {
+    call.check_admin_request().await?;
+    let results = call.service.node.get_log_node()?.purge_cluster().await?;
+    let nodes = Vec::from_iter(
+        results
+            .into_iter()
+            .map(|(node_id, result)| NodePurgeResult {
+                node_id,
+                error: result.err().map(|error| error.message),
+            }),
+    );
+    Ok(Json(PurgeResponse {
+        is_complete: nodes.iter().all(|node| node.error.is_none()),
+        nodes,
+    }))
+}
