@@ -77,3 +77,7 @@ number and `01067` a string in one column, and filters would miss half of the ro
 type, which costs CSV a second pass. pandas records the types of partition columns, except categorical
 ones. It also copies the range index of the whole frame into each partition, where it is wrong; such a
 file is refused if the index is the id.
+
+Of 69 variations of a CSV file, 8 gave other rows without a message. In four, a spelling like `1234,5`
+had turned a column of numbers into text; that is now refused, with `--text-field` to confirm it. In one,
+a space after each delimiter ended up in the values. The other three had changed the content.

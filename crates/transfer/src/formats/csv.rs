@@ -11,6 +11,7 @@ use tidegate_core::Error;
 use tidegate_core::validation::quote;
 use tidegate_proto::Upsert;
 
+use super::csv_columns::{ColumnProfile, is_absent};
 use super::fields::Record;
 use super::json_lines::open_text;
 use super::text_values::TextType;
@@ -25,6 +26,8 @@ pub(super) struct CsvSource {
     reader: CsvReader,
     file_bytes: Option<u64>,
     names: Vec<String>,
+    /// Whether a space follows each delimiter of the header, in which case cells are trimmed.
+    is_padded: bool,
     /// Empty until the first rows are read.
     column_types: Vec<TextType>,
     next_index: u64,
@@ -57,7 +60,11 @@ impl CsvSource {
                 {
                     bail!("column {} appears twice", quote(name));
                 }
+                if let Some(name) = args.text_fields.iter().find(|name| !names.contains(name)) {
+                    bail!("it has no column {} for --text-field", quote(name));
+                }
                 return Ok(Self {
+                    is_padded: header.iter().skip(1).all(|name| name.starts_with(' ')),
                     path: path.to_owned(),
                     reader,
                     file_bytes,
@@ -80,6 +87,9 @@ impl CsvSource {
     fn read_record(&mut self) -> Result<Option<ByteRecord>> {
         let mut record = ByteRecord::new();
         while self.reader.read_byte_record(&mut record)? {
+            if self.is_padded {
+                record.trim();
+            }
             if !record.as_slice().trim_ascii().is_empty() {
                 return Ok(Some(record));
             }
@@ -88,26 +98,29 @@ impl CsvSource {
     }
 
     fn infer_column_types(mut self) -> Result<Vec<TextType>> {
-        let is_text = |name| [&self.args.id_field, &self.args.vector_field].contains(&name);
+        let args = &self.args;
+        let is_text = |name| {
+            [&args.id_field, &args.vector_field].contains(&name) || args.text_fields.contains(name)
+        };
         let names = self.names.iter();
-        let mut types: Vec<_> = names
-            .map(|name| is_text(name).then_some(TextType::String))
+        let mut profiles: Vec<_> = names
+            .map(|name| (!is_text(name)).then(ColumnProfile::default))
             .collect();
         while let Some(record) = self.read_record()? {
             // An invalid record must not change the types of the valid ones.
-            for (column_type, cell) in types
-                .iter_mut()
-                .zip(split_cells(&record, &self.names).unwrap_or_default())
-            {
-                if !cell.is_empty() && *column_type != Some(TextType::String) {
-                    *column_type = Some(TextType::widen_column(*column_type, cell));
+            let cells = split_cells(&record, &self.names).unwrap_or_default();
+            for (profile, cell) in profiles.iter_mut().zip(cells) {
+                if let Some(profile) = profile {
+                    profile.add_cell(self.next_index, cell);
                 }
             }
+            self.next_index += 1;
         }
-        let types = types.into_iter();
-        Ok(types
-            .map(|column_type| column_type.unwrap_or(TextType::String))
-            .collect())
+        (profiles.into_iter().zip(&self.names))
+            .map(|(profile, name)| {
+                profile.map_or(Ok(TextType::String), |profile| profile.choose_type(name))
+            })
+            .collect()
     }
 }
 
@@ -169,7 +182,7 @@ fn convert_record(
         .zip(types)
     {
         // pandas writes an unnamed index as a column without a name.
-        if cell.is_empty() || (name.is_empty() && *name != args.id_field) {
+        if is_absent(cell, *column_type) || (name.is_empty() && *name != args.id_field) {
             continue;
         }
         if *name == args.vector_field {

@@ -1,6 +1,7 @@
 //! The file formats of `import` and `export`.
 
 mod csv;
+mod csv_columns;
 mod fields;
 mod infinity;
 mod json_lines;
@@ -95,6 +96,9 @@ pub(crate) struct InputArgs {
     /// The field or column with an object of attributes. All other fields become attributes too
     #[arg(long, value_name = "NAME", default_value = "attributes")]
     attributes_field: String,
+    /// A CSV column to import as text, whatever its cells look like; can be repeated
+    #[arg(long = "text-field", value_name = "NAME")]
+    text_fields: Vec<String>,
     /// For NAME.npy, a JSON Lines file with the id and attributes of each row [default:
     /// NAME.metadata.jsonl if it exists; otherwise the ids are the row numbers]
     #[arg(long, value_name = "FILE")]
@@ -158,6 +162,10 @@ pub(crate) fn open_source(
     ensure!(
         matches!(format, Format::Npy | Format::Npz) || args.metadata.is_none(),
         "--metadata applies only to .npy and .npz files"
+    );
+    ensure!(
+        format == Format::Csv || args.text_fields.is_empty(),
+        "--text-field applies only to CSV files"
     );
     Ok(match format {
         Format::Jsonl => Box::new(json_lines::JsonLinesSource::open(path, args)?),

@@ -37,6 +37,7 @@ fn gzip_with_several_members_is_read_and_a_truncated_one_is_refused() {
 fn variations_of_csv_give_the_clean_rows() {
     for text in [
         CLEAN_CSV,
+        "id, vector, open, team\n1, [.5 -2], true, é\n2, [.1 3], NA, ",
         &format!("\u{feff}{}", CLEAN_CSV.replace('\n', "\r\n,,,\r\n\r\n")),
         "id; vector ;open;team\n1;{0.5,-2};TRUE;é\n2;{0.1,3};;",
         "\tid\tvector\topen\tteam\n0\t1\t\"[ 0.5\n -2. ]\"\ttrue\té\n1\t2\t[1.e-01 3.e+00]\t\t\n",
@@ -58,6 +59,28 @@ fn csv_column_has_one_type_in_all_rows() {
         [
             r#"007 {"price":1,"tags":[1],"zip":"10115"}"#,
             r#"1.0 {"price":2.5,"tags":[],"zip":"01067"}"#
+        ]
+    );
+}
+
+#[test]
+fn csv_column_of_numbers_with_another_spelling_is_refused_unless_declared_as_text() {
+    for cell in ["1234,5", "1,234.5", "$3", "#DIV/0!"] {
+        let text = format!("id;vector;price\n1;[1];17\n2;[1];{cell}\n3;[1];5");
+        let message = read_bytes("rows.csv", &text, &[]).unwrap_err().to_string();
+        assert!(
+            message.contains(&format!("row index 1 has \"{cell}\"")),
+            "{message}"
+        );
+        let rows = describe_rows(read_bytes("rows.csv", &text, &["--text-field", "price"]));
+        assert_eq!(rows[0], r#"1 {"price":"17"}"#);
+    }
+    let text = "id,vector,price,country,text\n1,[1],NaN,NA,42\n2,[1],2,DE,hello";
+    assert_eq!(
+        describe_rows(read_bytes("rows.csv", text, &[])),
+        [
+            r#"1 {"country":"NA","text":"42"}"#,
+            r#"2 {"country":"DE","price":2,"text":"hello"}"#
         ]
     );
 }

@@ -1,0 +1,70 @@
+//! Chooses the type of a CSV column from all its cells.
+
+use anyhow::{Result, bail};
+use tidegate_core::validation::quote;
+
+use super::text_values::TextType;
+
+/// What NumPy, R, spreadsheets and databases write for an absent number.
+const MISSING_MARKERS: [&str; 6] = ["nan", "na", "n/a", "#n/a", "null", "\\n"];
+
+fn is_missing_marker(cell: &str) -> bool {
+    let cell = cell.trim_ascii();
+    cell.is_empty()
+        || MISSING_MARKERS
+            .iter()
+            .any(|marker| cell.eq_ignore_ascii_case(marker))
+}
+
+/// Returns whether `cell` stands for no value. In a text column, `NA` is a value.
+pub(super) fn is_absent(cell: &str, column_type: TextType) -> bool {
+    cell.is_empty() || (column_type != TextType::String && is_missing_marker(cell))
+}
+
+/// Describes the cells of one column.
+#[derive(Default)]
+pub(super) struct ColumnProfile {
+    column_type: Option<TextType>,
+    has_number: bool,
+    cell_count: u64,
+    /// The cells that have a letter and are no number.
+    word_count: u64,
+    /// The row index and text of the first cell that is neither a number nor digits like `007`.
+    first_text: Option<(u64, String)>,
+}
+
+impl ColumnProfile {
+    pub fn add_cell(&mut self, row_index: u64, cell: &str) {
+        if is_missing_marker(cell) {
+            return;
+        }
+        self.column_type = Some(TextType::widen_column(self.column_type, cell));
+        self.cell_count += 1;
+        if matches!(
+            TextType::from_value(cell),
+            TextType::Integer | TextType::Float
+        ) {
+            self.has_number = true;
+        } else if !cell.bytes().all(|byte| byte.is_ascii_digit()) {
+            self.word_count += u64::from(cell.contains(char::is_alphabetic));
+            self.first_text
+                .get_or_insert_with(|| (row_index, cell.to_owned()));
+        }
+    }
+
+    /// Refuses numbers among which some are spelled like `1,5` or `$3`: as text they would match no
+    /// range filter, and their values are ambiguous.
+    pub fn choose_type(self, name: &str) -> Result<TextType> {
+        if let Some((row_index, cell)) = self.first_text
+            && self.has_number
+            && 2 * self.word_count < self.cell_count
+        {
+            let name = quote(name);
+            bail!(
+                "column {name} has numbers, but row index {row_index} has {}; write numbers like 1234.5, or pass --text-field {name}",
+                quote(&cell)
+            );
+        }
+        Ok(self.column_type.unwrap_or(TextType::String))
+    }
+}
