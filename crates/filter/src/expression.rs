@@ -55,13 +55,13 @@ pub enum Comparison {
 
 impl Comparison {
     #[inline]
-    fn accepts_ordering(self, ordering: Ordering) -> bool {
-        match self {
+    fn accepts_ordering(self, ordering: Option<Ordering>) -> bool {
+        ordering.is_some_and(|ordering| match self {
             Self::Greater => ordering.is_gt(),
             Self::GreaterOrEqual => ordering.is_ge(),
             Self::Less => ordering.is_lt(),
             Self::LessOrEqual => ordering.is_le(),
-        }
+        })
     }
 }
 
@@ -148,14 +148,24 @@ impl Condition {
     }
 
     fn matches_text(&self, text: JsonText<'_>) -> bool {
-        let is_match = |text| RowValue::new(text).is_some_and(|value| self.matches_value(&value));
-        match (self, text.iter_elements()) {
-            (Self::Exists, _) => true,
-            (Self::EqualsArray(operands), Some(elements)) => {
-                are_arrays_equal(elements.map(RowValue::new), operands)
+        // Without a typed operand, the JSON scalar suffices and is cheaper to build.
+        match self {
+            Self::Exists => true,
+            Self::EqualsArray(operands) => (text.iter_elements())
+                .is_some_and(|elements| are_arrays_equal(elements.map(RowValue::new), operands)),
+            Self::In(keys) if !has_typed_key(keys) => has_match(text, |text| {
+                (text.to_scalar()).is_some_and(|scalar| contains_key(keys, &scalar))
+            }),
+            Self::Compare(comparison, operand) if operand.typed.is_none() => {
+                has_match(text, |text| {
+                    (text.to_scalar()).is_some_and(|scalar| {
+                        comparison.accepts_ordering(scalar.compare_within_type(&operand.scalar))
+                    })
+                })
             }
-            (_, Some(mut elements)) => elements.any(is_match),
-            (_, None) => is_match(text),
+            _ => has_match(text, |text| {
+                RowValue::new(text).is_some_and(|value| self.matches_value(&value))
+            }),
         }
     }
 
@@ -165,18 +175,27 @@ impl Condition {
         match self {
             Self::Exists => true,
             Self::EqualsArray(_) => false,
-            Self::In(keys) => {
-                let key = if has_typed_key(keys) {
-                    value.get_key()
-                } else {
-                    &value.scalar
-                };
-                (keys.binary_search_by(|other: &Scalar<'_>| other.cmp(key))).is_ok()
+            Self::In(keys) if has_typed_key(keys) => contains_key(keys, value.get_key()),
+            Self::In(keys) => contains_key(keys, &value.scalar),
+            Self::Compare(comparison, operand) => {
+                comparison.accepts_ordering(value.compare_with(operand))
             }
-            Self::Compare(comparison, operand) => (value.compare_with(operand))
-                .is_some_and(|ordering| comparison.accepts_ordering(ordering)),
         }
     }
+}
+
+/// Returns whether `text`, or one of its elements if it is an array, satisfies `is_match`.
+#[inline]
+fn has_match(text: JsonText<'_>, is_match: impl Fn(JsonText<'_>) -> bool) -> bool {
+    match text.iter_elements() {
+        Some(mut elements) => elements.any(is_match),
+        None => is_match(text),
+    }
+}
+
+#[inline]
+fn contains_key<'a>(sorted_keys: &[Scalar<'a>], key: &Scalar<'a>) -> bool {
+    sorted_keys.binary_search(key).is_ok()
 }
 
 #[inline]

@@ -96,7 +96,8 @@ impl Filter {
     }
 
     /// Estimates the nanoseconds that [`matches`](Self::matches) takes for a row with
-    /// `attribute_bytes` of attributes, if it evaluates every condition.
+    /// `attribute_bytes` of attributes, if it evaluates every condition. A byte of a tested array of
+    /// short values can cost 40 times the estimate.
     pub fn estimate_row_cost(&self, attribute_bytes: usize) -> usize {
         const CONDITION_NANOSECONDS: usize = 12;
         attribute_bytes + CONDITION_NANOSECONDS * self.condition_count

@@ -122,6 +122,12 @@ impl Scalar<'_> {
         }
     }
 
+    /// Returns `None` if `other` has another type.
+    #[inline]
+    pub(crate) fn compare_within_type(&self, other: &Scalar<'_>) -> Option<Ordering> {
+        self.has_same_type(other).then(|| self.cmp(other))
+    }
+
     /// Copies a borrowed string.
     pub fn into_owned(self) -> Scalar<'static> {
         match self {

@@ -79,11 +79,8 @@ impl<'a> RowValue<'a> {
     /// Returns `None` if `operand` has another JSON type.
     #[inline]
     pub fn compare_with(&self, operand: &Operand) -> Option<Ordering> {
-        if let Some(typed) = &operand.typed
-            && self.get_key().has_same_type(typed)
-        {
-            return Some(self.get_key().cmp(typed));
-        }
-        (self.scalar.has_same_type(&operand.scalar)).then(|| self.scalar.cmp(&operand.scalar))
+        (operand.typed.as_ref())
+            .and_then(|typed| self.get_key().compare_within_type(typed))
+            .or_else(|| self.scalar.compare_within_type(&operand.scalar))
     }
 }
