@@ -37,6 +37,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Choosing the default index, and comparing it with other libraries](index-comparison.md)
 - [Recall calibration](recall-calibration.md)
 - [Calibrating in small steps](continual-calibration.md)
+- [One stopping rule for every k and filter](stopping-rule.md)
 - [Filters](filters.md)
 - [Filters that no search has used before](filter-codes.md)
 - [Broad filters and conjunctions](filter-columns.md)

@@ -23,7 +23,7 @@ use tidegate_store::file::{
     FileFormat, FileReader, FileWriter, TEMPORARY_SUFFIX, create_corruption_error,
 };
 
-use crate::calibration::CalibrationResult;
+use crate::calibration::CalibrationResults;
 use crate::engine::EngineState;
 use crate::managed_vector_index::{ManagedVectorIndex, create_index};
 use crate::pipeline::Pipeline;
@@ -32,7 +32,7 @@ use crate::vector_index::{REMOVED_SLOT, UpdateContext, VectorIndex};
 
 const FORMAT: FileFormat = FileFormat {
     magic: *b"TGVECIDX",
-    version: 2,
+    version: 3,
 };
 const EXTENSION: &str = "index";
 /// Fewer changes than this are redone faster than a file is written.
@@ -58,7 +58,7 @@ struct Header {
     timestamp: Timestamp,
     kind: IndexKind,
     settings: CollectionSettings,
-    calibration: CalibrationResult,
+    calibration: CalibrationResults,
     slot_count: u32,
 }
 
@@ -70,6 +70,8 @@ type RowIdentity = [[u8; 8]; 2];
 pub(crate) struct CheckpointSchedule {
     saved_change_count: u64,
     polled_change_count: u64,
+    /// The classes of searches that have a calibration result in the file.
+    saved_class_count: usize,
     /// The change count when a purge last replaced the file.
     purged_change_count: Option<u64>,
     /// The end and the duration of the last attempt.
@@ -77,7 +79,13 @@ pub(crate) struct CheckpointSchedule {
 }
 
 impl CheckpointSchedule {
-    fn is_save_due(&mut self, change_count: u64, row_count: usize, is_final: bool) -> bool {
+    fn is_save_due(
+        &mut self,
+        change_count: u64,
+        row_count: usize,
+        class_count: usize,
+        is_final: bool,
+    ) -> bool {
         let is_quiet =
             std::mem::replace(&mut self.polled_change_count, change_count) == change_count;
         let unsaved_count = change_count - self.saved_change_count;
@@ -88,7 +96,8 @@ impl CheckpointSchedule {
         } else {
             BUSY_IDLE_RATIO
         };
-        unsaved_count >= MIN_CHANGE_COUNT.max(row_count as u64 / 100)
+        (unsaved_count >= MIN_CHANGE_COUNT.max(row_count as u64 / 100)
+            || class_count > self.saved_class_count)
             && (is_final
                 || self.last_save.is_none_or(|(time, duration)| {
                     time.elapsed() >= duration.max(MIN_SAVE_DURATION) * idle_ratio
@@ -135,7 +144,7 @@ fn save(managed: &ManagedVectorIndex, table: TableView<'_>) -> io::Result<()> {
         timestamp: table.get_timestamp(),
         kind: managed.kind,
         settings: table.get_collection().settings,
-        calibration: managed.calibration.get_result(),
+        calibration: managed.calibration.get_results(),
         slot_count: table.get_slot_count(),
     };
     let mut writer = FileWriter::create(&managed.checkpoint_path, FORMAT)?;
@@ -239,7 +248,9 @@ pub(crate) fn load(
     if reader.read(&mut [0])? != 0 {
         return Err(create_corruption_error(path, "data follows the index"));
     }
-    managed.calibration.restore_result(header.calibration);
+    managed.calibration.restore_results(header.calibration);
+    managed.checkpoint_schedule.lock().saved_class_count =
+        managed.calibration.count_sampled_classes();
     Ok((index, slots))
 }
 
@@ -263,11 +274,15 @@ fn visit_indexes(
 /// Saves the index and updates its schedule. Returns whether it succeeded.
 fn attempt_save(managed: &ManagedVectorIndex, table: TableView<'_>) -> bool {
     let (change_count, start_time) = (managed.get_change_count(), Instant::now());
+    let class_count = managed.calibration.count_sampled_classes();
     let result = save(managed, table);
     let mut schedule = managed.checkpoint_schedule.lock();
     schedule.last_save = Some((Instant::now(), start_time.elapsed()));
     match &result {
-        Ok(()) => schedule.saved_change_count = change_count,
+        Ok(()) => {
+            schedule.saved_change_count = change_count;
+            schedule.saved_class_count = class_count;
+        }
         Err(error) => {
             tracing::warn!(collection = %table.get_collection().name, %error, "could not save an index")
         }
@@ -313,6 +328,7 @@ pub(crate) fn run_checkpointer(engine: &EngineState) {
                 && (managed.checkpoint_schedule.lock()).is_save_due(
                     change_count,
                     row_count,
+                    managed.calibration.count_sampled_classes(),
                     is_final,
                 )
             {
@@ -365,7 +381,7 @@ mod tests {
                 last_save: Some((Instant::now() - duration * idle_ratio, duration)),
                 ..CheckpointSchedule::default()
             };
-            schedule.is_save_due(change_count, 3_000_000, false)
+            schedule.is_save_due(change_count, 3_000_000, 0, false)
         };
         assert!(is_due(OUTDATED_CHANGE_COUNT, OUTDATED_IDLE_RATIO));
         assert!(!is_due(OUTDATED_CHANGE_COUNT - 1, OUTDATED_IDLE_RATIO));

@@ -9,8 +9,8 @@
 //!   candidates; visibility, filters and scores are decided from the rows.
 //! - A watermark means searchable: each row through it is in an index's main structure or in its
 //!   tail, which is scanned exactly. When the tail is full, the watermark stops.
-//! - A search returns min(k, matching rows) hits, and its effort is calibrated so that recall@10 is
-//!   at least 0.95.
+//! - A search returns min(k, matching rows) hits, and its effort is calibrated so that the mean recall
+//!   is at least 0.95 for `k` up to 100, with or without a filter.
 //! - Indexing never blocks the store, and an index that falls far behind skips superseded versions
 //!   instead of retaining them.
 //! - Index files are only a cache. A missing or corrupt one is rebuilt from the rows.
@@ -33,6 +33,7 @@ mod signal;
 pub mod slot_filter;
 pub mod slot_set;
 mod status;
+mod stopping;
 pub mod vector_index;
 
 pub use context::EngineOptions;

@@ -12,7 +12,7 @@ use tidegate_filter::Filter;
 use tidegate_store::{Collection, TableView};
 
 use crate::attribute::ManagedAttributeIndex;
-use crate::calibration::Calibration;
+use crate::calibration::IndexCalibration;
 use crate::checkpoint::{self, CheckpointSchedule};
 use crate::context::EngineContext;
 use crate::graph::GraphIndex;
@@ -44,7 +44,7 @@ pub(crate) struct ManagedVectorIndex {
     context: Arc<EngineContext>,
     /// Rows inserted and removed since the index was created or restored.
     change_count: AtomicU64,
-    pub calibration: Calibration,
+    pub calibration: IndexCalibration,
     pub partial_indexes: PartialIndexes,
     pub checkpoint_schedule: Mutex<CheckpointSchedule>,
 }
@@ -59,7 +59,7 @@ impl ManagedVectorIndex {
             may_restore,
             context: Arc::clone(context),
             change_count: AtomicU64::new(0),
-            calibration: Calibration::default(),
+            calibration: IndexCalibration::default(),
             partial_indexes: PartialIndexes::default(),
             checkpoint_schedule: Mutex::default(),
         }

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tidegate_core::Watermark;
 
+use crate::calibration::SearchClass;
 use crate::engine::EngineState;
 use crate::pipeline::tracked_index::TrackedIndex;
 
@@ -42,7 +43,11 @@ pub struct IndexStatus {
     pub partial_index_count: usize,
     /// The recall@10 that the last calibration measured at the effort that it chose.
     pub sampled_recall: Option<f32>,
-    /// That effort, where 1 suits typical embeddings. Infinity means that searches are exact.
+    /// The same for unfiltered searches with `k` above 10.
+    pub sampled_large_k_recall: Option<f32>,
+    /// The same for filtered searches: the lowest recall of the index and its partial indexes.
+    pub sampled_filtered_recall: Option<f32>,
+    /// The effort for 10 hits, where 1 suits typical embeddings. Infinity means exact searches.
     pub search_effort: Option<f32>,
 }
 
@@ -111,17 +116,28 @@ pub(crate) fn get_status(engine: &EngineState) -> EngineStatus {
             memory_bytes: index.structure.get_memory_bytes() as u64,
             partial_index_count: 0,
             sampled_recall: None,
+            sampled_large_k_recall: None,
+            sampled_filtered_recall: None,
             search_effort: None,
         };
-        let calibration = Some(collection.vectors.structure.calibration.get_result())
-            .filter(|result| result.row_count > 0);
+        let [top_10, large_k, filtered] = SearchClass::ALL.map(|class| {
+            let calibration = collection.vectors.structure.calibration.get_class(class);
+            Some(calibration.get_result()).filter(|result| result.row_count > 0)
+        });
         let partial_indexes = collection.vectors.structure.partial_indexes.list_indexes();
         let vectors = IndexStatus {
             partial_index_count: (partial_indexes.iter())
-                .filter_map(|index| index.get_effort())
+                .filter(|index| index.is_serving())
                 .count(),
-            sampled_recall: calibration.map(|result| result.recall),
-            search_effort: calibration.map(|result| result.effort),
+            sampled_recall: top_10.map(|result| result.recall),
+            sampled_large_k_recall: large_k.map(|result| result.recall),
+            sampled_filtered_recall: (partial_indexes.iter())
+                .flat_map(|index| index.calibration.get_results())
+                .filter(|result| result.row_count > 0)
+                .chain(filtered)
+                .map(|result| result.recall)
+                .reduce(f32::min),
+            search_effort: top_10.map(|result| result.effort),
             ..describe(&*collection.vectors, "")
         };
         let attributes = describe(&*collection.attributes, "");

@@ -106,8 +106,7 @@ pub trait Reranker {
     /// Returns the exact distance of the `k`-th best hit, or infinity while there are fewer.
     ///
     /// It can be finite before the first call to [`rerank`](Self::rerank), from rows in the tail.
-    /// A row that is not nearer than this cannot change the result. Negative infinity asks the
-    /// search to end.
+    /// A row that is not nearer than this cannot change the result.
     fn get_distance_bound(&self) -> f32;
 
     /// Announces that the search expects its last hit at `rank` among all rows. If

@@ -11,7 +11,6 @@ use super::code_scan::scan_codes;
 use super::column_filter::ColumnFilter;
 use super::conjunction::ConjunctionFilter;
 use super::{AttributeIndex, AttributeSnapshot, ManagedAttributeIndex, Selection};
-use crate::calibration::PROMISED_K;
 use crate::pipeline::tracked_index::TrackedIndex;
 use crate::slot_set::SlotSet;
 use crate::vector_index::Reranker;
@@ -162,10 +161,7 @@ impl<'a> Candidates<'a> {
         self.selection
             .visit_lists(&mut |list| lists.push(list.clone()));
         let mut filter = self.create_conjunction_filter();
-        filter.expect_matches(
-            SCORED_ROWS_PER_HIT * k.max(PROMISED_K),
-            self.get_list_length(),
-        );
+        filter.expect_matches(SCORED_ROWS_PER_HIT * k, self.get_list_length());
         scan_codes((quantizer, &lists), (vector, k), &mut filter, reranker);
     }
 

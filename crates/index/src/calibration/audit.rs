@@ -10,7 +10,6 @@ use tidegate_filter::Filter;
 use tidegate_kernels::{ExactQuery, compute_dot, compute_dot_matrix, normalize};
 use tidegate_store::TableView;
 
-use super::PROMISED_K;
 use crate::read::top_hits::is_match;
 
 /// The vectors that one step reads.
@@ -29,6 +28,8 @@ const POSITION_STEP: f64 = 0.618_033_988_749_895;
 /// The result of a reference search.
 pub(super) struct Reference {
     pub query: ExactQuery,
+    pub k: usize,
+    pub filter: Option<Filter>,
     /// The timestamp of the view that it searched.
     pub timestamp: Timestamp,
     /// The distance of the last hit.
@@ -57,7 +58,9 @@ pub(super) struct Audit {
     position: f64,
     /// The compared pairs of a reference and a row, in units of one exact answer.
     exposure: f64,
-    miss_count: f64,
+    /// Each missed row adds `1 / k` to the first sum, and its square to the second.
+    miss_sum: f64,
+    squared_miss_sum: f64,
 }
 
 impl Audit {
@@ -67,17 +70,17 @@ impl Audit {
 
     /// Returns the estimate. The exposure must not be zero.
     pub fn get_miss_rate(&self) -> MissRate {
-        let neighbor_count = self.exposure * PROMISED_K as f64;
         MissRate {
-            mean: self.miss_count / neighbor_count,
-            variance: self.miss_count / neighbor_count.powi(2),
+            mean: self.miss_sum / self.exposure,
+            variance: self.squared_miss_sum / self.exposure.powi(2),
         }
     }
 
     /// Multiplies the weight of all comparisons so far by `factor`.
     pub fn scale_weight(&mut self, factor: f64) {
         self.exposure *= factor;
-        self.miss_count *= factor;
+        self.miss_sum *= factor;
+        self.squared_miss_sum *= factor;
     }
 
     /// Adds `reference`, in place of an old one if there are enough for the size of `table`.
@@ -161,8 +164,12 @@ impl Audit {
                         && timestamp <= reference.timestamp
                         && !reference.known_slots.contains(&slot)
                         && reference.query.compute_distance(vector) < reference.distance_bound
+                        && (reference.filter.as_ref())
+                            .is_none_or(|filter| is_match(table, slot, filter))
                 });
-                self.miss_count += misses.take(PROMISED_K).count() as f64;
+                let missed_share = misses.take(reference.k).count() as f64 / reference.k as f64;
+                self.miss_sum += missed_share;
+                self.squared_miss_sum += missed_share / reference.k as f64;
             }
         }
         self.scale_weight((MAX_EXPOSURE / self.exposure).min(1.0));
@@ -220,12 +227,14 @@ mod tests {
                 let mut hits = TopHits::new(Criteria {
                     table,
                     query: &query,
-                    k: PROMISED_K,
+                    k: 10,
                     filter: None,
                     excluded_slot: None,
                 });
                 hits.rerank(&indexed);
                 let reference = Reference {
+                    k: 10,
+                    filter: None,
                     timestamp: table.get_timestamp(),
                     distance_bound: hits.get_distance_bound(),
                     known_slots: hits.into_neighbors().iter().map(|hit| hit.slot).collect(),

@@ -12,11 +12,10 @@ use tidegate_store::TableView;
 
 use super::progress::Urgency;
 use super::sampler::Sampler;
-use super::{Calibration, TableSize, is_calibrated_eagerly};
+use super::{Calibration, SearchClass, TableSize, is_calibrated_eagerly};
 use crate::collection::CollectionIndexes;
 use crate::engine::EngineState;
 use crate::partial::PartialIndex;
-use crate::read::search::Structure;
 use crate::read::{ReadTarget, ReadView};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -29,19 +28,24 @@ const LOADING_CPU_SHARE: f64 = 0.05;
 /// The share at the full sampling rate: this much for each core, up to a maximum.
 const FULL_RATE_CPU_SHARE_PER_CORE: f64 = 0.08;
 const MAX_FULL_RATE_CPU_SHARE: f64 = 0.4;
+/// A class with several values of `k` or several filters aims this far above the promised recall, so
+/// that the hardest of them reach it too.
+const MIXED_CLASS_EXTRA_RECALL: f64 = 0.015;
 
-/// The vector index of a collection, or one of its partial indexes.
+/// One class of searches in the vector index of a collection, or in one of its partial indexes.
 struct Target {
     indexes: Arc<CollectionIndexes>,
     partial: Option<Arc<PartialIndex>>,
+    class: SearchClass,
 }
 
 impl Target {
     fn get_calibration(&self) -> &Calibration {
-        match &self.partial {
+        let calibration = match &self.partial {
             Some(partial) => &partial.calibration,
             None => &self.indexes.vectors.structure.calibration,
-        }
+        };
+        calibration.get_class(self.class)
     }
 
     /// Returns the rows in the main structure, and its change count.
@@ -65,7 +69,8 @@ impl Target {
         let mut progress = calibration.progress.lock();
         let max_share = (FULL_RATE_CPU_SHARE_PER_CORE * options.thread_count as f64)
             .min(MAX_FULL_RATE_CPU_SHARE);
-        let urgency = progress.find_urgency(calibration, row_count, change_count, is_eager)?;
+        let urgency =
+            progress.find_urgency(calibration, self.class, row_count, change_count, is_eager)?;
         Some(match urgency {
             Urgency::Uncalibrated => UNCALIBRATED_CPU_SHARE,
             Urgency::Loading => LOADING_CPU_SHARE,
@@ -75,7 +80,6 @@ impl Target {
 
     /// Runs one step if the index can serve, and returns the share of a core for the next one.
     fn run_step(&self, engine: &EngineState) -> Option<f64> {
-        let filter = self.partial.as_ref().map(|partial| &*partial.filter);
         let target = ReadTarget::Search {
             collection: &self.indexes.name,
             has_filter: false,
@@ -86,22 +90,22 @@ impl Target {
         let indexes = view.get_indexes().filter(is_own)?;
         let (row_count, change_count) = self.get_counts(table);
         // The misses of an index that lacks most rows say too little.
-        if row_count == 0 || filter.is_none() && row_count < table.get_row_count() / 2 {
+        if row_count == 0 || self.partial.is_none() && row_count < table.get_row_count() / 2 {
             return None;
         }
         let sampler = Sampler {
             table,
             indexes,
-            structure: match &self.partial {
-                Some(partial) => Structure::Partial(partial, 1.0),
-                None => Structure::UNFILTERED,
-            },
-            filter,
+            partial: self.partial.as_deref(),
+            class: self.class,
             row_count,
         };
         let calibration = self.get_calibration();
         let mut progress = calibration.progress.lock();
-        let extra_recall = engine.context.options.extra_recall;
+        let mut extra_recall = engine.context.options.extra_recall;
+        if self.class != SearchClass::Top10 || self.partial.is_some() {
+            extra_recall += MIXED_CLASS_EXTRA_RECALL;
+        }
         progress.run_step(calibration, sampler, change_count, extra_recall);
         progress.last_step_time = Some(Instant::now());
         drop(progress);
@@ -109,7 +113,7 @@ impl Target {
     }
 }
 
-/// Lists the indexes that are due for a step with their shares of a core, the longest waiting
+/// Lists the indexes that are due for a step with their shares of a core, the most urgent
 /// first. It also drops unused partial indexes, which needs the same periodic visit.
 fn list_due_targets(engine: &EngineState) -> Vec<(Target, f64)> {
     let mut targets = Vec::new();
@@ -125,21 +129,30 @@ fn list_due_targets(engine: &EngineState) -> Vec<(Target, f64)> {
         let partial_indexes = &indexes.vectors.structure.partial_indexes;
         partial_indexes.drop_unused_indexes(table.get_row_count());
         let partials = partial_indexes.list_indexes().into_iter().map(Some);
-        for partial in partials.chain([None]) {
-            let indexes = Arc::clone(indexes);
-            let target = Target { indexes, partial };
+        let list_classes = |partial: Option<Arc<PartialIndex>>| {
+            SearchClass::ALL.map(|class| Target {
+                indexes: Arc::clone(indexes),
+                partial: partial.clone(),
+                class,
+            })
+        };
+        for target in [None].into_iter().chain(partials).flat_map(list_classes) {
             let row_count = target.get_counts(table).0;
             (target.get_calibration().progress.lock()).record_poll(row_count);
             let share = target.find_cpu_share(engine, table);
             targets.extend(share.map(|share| (target, share)));
         }
     }
-    targets
-        .sort_by_cached_key(|(target, _)| target.get_calibration().progress.lock().last_step_time);
+    // Taking turns would keep all of many new indexes uncalibrated until the last one is done.
+    targets.sort_by_cached_key(|(target, share)| {
+        (*share != UNCALIBRATED_CPU_SHARE)
+            .then(|| target.get_calibration().progress.lock().last_step_time)
+    });
     targets
 }
 
-/// Indexes that take turns within one CPU budget.
+/// Targets that take turns within one CPU budget. A turn lasts until the next poll, so that each gets
+/// the same time, although a step for 100 hits takes several times as long as one for 10.
 struct Queue {
     targets: VecDeque<(Target, f64)>,
     next_step_time: Instant,
@@ -152,21 +165,15 @@ pub(crate) fn run_calibrator(engine: &EngineState) {
         targets: VecDeque::new(),
         next_step_time: Instant::now(),
     });
-    let enqueue = |queues: &mut [Queue; 2], (target, share): (Target, f64)| {
-        let queue = &mut queues[usize::from(share > ROUTINE_CPU_SHARE)];
-        // Taking turns would keep all of many new indexes uncalibrated until the last one is done.
-        if share == UNCALIBRATED_CPU_SHARE {
-            queue.targets.push_front((target, share));
-        } else {
-            queue.targets.push_back((target, share));
-        }
-    };
+    let get_queue_index = |share: f64| usize::from(share > ROUTINE_CPU_SHARE);
     let mut next_poll_time = Instant::now();
     while !engine.context.is_stopping() {
         if next_poll_time <= Instant::now() {
             queues.iter_mut().for_each(|queue| queue.targets.clear());
-            for entry in list_due_targets(engine) {
-                enqueue(&mut queues, entry);
+            for (target, share) in list_due_targets(engine) {
+                queues[get_queue_index(share)]
+                    .targets
+                    .push_back((target, share));
             }
             next_poll_time = Instant::now() + POLL_INTERVAL;
         }
@@ -179,8 +186,13 @@ pub(crate) fn run_calibrator(engine: &EngineState) {
                 let next_share = target.run_step(engine);
                 let period = start_time.elapsed().div_f64(share);
                 queue.next_step_time = start_time + period.min(MAX_STEP_PERIOD);
-                if let Some(share) = next_share {
-                    enqueue(&mut queues, (target, share));
+                if let Some(next_share) = next_share {
+                    let targets = &mut queues[get_queue_index(next_share)].targets;
+                    if share == UNCALIBRATED_CPU_SHARE && next_share != share {
+                        targets.push_back((target, next_share));
+                    } else {
+                        targets.push_front((target, next_share));
+                    }
                 }
             }
             _ => {

@@ -1,9 +1,9 @@
 //! The recall of one query at geometrically spaced efforts, the *levels*.
 
-pub(super) const MIN_EFFORT: f32 = 0.25;
+pub(super) const MIN_EFFORT: f32 = 0.125;
 pub(super) const MAX_EFFORT: f32 = 64.0;
 const LEVELS_PER_DOUBLING: usize = 4;
-pub(super) const LEVEL_COUNT: usize = 8 * LEVELS_PER_DOUBLING + 1;
+pub(super) const LEVEL_COUNT: usize = 9 * LEVELS_PER_DOUBLING + 1;
 
 /// Returns the effort of `level`, which may lie between two levels.
 pub(super) fn get_effort(level: f32) -> f32 {
@@ -72,7 +72,7 @@ mod tests {
 
     #[test]
     fn a_rising_recall_is_measured_exactly_with_few_searches() {
-        for (thresholds, max_call_count) in [(&[][..], 3), (&[0.9], 7), (&[0.6, 0.7, 5.0], 14)] {
+        for (thresholds, max_call_count) in [(&[][..], 3), (&[0.9], 8), (&[0.6, 0.7, 5.0], 14)] {
             let get_recall = |effort: f32| {
                 let missed = thresholds.iter().filter(|&&threshold| effort < threshold);
                 1.0 - 0.1 * missed.count() as f64

@@ -3,7 +3,7 @@
 use super::audit::MissRate;
 use super::curve::{Curve, LEVEL_COUNT, get_effort};
 
-/// The recall@10 that the API promises.
+/// The mean recall that the API promises.
 pub(super) const PROMISED_RECALL: f64 = 0.95;
 /// The promise must hold for the mean of any sample of this many queries.
 const CHECKED_QUERY_COUNT: f64 = 1_000.0;

@@ -4,11 +4,13 @@
 //! are two kinds of sample, and both must pass: stored rows, which exist before the first search,
 //! and recent real queries, which can come from another distribution.
 //!
-//! Until there are enough samples, and when a collection outgrows them, searches spend more.
+//! Each [`SearchClass`] has its own samples and effort. Until there are enough samples, and when a
+//! collection outgrows them, searches spend more.
 
 mod alarm;
 mod audit;
 mod calibrator;
+mod classes;
 mod curve;
 mod ladder;
 mod progress;
@@ -23,19 +25,18 @@ use serde::{Deserialize, Serialize};
 use tidegate_store::TableView;
 
 pub(crate) use self::calibrator::run_calibrator;
+pub(crate) use self::classes::{CalibrationResults, IndexCalibration, SearchClass};
 use self::curve::MAX_EFFORT;
 use self::progress::{MIN_ROW_COUNT, Progress};
-use self::queries::QueryQueue;
+use self::queries::{MAX_QUEUED_QUERIES, QueryQueue};
 use crate::collection::CollectionIndexes;
 use crate::context::EngineOptions;
 use crate::engine::EngineState;
 
-/// The `k` of the promised recall.
-pub(crate) const PROMISED_K: usize = 10;
-/// The effort for a collection that is too large to scan before it is calibrated.
-const UNCALIBRATED_EFFORT: f32 = 4.0;
-/// A lower effort suits only searches like the sampled real queries, with their `k` and no filter.
-pub(crate) const MIN_UNSAMPLED_EFFORT: f32 = 0.5;
+/// A search for fewer hits finds this many, and returns the best of them.
+pub(crate) const MIN_SAMPLED_K: usize = 10;
+/// The largest `k` of the promised recall.
+const MAX_SAMPLED_K: usize = 100;
 /// The margin until real queries have been sampled, since they can be harder than stored rows.
 const UNKNOWN_QUERIES_MARGIN: f32 = 1.5;
 /// A result no longer describes a collection that has grown by this factor.
@@ -87,15 +88,34 @@ impl CalibrationResult {
     fn is_outgrown(self, row_count: usize) -> bool {
         row_count >= self.row_count * MAX_GROWTH
     }
+
+    /// Returns the effort for `row_count` rows, or `None` if only an exact scan reaches the recall.
+    /// Without samples, it is the highest effort.
+    fn compute_effort(self, row_count: usize) -> Option<f32> {
+        let effort = match self {
+            Self { row_count: 0, .. } => return Some(MAX_EFFORT),
+            Self {
+                has_real_queries: true,
+                ..
+            } => self.effort,
+            _ => (self.effort * UNKNOWN_QUERIES_MARGIN).max(1.0),
+        };
+        // On the hardest data, the work for a given recall is proportional to the row count. The
+        // square allows for indexes whose work has a part that the effort does not scale.
+        let growth = (row_count as f32 / self.row_count as f32).max(1.0);
+        (effort.is_finite()).then(|| (effort * growth.powi(2)).min(MAX_EFFORT))
+    }
 }
 
-/// The calibration of one vector index.
+/// The calibration of one class of searches in one vector index.
 #[derive(Default)]
 pub(crate) struct Calibration {
     effort_bits: AtomicU32,
     recall_bits: AtomicU32,
     row_count: AtomicUsize,
     has_real_queries: AtomicBool,
+    /// Stops growing at [`MAX_QUEUED_QUERIES`].
+    search_count: AtomicUsize,
     queries: QueryQueue,
     progress: Mutex<Progress>,
 }
@@ -110,8 +130,7 @@ impl Calibration {
         }
     }
 
-    /// Uses a saved `result` until new samples are as precise, or contradict it.
-    pub fn restore_result(&self, result: CalibrationResult) {
+    fn restore_result(&self, result: CalibrationResult) {
         self.set_result(result);
         if result.has_real_queries {
             self.progress.lock().adopt_checkpoint(result.row_count);
@@ -128,31 +147,11 @@ impl Calibration {
         self.row_count.store(result.row_count, Ordering::Release);
     }
 
-    /// Returns the effort for a search among `row_count` rows, or `None` to scan them exactly.
-    /// `can_scan` tells whether a scan is affordable while the effort is unknown.
-    pub fn get_effort(&self, row_count: usize, can_scan: bool) -> Option<f32> {
-        let result = self.get_result();
-        // On the hardest data, the work for a given recall is proportional to the row count. The
-        // square allows for indexes whose work has a part that the effort does not scale.
-        let growth = (row_count as f32 / result.row_count as f32)
-            .max(1.0)
-            .powi(2);
-        if !result.is_outgrown(row_count) {
-            let effort = if result.has_real_queries {
-                result.effort
-            } else {
-                result.effort.max(MIN_UNSAMPLED_EFFORT) * UNKNOWN_QUERIES_MARGIN
-            };
-            return (effort.is_finite()).then(|| (effort * growth).min(MAX_EFFORT));
-        }
-        let effort = (UNCALIBRATED_EFFORT * result.effort.max(1.0)).min(MAX_EFFORT);
-        (!can_scan).then_some(effort)
-    }
-
-    /// Offers a real query as a sample.
     #[inline]
-    pub fn offer_query(&self, vector: &[f32]) {
-        self.queries.offer_query(vector);
+    fn record_search(&self) {
+        if self.search_count.load(Ordering::Relaxed) < MAX_QUEUED_QUERIES {
+            self.search_count.fetch_add(1, Ordering::Relaxed);
+        }
     }
 }
 
@@ -161,7 +160,8 @@ pub(crate) fn is_calibrated(engine: &EngineState) -> bool {
     let collections = engine.pipeline.load().feed.collections.load_full();
     engine.store.pin_latest().list_tables().all(|table| {
         let is_pending = |indexes: &Arc<CollectionIndexes>| {
-            let result = indexes.vectors.structure.calibration.get_result();
+            let calibration = &indexes.vectors.structure.calibration;
+            let result = calibration.get_class(SearchClass::Top10).get_result();
             let row_count = table.get_row_count();
             indexes.has_vectors
                 && row_count >= MIN_ROW_COUNT * MAX_GROWTH

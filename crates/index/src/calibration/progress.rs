@@ -1,6 +1,7 @@
 //! What the calibrator knows of one index: which step comes next, how urgent it is, and when the
 //! samples support a new result.
 
+use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use rand::prelude::*;
@@ -11,7 +12,7 @@ use super::curve::MAX_EFFORT;
 use super::ladder::{CONVERGED_WEIGHT, EffortLadder};
 use super::queries::MAX_QUEUED_QUERIES;
 use super::sampler::Sampler;
-use super::{Calibration, CalibrationResult};
+use super::{Calibration, CalibrationResult, SearchClass};
 use crate::pipeline::tracked_index::BATCH_ROWS;
 
 /// An index needs more rows than this for a meaningful sample.
@@ -30,7 +31,7 @@ const FADING_EXPONENT: i32 = 6;
 
 /// The effort of a reference search over the calibrated one, and the factor that raises it when
 /// references miss more than the maximum. Otherwise their misses could keep every effort from passing.
-const REFERENCE_EFFORT_RATIO: f32 = 8.0;
+pub(super) const REFERENCE_EFFORT_RATIO: f32 = 8.0;
 const REFERENCE_BOOST: f32 = 4.0;
 const MAX_MISS_RATE: f64 = 0.015;
 /// A result needs an audit that is worth this many exact answers. Until then, each sample is followed
@@ -103,15 +104,20 @@ impl Progress {
     pub fn find_urgency(
         &mut self,
         calibration: &Calibration,
+        class: SearchClass,
         row_count: usize,
         change_count: u64,
         is_eager: bool,
     ) -> Option<Urgency> {
         let is_started = self.sample_count > 0 || self.source == Source::Checkpoint;
         // Until a small index has been searched often, its searches cost less than the samples.
-        if row_count <= MIN_ROW_COUNT
-            || !(is_eager || is_started || calibration.queries.is_request_filled())
-        {
+        let min_search_count = match class {
+            _ if !is_eager => MAX_QUEUED_QUERIES,
+            SearchClass::Top10 => 0,
+            SearchClass::LargeK | SearchClass::Filtered => 1,
+        };
+        let search_count = calibration.search_count.load(Ordering::Relaxed);
+        if row_count <= MIN_ROW_COUNT || !is_started && search_count < min_search_count {
             return None;
         }
         self.fade_samples(calibration, row_count);
@@ -189,7 +195,8 @@ impl Progress {
     ) {
         if self.remaining_audit_steps > 0 {
             self.remaining_audit_steps -= 1;
-            self.audit.audit_block(sampler.table, sampler.filter);
+            self.audit
+                .audit_block(sampler.table, sampler.get_index_filter());
         } else {
             self.sample_query(calibration, sampler, change_count);
             self.remaining_audit_steps = if self.audit.get_exposure() < MIN_EXPOSURE {
@@ -213,30 +220,26 @@ impl Progress {
         let is_stored_row_due = self.sample_count.is_multiple_of(QUERIES_PER_STORED_ROW + 1);
         let real_query = (!is_stored_row_due).then(|| calibration.queries.take_query());
         let real_query = real_query.flatten();
-        let (vector, excluded_slot) = match &real_query {
-            Some(vector) => (&**vector, None),
-            None => {
-                self.sampled_change_count = change_count;
-                let rng = &mut SmallRng::seed_from_u64(self.sample_count as u64);
-                let Some((vector, slot)) = sampler.draw_row(rng) else {
-                    return;
-                };
-                (vector, Some(slot))
-            }
+        let is_real_query = real_query.is_some();
+        let Some(query) = real_query.or_else(|| {
+            self.sampled_change_count = change_count;
+            sampler.draw_row(&mut SmallRng::seed_from_u64(self.sample_count as u64))
+        }) else {
+            return;
         };
         let result = calibration.get_result();
         let efforts = [result.effort, self.get_reference_effort(result)];
-        let (reference, curve) = sampler.measure_query(vector, excluded_slot, efforts);
+        let (reference, curve) = sampler.measure_query(query, efforts);
         let distance = reference.distance_bound;
         // Easy stored rows would dilute the miss rate of the real queries, which decide.
         if !(is_stored_row_due && self.ladder.has_real_queries()) {
             self.audit.add_reference(sampler.table, reference);
         }
         self.ladder
-            .add_curve(real_query.is_some(), &curve, sampler.row_count);
-        if real_query.is_some()
+            .add_curve(is_real_query, &curve, sampler.row_count);
+        if is_real_query
             && self.source != Source::None
-            && let Some(effort) = calibration.get_effort(sampler.row_count, false)
+            && let Some(effort) = result.compute_effort(sampler.row_count)
         {
             self.alarm.add_recall(curve.interpolate(effort));
             if self.distances.add_distance(distance) {
@@ -287,14 +290,16 @@ mod tests {
 
     #[test]
     fn only_a_large_or_often_searched_index_is_sampled() {
-        let find_urgency = |is_eager: bool, search_count: usize| {
+        let find_urgency = |class: SearchClass, is_eager: bool, search_count: usize| {
             let calibration = Calibration::default();
-            (0..search_count).for_each(|_| calibration.offer_query(&[1.0]));
-            Progress::default().find_urgency(&calibration, 100_000, 0, is_eager)
+            (0..search_count).for_each(|_| calibration.record_search());
+            Progress::default().find_urgency(&calibration, class, 100_000, 0, is_eager)
         };
         let expected = Some(Urgency::Uncalibrated);
-        assert_eq!(find_urgency(true, 0), expected);
-        assert_eq!(find_urgency(false, 100), None);
-        assert_eq!(find_urgency(false, 1_000), expected);
+        assert_eq!(find_urgency(SearchClass::Top10, true, 0), expected);
+        assert_eq!(find_urgency(SearchClass::Filtered, true, 0), None);
+        assert_eq!(find_urgency(SearchClass::Filtered, true, 1), expected);
+        assert_eq!(find_urgency(SearchClass::Top10, false, 100), None);
+        assert_eq!(find_urgency(SearchClass::Top10, false, 1_000), expected);
     }
 }

@@ -19,13 +19,6 @@ const BASE_WIDTH: f32 = 100.0;
 /// At effort 1, the beam extends this many nodes further for each node up to the `k`-th hit.
 const WIDTH_PER_HIT: f32 = 1.0;
 
-/// Filtered searches need this factor on the effort, beyond their wider beam.
-const FILTER_EFFORT_MARGIN: f32 = 1.4;
-
-/// The reranker does not see the rows that a slot filter rejects, so it cannot tell that the hits are
-/// distant. This factor on the effort always allows for them.
-const SLOT_FILTER_EFFORT_MARGIN: f32 = 2.4;
-
 /// Beyond this width, an exact scan is cheaper.
 const MAX_WIDTH: usize = 1 << 15;
 
@@ -72,18 +65,16 @@ impl GraphIndex {
             beam.add_start(node, &target);
         }
         // A filter may match far more rows near the query than elsewhere, so start narrow.
-        let effort = match query.allowed_slots {
-            Some(_) => query.effort * SLOT_FILTER_EFFORT_MARGIN,
-            None if query.match_fraction < 1.0 => query.effort * FILTER_EFFORT_MARGIN,
-            None => query.effort,
-        };
-        let mut width = compute_width(query.k, effort);
+        let mut width = compute_width(query.k, query.effort);
         beam.search_layer(&self.layers[0], &target, width);
         loop {
             let contender_count = self.rerank_beam(query, code, beam.get_nearest(), reranker);
-            let required_width = compute_width(contender_count, effort);
+            let required_width = compute_width(contender_count, query.effort);
             // Tolerating a small shortfall saves most searches a second round.
-            if beam.get_nearest().len() < width || required_width <= width + width / 8 {
+            if beam.get_nearest().len() < width
+                || required_width <= width + width / 8
+                || !reranker.accept_rank(contender_count as f32)
+            {
                 return;
             }
             width = required_width;

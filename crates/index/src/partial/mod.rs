@@ -26,7 +26,7 @@ use tidegate_store::TableView;
 use self::demand::{Demand, compute_shape};
 use self::subset::SubsetIndex;
 use crate::attribute::{AttributeIndex, AttributeReader, ManagedAttributeIndex, Selection};
-use crate::calibration::Calibration;
+use crate::calibration::{IndexCalibration, SearchClass};
 use crate::managed_vector_index::create_index;
 use crate::pipeline::tracked_index::TrackedIndex;
 use crate::read::top_hits::is_match;
@@ -51,7 +51,7 @@ const MAX_CHANGES_PER_SEARCH: u64 = 100;
 pub(crate) struct PartialIndex {
     pub filter: Arc<Filter>,
     shape: u64,
-    pub calibration: Calibration,
+    pub calibration: IndexCalibration,
     subset: SubsetIndex,
     creation_time: Instant,
     is_built: AtomicBool,
@@ -73,8 +73,14 @@ impl PartialIndex {
 
     /// Returns the calibrated effort, if there is one that reaches the recall. An uncalibrated search
     /// would cost more than one without this index.
-    pub fn get_effort(&self) -> Option<f32> {
-        self.calibration.get_effort(self.get_row_count(), true)
+    pub fn get_effort(&self, class: SearchClass) -> Option<f32> {
+        self.calibration
+            .get_effort(class, self.get_row_count(), true)
+    }
+
+    /// Returns whether the index serves any class of searches.
+    pub fn is_serving(&self) -> bool {
+        (SearchClass::ALL.into_iter()).any(|class| self.get_effort(class).is_some())
     }
 
     pub fn record_search(&self) {
@@ -89,7 +95,7 @@ impl PartialIndex {
     /// few searches may never be calibrated.
     fn is_pending(&self) -> bool {
         !self.is_built.load(Ordering::Acquire)
-            || self.get_effort().is_none() && self.creation_time.elapsed() < REVIEW_INTERVAL
+            || !self.is_serving() && self.creation_time.elapsed() < REVIEW_INTERVAL
     }
 
     fn is_worth_keeping(&self, now: Instant) -> bool {
@@ -325,7 +331,7 @@ impl PartialIndexes {
         let index = Arc::new(PartialIndex {
             shape: compute_shape(&filter),
             filter,
-            calibration: Calibration::default(),
+            calibration: IndexCalibration::default(),
             subset: SubsetIndex::new(create_index(
                 IndexKind::Partitioned,
                 table.get_collection().settings,

@@ -13,7 +13,6 @@
 
 pub mod clustering;
 mod compaction;
-mod contrast;
 mod exact_matches;
 mod filtering;
 mod layer;

@@ -245,7 +245,6 @@ impl Writer<'_> {
                 level,
                 lists: descent.lists.get_items(),
                 typical_list_count: f32::INFINITY,
-                contrast: None,
                 candidate_count: layer.capacity / 2,
                 limit: 0.0,
                 margin: 0.0,

@@ -3,11 +3,10 @@
 //! Lists are scanned best first. The *yield* is the share of the best candidates so far that came
 //! from the later half of the scanned lists. A low yield means that further lists will add little,
 //! so an easy query stops early and a hard one goes on, whatever the scale and dimension of the data.
-//! A search of rows also weighs the [`Contrast`] of its lists.
+//! That applies to lists of centroids. [`crate::stopping`] chooses the lists of rows.
 
 use tidegate_kernels::{Candidates, Centroid, Residual, ScoreFormula, prefetch};
 
-use super::contrast::Contrast;
 use super::layer::{Layer, ListView, Location};
 use super::tree::Tree;
 
@@ -28,7 +27,7 @@ const YIELD_OFFSET: f32 = 0.02;
 
 /// Under `dot`, the best row of a list beats its centroid by about this fraction of its band's norm,
 /// for a unit query. A group of lists spreads wider than one list.
-const LIST_BAND_WEIGHT: f32 = 0.4;
+pub(super) const LIST_BAND_WEIGHT: f32 = 0.4;
 const GROUP_BAND_WEIGHT: f32 = 0.6;
 
 /// What an entry's score estimates. Lower is better.
@@ -51,7 +50,6 @@ pub(super) struct Scan<'a> {
     pub lists: &'a [u32],
     /// How many of them to scan at the typical yield; infinity scans all.
     pub typical_list_count: f32,
-    pub contrast: Option<Contrast<'a>>,
     /// How many entries to keep. With split codes, half as many more are refined.
     pub candidate_count: usize,
     /// Entries must score below this.
@@ -103,8 +101,8 @@ impl Scanner {
         self.residual.get_squared_norm()
     }
 
-    /// Sets `candidates` to the best entries, in any order, and returns the last measured yield.
-    pub fn run(&mut self, tree: &Tree, scan: &Scan, candidates: &mut Candidates) -> f32 {
+    /// Sets `candidates` to the best entries, in any order.
+    pub fn run(&mut self, tree: &Tree, scan: &Scan, candidates: &mut Candidates) {
         let layer = &tree.layers[scan.level];
         let is_split = layer.format.get_refinement_word_count() > 0;
         let (kept_count, scan_margin) = if is_split {
@@ -124,8 +122,7 @@ impl Scanner {
         for (view, &list) in views.iter_mut().zip(lists).take(PREFETCH_DISTANCE) {
             prefetch(view.insert(layer.get_list(list)).lines);
         }
-        let (mut next_check, mut last_yield) =
-            ((scan.typical_list_count / 2.0).max(4.0) as usize, 0.0);
+        let mut next_check = (scan.typical_list_count / 2.0).max(4.0) as usize;
         let mut rank = 0;
         while let Some(&list) = lists.get(rank) {
             let batch_start = rank + PREFETCH_DISTANCE + 1;
@@ -151,12 +148,9 @@ impl Scanner {
 
             if rank >= next_check {
                 candidates.keep_best(kept_count);
-                last_yield = measure_yield(candidates, rank, kept_count);
+                let last_yield = measure_yield(candidates, rank, kept_count);
                 let target = scan.typical_list_count * (last_yield + YIELD_OFFSET)
-                    / (TYPICAL_YIELD + YIELD_OFFSET)
-                    * scan.contrast.map_or(1.0, |contrast| {
-                        contrast.compute_factor(rank + PREFETCH_DISTANCE)
-                    });
+                    / (TYPICAL_YIELD + YIELD_OFFSET);
                 next_check =
                     (rank + 1).max((rank as f32 * target.min(4.0 * rank as f32)).sqrt() as usize);
                 // The lists that are already being prefetched are nearly free, so scan those too.
@@ -174,7 +168,6 @@ impl Scanner {
             candidates.drop_above_limit();
             candidates.keep_best(scan.candidate_count);
         }
-        last_yield
     }
 
     /// Prepares to score the entries of `list`, and returns a function from a margin to the formula.

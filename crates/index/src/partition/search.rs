@@ -1,33 +1,25 @@
 //! One search: choose lists, scan them, and submit the best estimates for exact scoring.
 
 use std::cell::RefCell;
+use std::ops::Range;
 
 use tidegate_core::Metric;
-use tidegate_kernels::Candidates;
+use tidegate_kernels::{Candidates, LANE_COUNT, compute_dot};
 
-use super::contrast::Contrast;
 use super::exact_matches::VectorHash;
 use super::filtering::{estimate_local_fraction, read_slots};
 use super::layer::Location;
-use super::scanner::{Scan, Scoring};
+use super::scanner::{LIST_BAND_WEIGHT, Scan, Scoring};
 use super::tree::{Beam, Descent, Tree};
 use crate::slot_filter::{SlotFilter, TestedBatch};
+use crate::slot_set::SlotSet;
+use crate::stopping::StoppingRule;
 use crate::vector_index::{IndexQuery, Reranker};
 
-/// The lists typically scanned for 10 hits at effort 1, per fourth root of the number of lists.
-const LIST_COUNT_FACTOR: f32 = 4.0;
-
-/// The number of lists grows with this power of the rank of the last hit.
+/// The lists that are ranked at first grow with this power of the rank of the last hit.
 const RANK_EXPONENT: f32 = 0.35;
 
-/// Where matching rows are rarer near the query than elsewhere, the hits lie in lists whose centroids
-/// rank badly, so the number of lists also grows with this power of that ratio.
-const SCARCITY_EXPONENT: f32 = 0.15;
-
-/// Even the least effort typically scans this many lists.
-const MIN_LIST_COUNT: f32 = 8.0;
-
-/// Lists to choose besides the beam, so that a hard query at a low effort needs no retry.
+/// Lists to rank besides the beam, so that a hard query at a low effort needs no second descent.
 const SPARE_LIST_COUNT: usize = 16;
 
 /// The groups typically scanned for each list.
@@ -37,6 +29,10 @@ const MIN_GROUP_COUNT: f32 = 8.0;
 /// Under `cosine`, lists are ranked for a query that is longer by this factor. That favors compact
 /// lists, whose centroids are long, over diffuse ones, whose centroids are near every query.
 const COSINE_ROUTING_SCALE: f32 = 1.4;
+
+/// That factor also lowers the ratio of a hit's distance to a list's. This one does the same under
+/// `l2`, so that one effort costs about the same under both metrics.
+const L2_HIT_DISTANCE_SCALE: f32 = 0.87;
 
 /// A row is scored exactly if its estimate is within this many standard errors of the result.
 const ERROR_MARGIN: f32 = 1.6;
@@ -51,25 +47,12 @@ const CANDIDATES_PER_HIT: f32 = 8.0;
 /// Candidates in one call to the reranker. Their cache misses overlap.
 const RERANK_BATCH_LENGTH: usize = 32;
 
-/// A yield this high after all chosen lists means that the matching rows lie elsewhere.
-const RETRY_YIELD: f32 = 0.5;
-
 /// A result this many standard errors worse than the best dropped candidate means that too few were
 /// kept: either the reranker rejected them, or very many rows lie at nearly the same distance.
 const RETRY_ERROR: f32 = 0.5;
 
-/// A retry needs the rows at the end of its candidates, not their majority, so the number of lists
-/// also grows with this power of the retry's factor.
-const RETRY_EXPONENT: f32 = 0.3;
-
-/// The factor by which a retry raises the expected rank of the last hit.
-const RETRY_GROWTH: f32 = 16.0;
-
-/// The same for an unfiltered search that has only run out of lists, as it may at a low effort.
-const SHORT_RETRY_GROWTH: f32 = 4.0;
-
-/// The lists are chosen again if a filter calls for this many times as many as expected.
-const MAX_LIST_COUNT_GROWTH: f32 = 1.7;
+/// The factor by which the ranked lists or the candidates grow when there were too few.
+const RETRY_GROWTH: f32 = 4.0;
 
 #[derive(Default)]
 struct Scratch {
@@ -77,6 +60,8 @@ struct Scratch {
     descent: Descent,
     rows: Candidates,
     batch: TestedBatch,
+    /// The lists of earlier descents of this search.
+    scanned_lists: SlotSet,
 }
 
 thread_local! {
@@ -95,12 +80,9 @@ pub(super) fn search_tree(tree: &Tree, query: &IndexQuery<'_>, reranker: &mut dy
             query,
             reranker,
             scratch,
-            match_fraction: query.match_fraction,
+            hit_rank: query.k as f32 / query.match_fraction,
         };
-        let mut hit_count = query.k as f32;
-        while let Some(growth) = search.run_pass(hit_count) {
-            hit_count *= growth;
-        }
+        search.run_rounds();
         for slot in exact_matches.find_slots(hash) {
             if query.allowed_slots.is_none_or(|slots| slots.contains(slot)) {
                 reranker.rerank(&[slot]);
@@ -109,42 +91,135 @@ pub(super) fn search_tree(tree: &Tree, query: &IndexQuery<'_>, reranker: &mut dy
     });
 }
 
+/// Converts the scores of rows and of lists to the distances that the stopping rule compares.
+#[derive(Clone, Copy)]
+enum RoutingDistances {
+    L2,
+    Cosine,
+    /// Dot products have no distance. Their differences are treated like those of cosines.
+    Dot {
+        /// The norm of the query times that of the rows in the best list.
+        norm_product: f32,
+        /// The mean squared distance of those rows from their centroid, over their squared norm.
+        relative_variance: f32,
+    },
+}
+
+impl RoutingDistances {
+    /// Returns the distance of a hit with the score `bound`, and the offset that turns the score of a
+    /// list into its distance.
+    fn convert_bound(self, bound: f32) -> (f32, f32) {
+        const SCALE: f32 = COSINE_ROUTING_SCALE;
+        match self {
+            Self::L2 => (L2_HIT_DISTANCE_SCALE * bound, 0.0),
+            Self::Cosine => ((SCALE - 1.0).powi(2) + SCALE * bound, 0.0),
+            Self::Dot { .. } if bound == f32::INFINITY => (bound, 0.0),
+            Self::Dot {
+                norm_product,
+                relative_variance,
+            } => {
+                // A hit with a typical cosine, 0.56, has this distance in units of the dot product.
+                let hit_distance = norm_product / 2.0;
+                let list_bias = LIST_BAND_WEIGHT - relative_variance / (2.0 * SCALE);
+                (
+                    hit_distance,
+                    hit_distance - bound + norm_product * list_bias,
+                )
+            }
+        }
+    }
+}
+
 struct Search<'a> {
     tree: &'a Tree,
     query: &'a IndexQuery<'a>,
     reranker: &'a mut dyn Reranker,
     scratch: &'a mut Scratch,
-    /// The share of rows that pass the filter, near the query if that is known.
-    match_fraction: f32,
+    /// The expected rank of the last hit among all rows.
+    hit_rank: f32,
 }
 
 impl Search<'_> {
-    /// Searches as if for `hit_count` hits. Unless the result can be trusted, it returns the factor by
-    /// which to raise that.
-    fn run_pass(&mut self, hit_count: f32) -> Option<f32> {
+    /// Scans lists until the stopping rule or the reranker ends the search.
+    fn run_rounds(&mut self) {
         let (query, layer) = (self.query, &self.tree.layers[0]);
         let total_list_count = layer.get_list_count() as f32;
-        let entry_count = total_list_count * layer.capacity as f32;
-        // The last hit is expected at this rank among all rows.
-        let mut rank = (hit_count / self.match_fraction).min(entry_count);
-        let mut list_count = self.compute_list_count(hit_count, rank);
-        if hit_count > query.k as f32 && !self.reranker.accept_rank(rank) {
-            return None;
-        }
-        let mut beam = self.choose_lists(list_count);
-        if let Some(filter) = query.allowed_slots.filter(|_| hit_count == query.k as f32) {
+        let rule = StoppingRule::new(query.effort, total_list_count as usize);
+        let mut beam_width = (rule.get_typical_list_count()
+            * (self.hit_rank / 10.0).max(1.0).powf(RANK_EXPONENT))
+        .min(total_list_count);
+        self.choose_lists(beam_width);
+        if let Some(filter) = query.allowed_slots {
             let lists = self.scratch.descent.lists.get_items();
-            self.match_fraction = estimate_local_fraction(layer, lists, filter);
-            rank = (hit_count / self.match_fraction).min(entry_count);
-            if !self.reranker.accept_rank(rank) {
-                return None;
-            }
-            list_count = self.compute_list_count(hit_count, rank);
-            if list_count > MAX_LIST_COUNT_GROWTH * beam.typical_list_count {
-                beam = self.choose_lists(list_count);
+            self.hit_rank = query.k as f32 / estimate_local_fraction(layer, lists, filter);
+            if !self.reranker.accept_rank(self.hit_rank) {
+                return;
             }
         }
+        let distances = self.create_routing_distances();
+        self.scratch.scanned_lists.clear();
+        let ranked_count = self.scratch.descent.lists.get_items().len();
+        let mut round = 0..rule.get_first_round_length().min(ranked_count);
+        let mut scanned_count = 0;
+        loop {
+            let mut is_first_scan = scanned_count == 0;
+            while !self.scan_lists(round.clone(), std::mem::take(&mut is_first_scan)) {
+                self.hit_rank *= RETRY_GROWTH;
+                if !self.reranker.accept_rank(self.hit_rank) {
+                    return;
+                }
+            }
+            scanned_count += round.len();
+            let mut start = round.end;
+            while start == self.scratch.descent.lists.get_items().len() {
+                if beam_width >= total_list_count {
+                    return;
+                }
+                beam_width *= RETRY_GROWTH;
+                self.choose_unscanned_lists(beam_width);
+                start = 0;
+            }
+            let scores = &self.scratch.descent.lists.get_scores()[start..];
+            let (hit_distance, list_offset) = distances.convert_bound(self.get_score_bound());
+            let list_distances = scores.iter().map(|score| score + list_offset);
+            match rule.compute_round_length(scanned_count, hit_distance, list_distances) {
+                0 => return,
+                length => round = start..start + length,
+            }
+        }
+    }
 
+    /// Returns the conversion of scores for the stopping rule. The lists must have been chosen.
+    fn create_routing_distances(&self) -> RoutingDistances {
+        let layer = &self.tree.layers[0];
+        let lists = self.scratch.descent.lists.get_items();
+        match (self.tree.metric, lists.first()) {
+            (Metric::Cosine, _) => RoutingDistances::Cosine,
+            (Metric::L2, _) | (_, None) => RoutingDistances::L2,
+            (Metric::Dot, Some(&list)) => {
+                let query_norm = compute_dot(self.query.vector, self.query.vector).sqrt();
+                let row_norm = layer.get_band(list).get_norm();
+                let (sum, count) = (0..layer.get_length(list).min(LANE_COUNT))
+                    .map(|position| {
+                        layer.get_residual_norm(Location::new(list, position)) / row_norm
+                    })
+                    .filter(|norm| norm.is_finite() && *norm >= 0.0)
+                    .fold((0.0, 0), |(sum, count), norm| {
+                        (sum + norm * norm, count + 1)
+                    });
+                RoutingDistances::Dot {
+                    norm_product: query_norm * row_norm,
+                    relative_variance: sum / count.max(1) as f32,
+                }
+            }
+        }
+    }
+
+    /// Scans the chosen lists at `ranks` and reranks their best rows. Returns whether it kept enough
+    /// candidates.
+    fn scan_lists(&mut self, ranks: Range<usize>, is_first_scan: bool) -> bool {
+        let (query, layer) = (self.query, &self.tree.layers[0]);
+        let entry_count = (ranks.len() * layer.capacity) as f32;
         let (bound, scoring) = (self.get_score_bound(), self.get_scoring());
         let Scratch {
             vector,
@@ -152,23 +227,16 @@ impl Search<'_> {
             rows,
             ..
         } = self.scratch;
-        let candidate_count =
-            (BASE_CANDIDATE_COUNT + CANDIDATES_PER_HIT * rank) * query.effort.max(1.0).sqrt();
+        let candidate_count = (BASE_CANDIDATE_COUNT + CANDIDATES_PER_HIT * self.hit_rank)
+            * query.effort.max(1.0).sqrt();
         // More effort trusts the estimates less, so that recall tends to 1.
         let margin = ERROR_MARGIN + 0.4 * query.effort.log2().max(0.0);
-        // The first pass over split codes only ranks them, so its narrower margin meets no limit.
-        let is_coarse = layer.format.get_refinement_word_count() > 0 && hit_count == query.k as f32;
+        // The first scan of split codes only ranks them, so its narrower margin meets no limit.
+        let is_coarse = layer.format.get_refinement_word_count() > 0 && is_first_scan;
         let scan = Scan {
             level: 0,
-            lists: descent.lists.get_items(),
-            typical_list_count: list_count,
-            contrast: (scoring == Scoring::SquaredDistance).then(|| {
-                Contrast::new(
-                    descent.lists.get_scores(),
-                    rank,
-                    MIN_LIST_COUNT / list_count,
-                )
-            }),
+            lists: &descent.lists.get_items()[ranks],
+            typical_list_count: f32::INFINITY,
             candidate_count: candidate_count.min(entry_count + 1.0) as usize,
             limit: if is_coarse { f32::INFINITY } else { bound },
             margin,
@@ -180,8 +248,7 @@ impl Search<'_> {
                 },
         };
         descent.scanner.set_query(vector, 1.0, scoring);
-        let last_yield = descent.scanner.run(self.tree, &scan, rows);
-        let has_unchosen_lists = (beam.entry_count as f32) < total_list_count;
+        descent.scanner.run(self.tree, &scan, rows);
         rows.get_items_mut()
             .iter_mut()
             .for_each(|item| *item = scan.locate(*item).0);
@@ -194,33 +261,28 @@ impl Search<'_> {
         let bound = self.get_score_bound();
         let are_too_few =
             limit < bound && limit + self.compute_retry_margin(sample_location) < bound;
-        let lie_elsewhere =
-            has_unchosen_lists && (bound == f32::INFINITY || last_yield >= RETRY_YIELD);
-        let is_nearly_done = !are_too_few && bound.is_finite() && query.match_fraction == 1.0;
-        let growth = if is_nearly_done {
-            SHORT_RETRY_GROWTH
-        } else {
-            RETRY_GROWTH
-        };
-        ((are_too_few || lie_elsewhere) && hit_count < entry_count).then_some(growth)
+        !are_too_few || candidate_count > entry_count
     }
 
-    /// Returns the typical number of lists for `hit_count` hits, the last of them at `rank`.
-    fn compute_list_count(&self, hit_count: f32, rank: f32) -> f32 {
-        let total_list_count = self.tree.layers[0].get_list_count() as f32;
-        let list_count = LIST_COUNT_FACTOR
-            * self.query.effort
-            * total_list_count.powf(0.25)
-            * (rank.max(4.0) / 10.0).powf(RANK_EXPONENT)
-            * (self.query.match_fraction / self.match_fraction)
-                .max(1.0)
-                .powf(SCARCITY_EXPONENT);
-        (list_count * (hit_count / self.query.k as f32).powf(RETRY_EXPONENT) + rank / 64.0)
-            .clamp(MIN_LIST_COUNT, MIN_LIST_COUNT + 8.0 * total_list_count)
+    /// Replaces the chosen lists, which have all been scanned, with the others of a wider beam.
+    fn choose_unscanned_lists(&mut self, list_count: f32) {
+        let Scratch {
+            descent,
+            scanned_lists,
+            ..
+        } = self.scratch;
+        scanned_lists.insert_all(descent.lists.get_items());
+        self.choose_lists(list_count);
+        let Scratch {
+            descent,
+            scanned_lists,
+            ..
+        } = self.scratch;
+        (descent.lists).retain_from(0, |list| !scanned_lists.contains(list));
     }
 
-    /// Finds the lists for a scan of typically `list_count`, and returns their beam.
-    fn choose_lists(&mut self, list_count: f32) -> Beam {
+    /// Ranks the lists for a scan of typically `list_count`.
+    fn choose_lists(&mut self, list_count: f32) {
         let group_count = list_count * GROUPS_PER_LIST + MIN_GROUP_COUNT;
         let mut beams = [
             list_count,
@@ -241,7 +303,6 @@ impl Search<'_> {
         } = self.scratch;
         descent.scanner.set_query(vector, scale, scoring);
         self.tree.find_lists(0, None, &beams, descent);
-        beams[0]
     }
 
     fn get_scoring(&self) -> Scoring {
@@ -287,7 +348,8 @@ impl Search<'_> {
     fn test_and_rerank_rows(&mut self, filter: &dyn SlotFilter) -> Option<u32> {
         let layer = &self.tree.layers[0];
         let location = self.scratch.rows.get_items().last().copied();
-        let batch_length = self.query.k.max(RERANK_BATCH_LENGTH) as f32 / self.match_fraction;
+        let batch_length =
+            self.hit_rank * (RERANK_BATCH_LENGTH as f32 / self.query.k as f32).max(1.0);
         let get_slots =
             |locations: &[u32], slots: &mut Vec<u32>| read_slots(layer, locations, slots);
         while !self.scratch.rows.get_items().is_empty() {

@@ -158,7 +158,6 @@ impl Tree {
                 } else {
                     beams[parent_level - level].typical_list_count
                 },
-                contrast: None,
                 candidate_count: beams[parent_level - 1 - level].entry_count,
                 limit: f32::INFINITY,
                 margin: 0.0,

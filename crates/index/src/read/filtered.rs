@@ -18,7 +18,7 @@ use super::exact::{ScanInput, scan_exactly};
 use super::search::{Structure, search_partial_index};
 use super::top_hits::{Criteria, TopHits};
 use crate::attribute::{AttributeReader, Candidates, ColumnFilter, SCORED_ROWS_PER_HIT};
-use crate::calibration::PROMISED_K;
+use crate::calibration::{IndexCalibration, MIN_SAMPLED_K, SearchClass};
 use crate::collection::CollectionIndexes;
 use crate::slot_filter::SlotFilter;
 use crate::vector_index::Reranker;
@@ -41,8 +41,6 @@ const MIN_RANK_RATIO: f32 = 2.0;
 const MAX_CHEAP_RANK_PER_HIT: f32 = 16.0;
 /// Without columns, the index scores the rows that it rejects, which costs this many times as much.
 const NO_COLUMN_COST_RATIO: f32 = 3.2;
-/// Distant hits cost the index at least this many times as much as nearby ones.
-const DISTANT_HITS_COST_RATIO: f32 = 6.0;
 /// A longer list has hardly more rows than the index has to search.
 const MAX_CODE_SCAN_FRACTION: f32 = 0.5;
 /// Above this share of matching rows, testing candidates is cheaper than building a bitmap.
@@ -53,10 +51,6 @@ const MIN_SUPERSET_FRACTION: f32 = 0.1;
 const MIN_OVERLAP_FRACTION: f32 = 0.4;
 /// The candidates from which that share is estimated.
 const OVERLAP_SAMPLE_SIZE: usize = 16;
-/// The effort is calibrated without a filter, so filtered searches add this share of it. With
-/// columns they add it in proportion to the share of matching rows, because the index samples the
-/// rows near the query and allows enough for a selective filter.
-const FILTER_EFFORT_MARGIN: f32 = 0.25;
 
 pub(super) struct FilteredSearch<'a> {
     pub indexes: &'a CollectionIndexes,
@@ -70,12 +64,12 @@ pub(super) struct FilteredSearch<'a> {
 impl FilteredSearch<'_> {
     /// Fills `hits` with min(k, matching rows) rows. Without `effort`, they are the true nearest.
     pub fn run(&self, effort: Option<f32>, hits: &mut TopHits<'_>) {
-        let min_length = 2 * SCORED_ROWS_PER_HIT * hits.criteria.k.max(PROMISED_K);
-        let is_complete = effort
-            .filter(|_| self.candidates.get_list_length() > min_length)
-            .is_some_and(|effort| self.search_approximately(effort, hits));
-        if is_complete {
-            return;
+        let min_length = 2 * SCORED_ROWS_PER_HIT * hits.criteria.k;
+        if self.candidates.get_list_length() > min_length {
+            self.get_calibration().record_search(SearchClass::Filtered);
+            if effort.is_some_and(|effort| self.search_approximately(effort, hits)) {
+                return;
+            }
         }
         let slots = if self.candidates.get_max_count() <= get_max_scan_rows(hits) {
             Some(self.candidates.to_list())
@@ -86,27 +80,29 @@ impl FilteredSearch<'_> {
         scan_exactly(input, hits);
     }
 
+    fn get_calibration(&self) -> &IndexCalibration {
+        &self.indexes.vectors.structure.calibration
+    }
+
     /// Returns whether `hits` is complete.
     fn search_approximately(&self, effort: f32, hits: &mut TopHits<'_>) -> bool {
         let Criteria { table, k, .. } = hits.criteria;
         let fraction = self.candidates.estimate_fraction();
-        let rank = k.max(PROMISED_K) as f32 / fraction;
+        let rank = k as f32 / fraction;
         // Costs are in codes scanned.
         let index_cost = CODES_PER_SEARCH_FACTOR
             * (table.get_row_count() as f32).powf(0.25)
             * effort
-            * (rank / PROMISED_K as f32).powf(RANK_EXPONENT);
+            * (rank / MIN_SAMPLED_K as f32).powf(RANK_EXPONENT);
         if self.candidates.get_list_length() as f32 > limit_code_scan(index_cost, hits)
             && let Some(columns) = self.create_column_filter(hits)
         {
             if !self.search_similar_index(index_cost, hits) {
-                let effort = effort * (1.0 + FILTER_EFFORT_MARGIN * fraction);
                 hits.rerank(self.reader.get_tail());
                 self.search_index(Some(&columns), effort, index_cost, hits);
             }
             return hits.is_full();
         }
-        let effort = effort * (1.0 + FILTER_EFFORT_MARGIN);
         self.scan_or_search(effort, NO_COLUMN_COST_RATIO * index_cost, hits)
     }
 
@@ -255,11 +251,10 @@ impl FilteredSearch<'_> {
     ) {
         let mut tail = self.tail.to_vec();
         allowed_slots.inspect(|filter| filter.retain_slots(&mut tail));
-        hits.rerank(&tail);
         let fraction = self.candidates.estimate_fraction();
         let structure = Structure::Full(allowed_slots, fraction);
         let list_length = self.candidates.get_list_length() as f32;
-        let hit_count = hits.criteria.k.max(PROMISED_K) as f32;
+        let hit_count = hits.criteria.k as f32;
         let can_scan = (index_cost..=limit_code_scan(list_length, hits)).contains(&list_length);
         let max_rank = if can_scan {
             let rank_ratio = (list_length / index_cost).powf(1.0 / DISTANT_RANK_EXPONENT);
@@ -267,21 +262,17 @@ impl FilteredSearch<'_> {
         } else {
             f32::INFINITY
         };
-        let (is_nearby, rank) = hits.limit_rank(max_rank, |hits| {
-            structure.search_nearby(self.indexes, effort, hits)
-        });
-        if !is_nearby || rank > MAX_CHEAP_RANK_PER_HIT * hit_count {
+        let search = |hits: &mut TopHits<'_>| structure.search(self.indexes, &tail, effort, hits);
+        let rank = hits.limit_rank(max_rank, search);
+        if rank > max_rank.min(MAX_CHEAP_RANK_PER_HIT * hit_count) {
             self.record_filter_use(self.filter, fraction, hits);
         }
-        let max_length = match is_nearby {
-            _ if rank > max_rank => list_length,
-            true => return,
-            false => DISTANT_HITS_COST_RATIO * index_cost,
-        };
-        if (self.plan_code_scan(&self.candidates, max_length, hits)).is_some() {
+        if rank <= max_rank {
+            (self.get_calibration()).offer_search(SearchClass::Filtered, &hits.criteria, fraction);
+        } else if (self.plan_code_scan(&self.candidates, list_length, hits)).is_some() {
             scan_codes(&self.candidates, hits);
         } else {
-            structure.search_distant(self.indexes, effort, hits);
+            search(hits);
         }
     }
 }

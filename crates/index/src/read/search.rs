@@ -4,20 +4,11 @@ use super::exact::{ScanInput, scan_exactly};
 use super::filtered::FilteredSearch;
 use super::top_hits::TopHits;
 use crate::attribute::AttributeReader;
-use crate::calibration::{MIN_UNSAMPLED_EFFORT, PROMISED_K};
+use crate::calibration::SearchClass;
 use crate::collection::CollectionIndexes;
 use crate::partial::PartialIndex;
 use crate::slot_filter::SlotFilter;
 use crate::vector_index::{IndexQuery, Reranker};
-
-/// The effort is calibrated without a filter and for one `k`. These margins cover other searches.
-const OTHER_K_EFFORT_MARGIN: f32 = 1.4;
-const DISTANT_HITS_EFFORT_MARGIN: f32 = 2.5;
-/// One filter's queries can change quickly from near its rows to far from them.
-const PARTIAL_EFFORT_MARGIN: f32 = 1.5;
-/// Rejecting this many times the expected rank of the last hit means that the hits lie beyond a
-/// region of deleted or unmatched rows. Such distant neighbors are harder to find.
-const MAX_REJECTION_RATIO: f32 = 4.0;
 
 /// The structure that an approximate search uses.
 #[derive(Clone, Copy)]
@@ -31,7 +22,7 @@ pub(crate) enum Structure<'a> {
 impl Structure<'_> {
     pub const UNFILTERED: Self = Self::Full(None, 1.0);
 
-    /// Scans `tail`, then searches the structure, with more effort if the hits are distant.
+    /// Scans `tail`, then searches the structure.
     pub fn search(
         self,
         indexes: &CollectionIndexes,
@@ -40,31 +31,6 @@ impl Structure<'_> {
         hits: &mut TopHits<'_>,
     ) {
         hits.rerank(tail);
-        if !self.search_nearby(indexes, effort, hits) {
-            self.search_distant(indexes, effort, hits);
-        }
-    }
-
-    /// Searches the structure for hits that [`search_nearby`](Self::search_nearby) gave up on.
-    pub fn search_distant(self, indexes: &CollectionIndexes, effort: f32, hits: &mut TopHits<'_>) {
-        self.search_index(indexes, effort * DISTANT_HITS_EFFORT_MARGIN, hits);
-    }
-
-    /// Searches the structure, unless the hits turn out to be distant. Returns whether it finished.
-    pub fn search_nearby(
-        self,
-        indexes: &CollectionIndexes,
-        effort: f32,
-        hits: &mut TopHits<'_>,
-    ) -> bool {
-        let (Self::Full(_, match_fraction) | Self::Partial(_, match_fraction)) = self;
-        let expected_rank = hits.criteria.k.max(PROMISED_K) as f32 / match_fraction;
-        hits.limit_rejections((MAX_REJECTION_RATIO * expected_rank) as usize, |hits| {
-            self.search_index(indexes, effort, hits);
-        })
-    }
-
-    fn search_index(self, indexes: &CollectionIndexes, effort: f32, hits: &mut TopHits<'_>) {
         let criteria = hits.criteria;
         let (index, allowed_slots, match_fraction) = match self {
             Self::Full(allowed_slots, match_fraction) => (None, allowed_slots, match_fraction),
@@ -73,12 +39,7 @@ impl Structure<'_> {
         let query = IndexQuery {
             vector: criteria.query.get_vector(),
             k: criteria.k + usize::from(criteria.excluded_slot.is_some()),
-            effort: effort
-                * if criteria.k == PROMISED_K {
-                    1.0
-                } else {
-                    OTHER_K_EFFORT_MARGIN
-                },
+            effort,
             allowed_slots,
             match_fraction,
         };
@@ -154,13 +115,13 @@ pub(super) fn search_partial_index(
     hits: &mut TopHits<'_>,
 ) -> bool {
     partial.record_search();
-    partial
-        .calibration
-        .offer_query(hits.criteria.query.get_vector());
-    let Some(effort) = partial.get_effort() else {
+    let class = SearchClass::new(hits.criteria.k, match_fraction < 1.0);
+    let calibration = &partial.calibration;
+    calibration.record_search(class);
+    calibration.offer_search(class, &hits.criteria, match_fraction);
+    let Some(effort) = partial.get_effort(class) else {
         return false;
     };
-    let effort = effort.max(MIN_UNSAMPLED_EFFORT) * PARTIAL_EFFORT_MARGIN;
     Structure::Partial(partial, match_fraction).search(indexes, tail, effort, hits);
     true
 }

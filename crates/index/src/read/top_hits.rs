@@ -58,9 +58,6 @@ pub(crate) struct TopHits<'a> {
     /// Every slot that has been a hit, and the excluded slot.
     seen_slots: FxHashSet<u32>,
     distance_bound: f64,
-    /// Candidates that were invisible, or near enough but failed the filter.
-    rejected_count: usize,
-    max_rejected_count: usize,
     max_rank: f32,
     announced_rank: f32,
 }
@@ -74,8 +71,6 @@ impl<'a> TopHits<'a> {
             hits: BinaryHeap::with_capacity(criteria.k),
             seen_slots,
             distance_bound: f64::INFINITY,
-            rejected_count: 0,
-            max_rejected_count: usize::MAX,
             max_rank: f32::INFINITY,
             announced_rank: 0.0,
         }
@@ -91,26 +86,13 @@ impl<'a> TopHits<'a> {
         self.distance_bound < f64::INFINITY
     }
 
-    /// Runs `search`, and returns whether it rejected at most `max_count` candidates. Beyond that,
-    /// the distance bound admits no row, which ends the search.
-    pub fn limit_rejections(&mut self, max_count: usize, search: impl FnOnce(&mut Self)) -> bool {
-        (self.rejected_count, self.max_rejected_count) = (0, max_count);
-        search(self);
-        self.max_rejected_count = usize::MAX;
-        self.rejected_count <= max_count
-    }
-
-    /// Runs `search`, which ends if it expects its last hit beyond `max_rank`. Returns its result and
-    /// the rank that it last announced, or zero.
-    pub fn limit_rank<R>(
-        &mut self,
-        max_rank: f32,
-        search: impl FnOnce(&mut Self) -> R,
-    ) -> (R, f32) {
+    /// Runs `search`, which ends if it expects its last hit beyond `max_rank`. Returns the rank that
+    /// it last announced, or zero.
+    pub fn limit_rank(&mut self, max_rank: f32, search: impl FnOnce(&mut Self)) -> f32 {
         (self.max_rank, self.announced_rank) = (max_rank, 0.0);
-        let result = search(self);
+        search(self);
         self.max_rank = f32::INFINITY;
-        (result, self.announced_rank)
+        self.announced_rank
     }
 
     /// Scores one row, if it is visible.
@@ -122,7 +104,7 @@ impl<'a> TopHits<'a> {
             Some(distance) if filter.is_none_or(|filter| is_match(table, slot, filter)) => {
                 self.insert(Neighbor { distance, slot });
             }
-            _ => self.rejected_count += 1,
+            _ => {}
         }
     }
 
@@ -192,7 +174,7 @@ impl Reranker for TopHits<'_> {
                         table.prefetch_row(slot);
                         nearer_rows.push(Neighbor { distance, slot });
                     }
-                    None => self.rejected_count += 1,
+                    None => {}
                 }
             }
             // Nearest first, so that no attributes are parsed for a row that this batch displaces.
@@ -206,8 +188,6 @@ impl Reranker for TopHits<'_> {
                 }
                 if is_match(table, neighbor.slot, filter) {
                     self.insert(neighbor);
-                } else {
-                    self.rejected_count += 1;
                 }
             }
         }
@@ -219,11 +199,7 @@ impl Reranker for TopHits<'_> {
     }
 
     fn get_distance_bound(&self) -> f32 {
-        if self.rejected_count > self.max_rejected_count {
-            f32::NEG_INFINITY
-        } else {
-            self.distance_bound as f32
-        }
+        self.distance_bound as f32
     }
 
     #[inline]

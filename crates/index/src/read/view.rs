@@ -17,7 +17,7 @@ use tidegate_store::{Row, Snapshot, TableView};
 use super::search::Planner;
 use super::top_hits::{Criteria, Neighbor, TopHits};
 use crate::attribute::{AttributeReader, SCORED_ROWS_PER_HIT};
-use crate::calibration::{MIN_UNSAMPLED_EFFORT, PROMISED_K, TableSize};
+use crate::calibration::{MIN_SAMPLED_K, SearchClass, TableSize};
 use crate::collection::CollectionIndexes;
 
 /// A read that touches more vector bytes than this takes over about 200 µs.
@@ -27,8 +27,6 @@ const MAX_CHEAP_SEARCH_SIZE: f32 = 32_768.0;
 const MAX_CHEAP_FILTER_OPERANDS: usize = 32;
 /// With columns, a filter that matches this share of rows at most triples the cost of a typical search.
 const MIN_CHEAP_MATCH_FRACTION: f32 = 0.08;
-/// The hits of a secondary search lie at the edge of the shard, and take more effort to find.
-const SECONDARY_EFFORT_MARGIN: f32 = 2.0;
 
 /// A collection's name and settings.
 #[derive(Clone, Copy, Debug)]
@@ -64,8 +62,7 @@ pub struct SearchQuery<'a> {
     /// does not look for worse rows to complete its own `k`.
     pub has_hits_elsewhere: bool,
     /// Whether another shard is nearer to the query. Most of the `k` nearest rows here may then be
-    /// distant, hard to find and of no use to the caller. So the query does not calibrate the effort,
-    /// and gets a fixed multiple of it (`journal/shard-placement.md`).
+    /// distant, hard to find and of no use to the caller. So the query does not calibrate the effort.
     pub is_secondary: bool,
     /// Rows to score exactly, whatever the approximate index finds.
     pub own_rows: &'a [RowKey],
@@ -156,7 +153,7 @@ impl ReadView {
         }
         let vectors = self.create_planner(query, table).vectors;
         let is_cheap_search = vectors.is_some_and(|(_, effort)| {
-            (query.k.max(PROMISED_K) * dimension) as f32 * effort <= MAX_CHEAP_SEARCH_SIZE
+            (query.k.max(MIN_SAMPLED_K) * dimension) as f32 * effort <= MAX_CHEAP_SEARCH_SIZE
         });
         let Some(filter) = query.filter.filter(|filter| !filter.is_empty()) else {
             return !is_cheap_search;
@@ -167,7 +164,7 @@ impl ReadView {
                 .structure
                 .partial_indexes
                 .find_index(filter)
-                .is_some_and(|index| index.get_effort().is_some())
+                .is_some_and(|index| index.get_effort(SearchClass::new(query.k, false)).is_some())
         }) {
             return !is_cheap_search;
         }
@@ -208,7 +205,8 @@ impl ReadView {
         let mut hits = TopHits::new(Criteria {
             table,
             query: &exact_query,
-            k: query.k,
+            // A prefix of the hits has at least their recall, so a lower `k` needs no calibration.
+            k: query.k.max(MIN_SAMPLED_K),
             filter,
             excluded_slot,
         });
@@ -219,11 +217,10 @@ impl ReadView {
             .as_ref()
             .filter(|_| self.has_vector_index && filter.is_none() && !query.is_secondary)
         {
-            indexes
-                .vectors
-                .structure
-                .calibration
-                .offer_query(exact_query.get_vector());
+            let class = SearchClass::new(query.k, false);
+            let calibration = &indexes.vectors.structure.calibration;
+            calibration.record_search(class);
+            calibration.offer_search(class, &hits.criteria, 1.0);
         }
         hits.submit_rows(query.own_rows);
         if !query.is_own_rows_only {
@@ -231,6 +228,7 @@ impl ReadView {
         }
 
         let mut neighbors = hits.into_neighbors();
+        truncate_neighbors(&mut neighbors, query, table);
         if let Some(threshold) = query.score_threshold {
             neighbors.retain(
                 |neighbor| match (metric, get_score(metric, neighbor.distance)) {
@@ -284,27 +282,15 @@ impl ReadView {
         };
         let size = TableSize::classify(table, self.exact_scan_bytes);
         let is_approximate = self.has_vector_index && !query.is_exact && size != TableSize::Small;
-        let effort = indexes
-            .vectors
-            .structure
-            .calibration
-            .get_effort(table.get_row_count(), size == TableSize::Medium);
-        let margin = if query.is_secondary {
-            SECONDARY_EFFORT_MARGIN
-        } else {
-            1.0
-        };
-        let is_sampled_kind = query.k == PROMISED_K && query.filter.is_none_or(Filter::is_empty);
-        let min_effort = if is_sampled_kind {
-            0.0
-        } else {
-            MIN_UNSAMPLED_EFFORT
-        };
+        let class = SearchClass::new(query.k, !query.filter.is_none_or(Filter::is_empty));
+        let calibration = &indexes.vectors.structure.calibration;
+        let effort =
+            calibration.get_effort(class, table.get_row_count(), size == TableSize::Medium);
         Planner {
             attributes: self.has_attribute_index.then_some(indexes),
             vectors: effort
                 .filter(|_| is_approximate)
-                .map(|effort| (indexes, effort.max(min_effort) * margin)),
+                .map(|effort| (indexes, effort)),
         }
     }
 }
@@ -345,6 +331,22 @@ fn validate_query<'a>(
             Error::new(ErrorCode::NotFound, message)
         })?;
     Ok((vector, slot))
+}
+
+/// Keeps the first `query.k` of the sorted `neighbors`. Of tied rows, `query.own_rows` are kept first.
+fn truncate_neighbors(
+    neighbors: &mut Vec<Neighbor>,
+    query: &SearchQuery<'_>,
+    table: TableView<'_>,
+) {
+    if neighbors.len() <= query.k {
+        return;
+    }
+    let is_own_row = |row: Row<'_>| query.own_rows.contains(&RowKey::from_id(row.id));
+    for ties in neighbors.chunk_by_mut(|left, right| left.distance == right.distance) {
+        ties.sort_by_key(|neighbor| !table.get_row(neighbor.slot).is_some_and(is_own_row));
+    }
+    neighbors.truncate(query.k);
 }
 
 fn get_score(metric: Metric, distance: f64) -> f32 {

@@ -180,3 +180,72 @@ fn a_large_collection_is_calibrated_only_once_its_rows_have_been_sampled() {
     });
     assert!(fixture.engine.get_status().indexes[0].sampled_recall >= Some(0.95));
 }
+
+/// Returns 20,000 rows in clusters of 25, like the chunks of documents, and `query_count` queries.
+fn generate_small_clusters(query_count: usize) -> (Vec<TestRow>, Vec<Vec<f32>>) {
+    let rng = &mut StdRng::seed_from_u64(5);
+    let centers = Vec::from_iter((0..800).map(|_| generate_uniform_vector(rng, 0.0)));
+    let mut vectors = std::iter::repeat_with(|| {
+        let center = centers.choose(rng).unwrap();
+        Vec::from_iter(
+            center
+                .iter()
+                .map(|value| value + rng.random_range(-0.3..0.3)),
+        )
+    });
+    let rows = (0..20_000).zip(&mut vectors);
+    let rows = rows
+        .map(|(number, vector)| TestRow::new(number, vector))
+        .collect();
+    (rows, vectors.take(query_count).collect())
+}
+
+#[test]
+fn holds_for_each_k_and_selectivity_on_small_clusters_after_a_load_and_a_restart() {
+    let (rows, queries) = generate_small_clusters(1_000);
+    let (checked_queries, other_queries) = queries.split_at(100);
+    let filters = [9, 6, 2]
+        .map(|bound| Filter::parse(&format!(r#"{{"group": {{"$lt": {bound}}}}}"#)).unwrap());
+    let templates = Vec::from_iter((filters.iter().map(Some).chain([None])).flat_map(|filter| {
+        [10, 30, 100].map(|k| SearchQuery {
+            filter,
+            ..build_query(&[], k)
+        })
+    }));
+    let assert_recalls = |fixture: &Fixture| {
+        (templates.iter()).for_each(|&template| fixture.assert_recall(checked_queries, template));
+    };
+    for metric in [Metric::Cosine, Metric::L2, Metric::Dot] {
+        let mut fixture = Fixture::new(IndexKind::default(), metric);
+        fixture.load(&rows);
+        assert_recalls(&fixture);
+
+        let mut searches = other_queries.iter().cycle().zip(templates.iter().cycle());
+        let sampled_recalls = wait_until("each class of searches reports its recall", || {
+            for (vector, &template) in searches.by_ref().take(100) {
+                search_numbers(&fixture.open_view(), &SearchQuery { vector, ..template });
+            }
+            get_sampled_recalls(&fixture)
+        });
+        assert!(
+            sampled_recalls.iter().all(|&recall| recall >= 0.95),
+            "{sampled_recalls:?}"
+        );
+        assert_recalls(&fixture);
+
+        let fixture = Fixture::open(fixture.close());
+        fixture.wait_until_indexed();
+        let status = fixture.engine.get_status();
+        assert!(status.indexes[0].sampled_large_k_recall.is_some());
+        assert_recalls(&fixture);
+    }
+}
+
+fn get_sampled_recalls(fixture: &Fixture) -> Option<[f32; 3]> {
+    let status = &fixture.engine.get_status().indexes[0];
+    Some([
+        status.sampled_recall?,
+        status.sampled_large_k_recall?,
+        status.sampled_filtered_recall?,
+    ])
+}
