@@ -184,6 +184,7 @@ impl HttpBalancer {
         let post = self.post_json::<WriteAnswer>("write", &body, None);
         let (answer, index) = apply_timeout(DEFAULT_WRITE_TIMEOUT_MS, post).await?;
         let response = WriteResponse {
+            deleted_count: None,
             commit_timestamp: answer.commit_timestamp,
             token: answer.token,
         };

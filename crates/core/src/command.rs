@@ -3,8 +3,12 @@
 //! A command is encoded once, by the node that accepts the request. Decoding borrows ids, vectors
 //! and attributes from the log entry. Field and variant order are part of the stored format.
 
+pub mod cost;
 mod outcome;
 pub mod restore;
+pub mod staged;
+
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize, Serializer};
 use smallvec::SmallVec;
@@ -36,7 +40,8 @@ pub enum Operation<'a> {
     Write(Write<'a>),
     /// Rebuilds the vector index with the given structure. `None` selects the default.
     SetIndexKind(Option<IndexKind>),
-    /// Changes rows depending on their current state.
+    /// Changes rows depending on their current state, with the filter semantics of cluster version 1.
+    /// An update restores a row that the filter deletes.
     #[serde(borrow)]
     ConditionalWrite(ConditionalWrite<'a>),
     /// Changes a value that describes the cluster. The command's collection is ignored.
@@ -45,6 +50,31 @@ pub enum Operation<'a> {
     /// Ends a restore. The command's collection is ignored.
     #[serde(borrow)]
     CommitRestore(restore::RestoreCommit<'a>),
+    /// Replaces [`ConditionalWrite`](Self::ConditionalWrite) at cluster version 2. An update of a row
+    /// that the filter deletes is refused.
+    ChangeRows {
+        /// The changes.
+        #[serde(borrow)]
+        changes: RowChanges<'a>,
+        /// The [`cost`] that the accepting node estimated from its rows.
+        cost: Duration,
+    },
+    /// Advances a write that is too costly for one command.
+    #[serde(borrow)]
+    Staged(staged::StagedCommand<'a>),
+}
+
+/// Everything that one write can ask for. All of it applies, or none.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RowChanges<'a> {
+    /// The parts that cluster version 1 has.
+    #[serde(borrow)]
+    pub base: ConditionalWrite<'a>,
+    /// Ids of rows to delete if they match `delete_if`.
+    #[serde(borrow)]
+    pub conditional_deletes: Vec<&'a str>,
+    /// A filter as JSON text.
+    pub delete_if: Option<&'a str>,
 }
 
 /// A compare-and-set of one metadata key.
@@ -71,7 +101,7 @@ pub struct ConditionalWrite<'a> {
     #[serde(borrow)]
     pub conditions: Vec<Condition<'a>>,
     /// A filter as JSON text. The rows that match it before this command are deleted, and then the
-    /// other changes apply, so a row that is also upserted or updated exists afterwards.
+    /// other changes apply, so a row that is also upserted exists afterwards.
     pub delete_filter: Option<&'a str>,
 }
 
@@ -121,6 +151,14 @@ const _: () = assert!(
     "vectors are stored little-endian"
 );
 
+fn encode_value(value: &impl Serialize) -> Vec<u8> {
+    const INFALLIBLE: &str = "every sequence in a command has a known length";
+    let size = postcard::experimental::serialized_size(value).expect(INFALLIBLE);
+    let mut bytes = vec![0; size];
+    postcard::to_slice(value, &mut bytes).expect(INFALLIBLE);
+    bytes
+}
+
 fn serialize_bytes<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
     serializer.serialize_bytes(bytes)
 }
@@ -149,11 +187,7 @@ impl<'a> Upsert<'a> {
 impl<'a> Command<'a> {
     /// Returns the log representation.
     pub fn encode(&self) -> Vec<u8> {
-        const INFALLIBLE: &str = "every sequence in a command has a known length";
-        let size = postcard::experimental::serialized_size(self).expect(INFALLIBLE);
-        let mut bytes = vec![0; size];
-        postcard::to_slice(self, &mut bytes).expect(INFALLIBLE);
-        bytes
+        encode_value(self)
     }
 
     /// Parses the log representation.

@@ -83,7 +83,9 @@ impl Operation<'_> {
             | Self::SetIndexKind(_)
             | Self::ConditionalWrite(_)
             | Self::SetMetadata(_) => ClusterVersion::V1,
-            Self::CommitRestore(_) => ClusterVersion::V2,
+            Self::CommitRestore(_) | Self::ChangeRows { .. } | Self::Staged(_) => {
+                ClusterVersion::V2
+            }
         }
     }
 }

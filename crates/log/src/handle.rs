@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use tidegate_core::command::Operation;
+use tidegate_core::command::{CommandOutcome, Operation};
 use tidegate_core::{
     BuildVersion, ClusterIdentity, ClusterVersion, Command, Error, Result, Timestamp,
 };
@@ -84,21 +84,13 @@ impl ReplicatedLog {
     /// `Ok` means that a quorum has flushed the command. The future completes by `deadline`:
     /// `UNAVAILABLE` and `OVERLOADED` mean that the command was not applied and never will be,
     /// and `OUTCOME_UNKNOWN` that it may be. Dropping the future does not withdraw the command.
-    pub fn propose(
+    pub fn submit(
         &self,
         command: Bytes,
         deadline: Instant,
-    ) -> impl Future<Output = Result<Timestamp>> + Send + use<> {
-        let is_throttled = self.context.gossip.are_most_indexes_behind() && !is_metadata(&command);
-        let receiver = if is_throttled {
-            Err(Error::overloaded(
-                "the indexes of most replicas are behind the log",
-                100,
-            ))
-        } else {
-            version::check_command_version(&self.context, &command)
-                .and_then(|()| self.context.queue.push_command(command, deadline))
-        };
+    ) -> impl Future<Output = Result<CommandOutcome>> + Send + use<> {
+        let receiver = version::check_command_version(&self.context, &command)
+            .and_then(|()| self.context.queue.push_command(command, deadline));
         async move {
             receiver?.await.unwrap_or_else(|_| {
                 Err(Error::outcome_unknown(
@@ -106,6 +98,31 @@ impl ReplicatedLog {
                 ))
             })
         }
+    }
+
+    /// Like [`Self::submit`], but returns only the commit timestamp, and refuses every command except
+    /// a metadata update while [`Self::check_index_backlog`] fails.
+    pub fn propose(
+        &self,
+        command: Bytes,
+        deadline: Instant,
+    ) -> impl Future<Output = Result<Timestamp>> + Send + use<> {
+        let outcome = match self.check_index_backlog() {
+            Err(error) if !is_metadata(&command) => Err(error),
+            _ => Ok(self.submit(command, deadline)),
+        };
+        async move { Ok(outcome?.await?.timestamp) }
+    }
+
+    /// Returns `OVERLOADED` while the indexes of most replicas are behind.
+    pub fn check_index_backlog(&self) -> Result<()> {
+        if self.context.gossip.are_most_indexes_behind() {
+            return Err(Error::overloaded(
+                "the indexes of most replicas are behind the log",
+                100,
+            ));
+        }
+        Ok(())
     }
 
     /// Returns a timestamp at or above that of every write acknowledged before this call, or

@@ -231,7 +231,7 @@ async fn forward_batch(
         response = connection.call(Request::Forward(batch), FORWARD_TIMEOUT) => response,
         () = context.wait_for_leader_loss(leader) => Err(PeerError::NoResponse),
     };
-    match response {
+    match response.map(Response::upgrade) {
         Ok(Response::Committed { epoch, results }) => {
             context.identity.record_result_epoch(epoch);
             Outcome::Applied(results)

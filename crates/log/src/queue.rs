@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidegate_core::{Error, Result, Timestamp, WriteLimit};
+use tidegate_core::command::CommandOutcome;
+use tidegate_core::{Error, Result, WriteLimit};
 use tokio::sync::{Notify, oneshot};
 
 use crate::batch::{BatchPart, CommandBatch};
@@ -34,7 +35,7 @@ pub(crate) type BatchOutcome = std::result::Result<CommandResults, RequestError>
 /// Who waits for a pending part.
 pub(crate) enum Waiter {
     /// A caller on this node, with one command.
-    Local(oneshot::Sender<Result<Timestamp>>),
+    Local(oneshot::Sender<Result<CommandOutcome>>),
     /// Another node, which retries by itself.
     Remote(oneshot::Sender<BatchOutcome>),
 }
@@ -62,7 +63,7 @@ impl Pending {
     }
 
     /// Answers with the next results of the batch that held this part.
-    pub(crate) fn complete(self, results: &mut impl Iterator<Item = Result<Timestamp>>) {
+    pub(crate) fn complete(self, results: &mut impl Iterator<Item = Result<CommandOutcome>>) {
         let mut own_results = results.take(self.part.get_command_count());
         // A send fails only if the waiter has stopped waiting.
         match self.waiter {
@@ -151,7 +152,7 @@ impl CommandQueue {
         &self,
         command: Bytes,
         deadline: Instant,
-    ) -> Result<oneshot::Receiver<Result<Timestamp>>> {
+    ) -> Result<oneshot::Receiver<Result<CommandOutcome>>> {
         if command.len() > MAX_COMMAND_BYTES {
             return Err(Error::invalid_argument(format!(
                 "the write encodes to {} bytes; the limit is {MAX_COMMAND_BYTES}",

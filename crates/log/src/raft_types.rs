@@ -4,6 +4,7 @@ use std::fmt;
 
 use openraft::alias;
 use serde::{Deserialize, Serialize};
+use tidegate_core::command::CommandOutcome;
 use tidegate_core::{Result, Timestamp};
 
 use crate::batch::CommandBatch;
@@ -33,7 +34,7 @@ pub(crate) type VoteRequest = openraft::raft::VoteRequest<Types>;
 pub(crate) type VoteResponse = openraft::raft::VoteResponse<Types>;
 
 /// The result of each command of a batch, in order.
-pub(crate) type CommandResults = Vec<Result<Timestamp>>;
+pub(crate) type CommandResults = Vec<Result<CommandOutcome>>;
 
 /// The payload of an ordinary entry.
 #[derive(Clone, Debug, Serialize, Deserialize)]

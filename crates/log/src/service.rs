@@ -84,10 +84,12 @@ async fn commit_batch(context: &Context, batch: CommandBatch) -> Result<Response
     let outcome = (context.queue).push_batch(batch, Instant::now() + FORWARD_TIMEOUT)?;
     let stopped = |_| Error::outcome_unknown("the leader stopped before the result was known");
     let results = outcome.await.map_err(stopped)??;
-    Ok(Response::Committed {
-        epoch: context.identity.get_applied_epoch(),
+    let epoch = context.identity.get_applied_epoch();
+    Ok(Response::from_results(
+        context.required_version.get(),
+        epoch,
         results,
-    })
+    ))
 }
 
 /// Raft's read index: waits until a quorum has acknowledged a message sent after this call, and

@@ -201,7 +201,7 @@ impl Applier {
                 let commands: Vec<&[u8]> = batch.iter().collect();
                 let started_at = read_boot_time();
                 (self.context.pacer).record_applied(started_at, &batch);
-                let results = writer.apply_batch(timestamp, &commands);
+                let results = writer.apply_commands(timestamp, &commands);
                 let finished_at = read_boot_time();
                 policy.record_apply(started_at, finished_at);
                 let apply_us = (finished_at - started_at).as_micros();

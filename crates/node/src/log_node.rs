@@ -1,8 +1,10 @@
 //! Assembly and lifecycle of a log node, and the dispatch of its requests.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
+use arc_swap::ArcSwap;
 use futures::future::Either;
 use parking_lot::Mutex;
 use tidegate_core::Result;
@@ -23,7 +25,7 @@ use crate::reads::{LocalRead, SearchRead};
 use crate::replay::ReplayProgress;
 use crate::replica::Replica;
 use crate::sharded::{self, LinkSettings, PartServer, Sharding};
-use crate::writes::{LogWrite, MAX_THROTTLED_WRITES};
+use crate::writes::{LogWrite, MAX_THROTTLED_WRITES, WriteAdmission};
 use crate::{NodeConfig, NodeFaults, monitor};
 
 /// A node that holds the log and the rows. Its methods may be called from any tokio runtime.
@@ -34,6 +36,9 @@ pub struct LogNode {
     pub(crate) reader: Reader<Replica>,
     pub(crate) sharding: Sharding,
     pub(crate) throttled_writes: Limiter,
+    pub(crate) write_admission: WriteAdmission,
+    /// The collections whose writes wait while the indexes are behind. Empty stands for all.
+    pub(crate) lagging_collections: ArcSwap<BTreeSet<String>>,
     pub(crate) dump_permits: Arc<Semaphore>,
     pub(crate) replay: Mutex<Option<ReplayProgress>>,
 }
@@ -54,6 +59,8 @@ impl LogNode {
                 reader: Reader::start(&config, replica.clone(), forwarder, Arc::clone(&links))?,
                 sharding: Sharding::start(&replica, links),
                 throttled_writes: Limiter::new(MAX_THROTTLED_WRITES),
+                write_admission: WriteAdmission::default(),
+                lagging_collections: ArcSwap::default(),
                 dump_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_DUMPS)),
                 replay: Mutex::default(),
                 member: config.member,

@@ -1,6 +1,7 @@
 //! Periodically measures a node's load and lag, and reports them to its peers.
 
-use std::sync::Weak;
+use std::collections::BTreeSet;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use tidegate_core::Timestamp;
@@ -51,7 +52,31 @@ pub(crate) async fn run(node: Weak<LogNode>) {
             lag_ms: replica.get_lag_ms(),
             load: node.reader.get_reads_per_second(),
         });
+        record_lagging_collections(&node, now - marker.1 >= INTERVAL);
         drop(node);
         tokio::time::sleep(INTERVAL).await;
     }
+}
+
+/// Collects the collections that have a backlog here, until neither this replica nor most are behind.
+fn record_lagging_collections(node: &LogNode, is_behind: bool) {
+    let mut names = BTreeSet::new();
+    // A log node does not see the backlogs of shards.
+    if (is_behind || node.replica.log.check_index_backlog().is_err())
+        && !node.reader.coordinator.has_routes()
+    {
+        names.clone_from(&node.lagging_collections.load());
+        let mut indexes = node.replica.engine.get_status().indexes;
+        indexes.retain(|index| {
+            index.backlog_rows >= MIN_BACKLOG_ROWS && index.watermark.0 > Timestamp::ZERO
+        });
+        // One indexer serves all collections, so the oldest backlog delays the others.
+        names.extend(
+            indexes
+                .into_iter()
+                .min_by_key(|index| index.watermark.0)
+                .map(|index| index.collection),
+        );
+    }
+    node.lagging_collections.store(Arc::new(names));
 }

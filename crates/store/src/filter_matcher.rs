@@ -3,11 +3,22 @@
 //! If the filter requires an attribute to equal one of a few strings, a matching row contains one of
 //! them literally, or else it contains an escape sequence.
 
+use std::time::Duration;
+
 use memchr::memmem::Finder;
+use tidegate_core::command::cost::estimate_copy_cost;
 use tidegate_filter::{Condition, Expression, Filter, Scalar};
 
 /// More substring searches than this cost as much as parsing the row.
 const MAX_LITERAL_COUNT: usize = 4;
+
+/// Copying a row's attributes takes this many times as long as searching them.
+const SEARCH_COST_DIVISOR: usize = 4;
+
+/// Returns the cost of evaluating `filter` on a row with `attribute_bytes`.
+pub(crate) fn estimate_match_cost(filter: &Filter, attribute_bytes: usize) -> Duration {
+    Duration::from_nanos(filter.estimate_row_cost(attribute_bytes) as u64)
+}
 
 pub(crate) struct FilterMatcher {
     filter: Filter,
@@ -29,13 +40,17 @@ impl FilterMatcher {
         &self.filter
     }
 
-    /// Returns the same as [`Filter::matches`].
+    /// Returns the same as [`Filter::matches`], and subtracts the cost from `budget`.
     #[inline]
-    pub fn matches(&self, attributes: &str) -> bool {
+    pub fn matches(&self, attributes: &str, budget: &mut Duration) -> bool {
         let bytes = attributes.as_bytes();
         let is_candidate = self.literals.as_ref().is_none_or(|literals| {
             literals.iter().any(|literal| literal.find(bytes).is_some())
                 || memchr::memchr(b'\\', bytes).is_some()
+        });
+        *budget = budget.saturating_sub(match is_candidate {
+            true => estimate_match_cost(&self.filter, bytes.len()),
+            false => estimate_copy_cost(bytes.len() / SEARCH_COST_DIVISOR),
         });
         is_candidate && self.filter.matches(attributes)
     }
@@ -101,7 +116,8 @@ mod tests {
             assert_eq!(matcher.literals.is_some(), has_literals, "{json}");
             assert!(rows.iter().any(|row| filter.matches(row)), "{json}");
             for row in &rows {
-                assert_eq!(matcher.matches(row), filter.matches(row), "{json} on {row}");
+                let is_match = matcher.matches(row, &mut Duration::default());
+                assert_eq!(is_match, filter.matches(row), "{json} on {row}");
             }
         }
     }

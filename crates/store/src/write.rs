@@ -4,129 +4,269 @@
 //! atomic. The accepting node has already made the checks that need no state. They are repeated
 //! here, because the tables and indexes rely on them.
 
-use std::collections::BTreeMap;
+mod cost;
+mod preparation;
+mod update;
+
+use std::sync::Arc;
+use std::time::Duration;
 
 use hashbrown::HashTable;
-use serde_json::value::RawValue;
-use tidegate_core::command::{AttributeUpdate, Condition, ConditionalWrite, Upsert, Write};
+use tidegate_core::command::{Condition, ConditionalWrite, RowChanges, Upsert, Write};
 use tidegate_core::limits::{MAX_ATTRIBUTES_BYTES, MAX_COMPONENT_MAGNITUDE};
 use tidegate_core::validation::{
     quote, validate_id, validate_range, validate_vector, validate_vector_for_collection,
 };
-use tidegate_core::{CollectionSettings, Error, ErrorCode, Result, RowKey, Timestamp};
+use tidegate_core::{
+    ClusterVersion, CollectionSettings, Error, ErrorCode, Result, RowKey, Timestamp,
+};
 use tidegate_filter::Filter;
 
+pub(crate) use self::preparation::Preparation;
+use self::preparation::find_current;
+use self::update::{compute_attributes, stage_update};
 use crate::filter_matcher::FilterMatcher;
 use crate::pins::PinRegistry;
-use crate::table::{PREFETCH_GROUP_SIZE, TableWriter, prefetch_rows};
+use crate::table::{FilterScan, PREFETCH_GROUP_SIZE, TableWriter, prefetch_rows};
 
 /// Replaying a filter on one slot takes about as long as replaying this many bytes of upserts.
 const FILTER_SCAN_BYTES_PER_SLOT: usize = 16;
 
-/// Testing more candidates than one for this many slots is no faster than testing every slot.
-const MIN_SLOTS_PER_CANDIDATE: usize = 2;
+/// The parsed filters of a write.
+pub(crate) struct WriteFilters {
+    version: ClusterVersion,
+    delete_filter: Option<FilterMatcher>,
+    delete_if: Option<FilterMatcher>,
+}
+
+impl WriteFilters {
+    fn parse(changes: &RowChanges<'_>) -> Result<Self> {
+        Self::parse_at_version(
+            changes.base.delete_filter,
+            changes.delete_if,
+            ClusterVersion::V2,
+        )
+    }
+
+    fn parse_at_version(
+        delete_filter: Option<&str>,
+        delete_if: Option<&str>,
+        version: ClusterVersion,
+    ) -> Result<Self> {
+        let create_matcher = |json| Filter::parse_at_version(json, version).map(FilterMatcher::new);
+        Ok(Self {
+            version,
+            delete_filter: delete_filter.map(create_matcher).transpose()?,
+            delete_if: delete_if.map(create_matcher).transpose()?,
+        })
+    }
+
+    /// Returns the filter that no updated row may match.
+    fn get_update_filter(&self) -> Option<&Filter> {
+        let matcher = self.delete_filter.as_ref()?;
+        (self.version > ClusterVersion::V1).then(|| matcher.get_filter())
+    }
+}
 
 /// The new version of a row whose attributes are updated.
 struct UpdatedRow<'a> {
     id: &'a str,
-    vector: Vec<f32>,
-    attributes: String,
+    /// Absent if the preparation has staged the version.
+    attributes: Option<String>,
 }
 
 /// A write that passed all checks against the current state of its table.
 pub(crate) struct WritePlan<'a> {
     upserts: &'a [Upsert<'a>],
     deletes: &'a [&'a str],
+    /// The conditional deletes whose row matches.
+    matched_deletes: Vec<&'a str>,
     updated_rows: Vec<UpdatedRow<'a>>,
-    delete_filter: Option<Box<FilterMatcher>>,
+    filters: Option<Arc<WriteFilters>>,
+}
+
+/// What applying a write did.
+pub(crate) struct WriteEffects {
+    pub deleted_count: u32,
+    /// The work beyond that which the command's size suggests, as a number of bytes.
+    pub derived_bytes: usize,
 }
 
 impl<'a> WritePlan<'a> {
+    /// `preparation` is empty unless the write was staged. [`apply`](Self::apply) needs the same one.
     #[inline]
-    pub fn prepare(table: &TableWriter, write: &'a Write<'_>) -> Result<Self> {
+    pub fn prepare(
+        table: &TableWriter,
+        write: &'a Write<'_>,
+        preparation: &Preparation,
+    ) -> Result<Self> {
         for (index, upsert) in write.upserts.iter().enumerate() {
-            validate_upsert(index, upsert, table.collection.settings)?;
+            if preparation.upserts.get(index).is_none_or(Option::is_none) {
+                validate_upsert(index, upsert, table.collection.settings)?;
+            }
         }
         validate_distinct_ids(iterate_ids(write))?;
         Ok(Self {
             upserts: &write.upserts,
             deletes: &write.deletes,
+            matched_deletes: Vec::new(),
             updated_rows: Vec::new(),
-            delete_filter: None,
+            filters: None,
         })
     }
 
+    /// Checks a command of cluster version 1.
     pub fn prepare_conditional(
         table: &TableWriter,
         write: &'a ConditionalWrite<'_>,
     ) -> Result<Self> {
-        let mut plan = Self::prepare(table, &write.write)?;
-        if !write.updates.is_empty() {
+        let filters =
+            WriteFilters::parse_at_version(write.delete_filter, None, ClusterVersion::V1)?;
+        Self::prepare_with_filters(
+            table,
+            write,
+            &[],
+            Arc::new(filters),
+            &Preparation::default(),
+        )
+    }
+
+    pub fn prepare_changes(
+        table: &TableWriter,
+        changes: &'a RowChanges<'_>,
+        preparation: &Preparation,
+    ) -> Result<Self> {
+        let filters = match &preparation.filters {
+            Some(filters) => Arc::clone(filters),
+            None => Arc::new(WriteFilters::parse(changes)?),
+        };
+        Self::prepare_with_filters(
+            table,
+            &changes.base,
+            &changes.conditional_deletes,
+            filters,
+            preparation,
+        )
+    }
+
+    fn prepare_with_filters(
+        table: &TableWriter,
+        write: &'a ConditionalWrite<'_>,
+        conditional_deletes: &[&'a str],
+        filters: Arc<WriteFilters>,
+        preparation: &Preparation,
+    ) -> Result<Self> {
+        let mut plan = Self::prepare(table, &write.write, preparation)?;
+        if !write.updates.is_empty() || !conditional_deletes.is_empty() {
             validate_distinct_ids(
-                iterate_ids(&write.write).chain(write.updates.iter().map(|update| update.id)),
+                iterate_ids(&write.write)
+                    .chain(write.updates.iter().map(|update| update.id))
+                    .chain(conditional_deletes.iter().copied()),
             )?;
         }
-        plan.delete_filter = write
-            .delete_filter
-            .map(|json| Filter::parse_at_version(json, tidegate_core::ClusterVersion::V1))
-            .transpose()?
-            .map(|filter| Box::new(FilterMatcher::new(filter)));
         for (index, condition) in write.conditions.iter().enumerate() {
             prefetch_group(table, &write.conditions, index, |condition| condition.id);
             check_condition(index, condition, table)?;
         }
         for (index, update) in write.updates.iter().enumerate() {
             prefetch_group(table, &write.updates, index, |update| update.id);
-            plan.updated_rows
-                .push(prepare_update(index, update, table)?);
+            let row = table.find_live_row(update.id);
+            let attributes = match find_current(&preparation.updates, index, row) {
+                Some(_) => None,
+                None => Some(compute_attributes(index, update, row, &filters)?),
+            };
+            plan.updated_rows.push(UpdatedRow {
+                id: update.id,
+                attributes,
+            });
         }
+        for (index, &id) in conditional_deletes.iter().enumerate() {
+            prefetch_group(table, conditional_deletes, index, |id| id);
+            let row = table.find_live_row(id);
+            let test_row = || {
+                (row.zip(filters.delete_if.as_ref())).is_some_and(|(row, matcher)| {
+                    matcher.matches(row.attributes, &mut Duration::default())
+                })
+            };
+            if find_current(&preparation.deletes, index, row)
+                .copied()
+                .unwrap_or_else(test_row)
+            {
+                plan.matched_deletes.push(id);
+            }
+        }
+        plan.filters = Some(filters);
         Ok(plan)
     }
 
-    /// Returns the work beyond that which the command's size suggests, as a number of bytes.
     #[inline]
     pub fn apply(
         self,
         table: &mut TableWriter,
+        preparation: &mut Preparation,
         timestamp: Timestamp,
         registry: &PinRegistry,
-    ) -> usize {
-        let mut derived_bytes = 0;
-        if let Some(filter) = &self.delete_filter {
-            let slot_count = table.get_shared().slots.get_slot_count() as usize;
-            let max_count = slot_count / MIN_SLOTS_PER_CANDIDATE;
-            let candidates = registry.list_listeners().iter().find_map(|listener| {
-                listener.select_slots(table.collection.id, filter.get_filter(), max_count)
-            });
-            table.delete_matching(
-                candidates,
-                |attributes| filter.matches(attributes),
-                timestamp,
-            );
+    ) -> WriteEffects {
+        let (mut derived_bytes, row_count) = (0, table.get_row_count());
+        // At cluster version 1, the filter can delete the row whose vector an update keeps.
+        let mut updated_slots = Vec::with_capacity(self.updated_rows.len());
+        for (index, row) in self.updated_rows.iter().enumerate() {
+            prefetch_group(table, &self.updated_rows, index, |row| row.id);
+            let slot = match &row.attributes {
+                Some(attributes) => stage_update(table, row.id, attributes),
+                None => {
+                    preparation.updates[index]
+                        .take()
+                        .expect("the plan found it")
+                        .value
+                }
+            };
+            derived_bytes += slot.size_bytes;
+            updated_slots.push(slot);
+        }
+        if let Some(matcher) = self
+            .filters
+            .as_ref()
+            .and_then(|filters| filters.delete_filter.as_ref())
+        {
+            let scan = preparation
+                .scan
+                .take()
+                .unwrap_or_else(|| FilterScan::start(table, matcher, registry));
+            scan.delete_matches(table, matcher, timestamp);
             // A replay can precede the indexes, and then scans every slot.
-            derived_bytes += slot_count * FILTER_SCAN_BYTES_PER_SLOT;
+            derived_bytes +=
+                table.get_shared().slots.get_slot_count() as usize * FILTER_SCAN_BYTES_PER_SLOT;
         }
-        for upserts in self.upserts.chunks(PREFETCH_GROUP_SIZE) {
-            if upserts.len() > 1 {
-                prefetch_rows(upserts.iter().map(|upsert| (&*table, upsert.id)));
-            }
-            upserts
-                .iter()
-                .for_each(|&upsert| table.upsert(upsert, timestamp));
-        }
-        for ids in self.deletes.chunks(PREFETCH_GROUP_SIZE) {
+        for ids in (self.deletes.chunks(PREFETCH_GROUP_SIZE))
+            .chain(self.matched_deletes.chunks(PREFETCH_GROUP_SIZE))
+        {
             if ids.len() > 1 {
                 prefetch_rows(ids.iter().map(|&id| (&*table, id)));
             }
             ids.iter().for_each(|id| table.delete(id, timestamp));
         }
-        for (index, row) in self.updated_rows.iter().enumerate() {
-            prefetch_group(table, &self.updated_rows, index, |row| row.id);
-            let upsert = Upsert::new(row.id, &row.vector, &row.attributes);
-            table.upsert(upsert, timestamp);
-            derived_bytes += upsert.vector.len() + upsert.attributes.len();
+        let deleted_count = (row_count - table.get_row_count()) as u32;
+        let mut staged_upserts = preparation.upserts.iter_mut();
+        for upserts in self.upserts.chunks(PREFETCH_GROUP_SIZE) {
+            if upserts.len() > 1 {
+                prefetch_rows(upserts.iter().map(|upsert| (&*table, upsert.id)));
+            }
+            for &upsert in upserts {
+                match staged_upserts.next().and_then(Option::take) {
+                    Some(slot) => table.commit_row(upsert.id, slot, timestamp),
+                    None => table.upsert(upsert, timestamp),
+                }
+            }
         }
-        derived_bytes
+        for (index, slot) in updated_slots.into_iter().enumerate() {
+            prefetch_group(table, &self.updated_rows, index, |row| row.id);
+            table.commit_row(self.updated_rows[index].id, slot, timestamp);
+        }
+        WriteEffects {
+            deleted_count,
+            derived_bytes,
+        }
     }
 }
 
@@ -224,47 +364,4 @@ fn check_condition(index: usize, condition: &Condition<'_>, table: &TableWriter)
         describe(actual),
     );
     Err(Error::new(ErrorCode::FailedPrecondition, message))
-}
-
-fn prepare_update<'a>(
-    index: usize,
-    update: &AttributeUpdate<'a>,
-    table: &TableWriter,
-) -> Result<UpdatedRow<'a>> {
-    let row = table.find_live_row(update.id).ok_or_else(|| {
-        let message = format!(
-            "updates[{index}].id names row {}, which does not exist",
-            quote(update.id)
-        );
-        Error::new(ErrorCode::FailedPrecondition, message)
-    })?;
-    let attributes = merge_attributes(row.attributes, update.attributes).map_err(|_| {
-        let text = quote(update.attributes);
-        Error::invalid_argument(format!(
-            "updates[{index}].attributes must be a JSON object, got {text}"
-        ))
-    })?;
-    validate_range(
-        format_args!("updates[{index}].attributes size in bytes after the update"),
-        attributes.len(),
-        0,
-        MAX_ATTRIBUTES_BYTES,
-    )?;
-    Ok(UpdatedRow {
-        id: update.id,
-        vector: row.vector.read().to_vec(),
-        attributes,
-    })
-}
-
-/// Values keep their text, so numbers are not rounded.
-fn merge_attributes(attributes: &str, changes: &str) -> serde_json::Result<String> {
-    let mut object: BTreeMap<String, &RawValue> = serde_json::from_str(attributes)?;
-    for (key, value) in serde_json::from_str::<BTreeMap<String, &RawValue>>(changes)? {
-        match value.get() {
-            "null" => object.remove(&key),
-            _ => object.insert(key, value),
-        };
-    }
-    serde_json::to_string(&object)
 }

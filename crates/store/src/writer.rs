@@ -11,8 +11,8 @@ use crate::checkpoint::{CheckpointJob, Checkpointer};
 use crate::state::{BatchEffects, State};
 use crate::{Checkpoint, ResolvedChange, Store, StoreError};
 
-/// Slots that each batch may reclaim beyond twice those that the previous batch changed. This
-/// bounds the pause after a long-lived snapshot is dropped.
+/// Slots that each batch may reclaim beyond four times those that the previous batch filled. This
+/// bounds the pause after a large delete, or after a long-lived snapshot is dropped.
 const BASE_RECLAMATION_BUDGET: usize = 4096;
 
 /// A batch counts as this many bytes toward the next checkpoint, so that ticks are truncated too.
@@ -23,7 +23,7 @@ pub struct StoreWriter {
     store: Arc<Store>,
     state: State,
     checkpointer: Option<Checkpointer>,
-    previous_change_count: usize,
+    previous_insertion_count: usize,
 }
 
 impl StoreWriter {
@@ -32,7 +32,7 @@ impl StoreWriter {
             store,
             state,
             checkpointer,
-            previous_change_count: 0,
+            previous_insertion_count: 0,
         }
     }
 
@@ -97,7 +97,7 @@ impl StoreWriter {
 
     fn reclaim_memory(&mut self) {
         let registry = &self.store.registry;
-        let budget = BASE_RECLAMATION_BUDGET + 2 * self.previous_change_count;
+        let budget = BASE_RECLAMATION_BUDGET + 4 * self.previous_insertion_count;
         if let Some(checkpointer) = &self.checkpointer {
             for moves in checkpointer.take_vector_moves(budget) {
                 self.state.move_vectors(&moves, registry);
@@ -109,9 +109,7 @@ impl StoreWriter {
     /// Shows a batch of `size_bytes` to snapshots and listeners.
     fn publish(&mut self, effects: BatchEffects, size_bytes: usize) {
         let tables = effects.changes.tables.iter();
-        self.previous_change_count = tables
-            .map(|table| table.inserted.len() + table.expired.len())
-            .sum();
+        self.previous_insertion_count = tables.map(|table| table.inserted.len()).sum();
         let registry = &self.store.registry;
         for listener in registry.publish(self.state.timestamp, effects.catalogs) {
             listener.on_changes(&effects.changes);

@@ -271,6 +271,7 @@ fn reordered_or_shared_commit_timestamps_violate_p10() {
     fixture.commit_write(create_write(5, 1, false), 20);
     let preceding_timestamp = fixture.monitor.begin_write(create_write(6, 1, false));
     let response = WriteResponse {
+        deleted_count: None,
         commit_timestamp: 19,
         token: create_token(19),
     };

@@ -1,6 +1,7 @@
 //! The state of each collection at every timestamp, replayed from the committed writes.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::ops::RangeInclusive;
 
 use super::report::{Promise, Report};
 use super::writes::{Outcome, Write};
@@ -75,6 +76,17 @@ pub(super) fn build_models(
     committed.sort_unstable_by_key(|&(timestamp, _)| timestamp);
     for (timestamp, write) in committed {
         let model = models.entry(write.first_copy.collection).or_default();
+        if let (Some(count), Mutation::Rows(changes)) = (write.deleted_count, write.mutation)
+            && model.is_certain(timestamp)
+        {
+            let expected = model.count_deleted_rows(changes, timestamp);
+            report.add_to_statistic("deleted_counts_checked", 1);
+            if !expected.contains(&count) {
+                let reason =
+                    format!("deleted_count is {count} at {timestamp}, expected {expected:?}");
+                report.reject(Promise::Snapshot, write.first_copy, reason);
+            }
+        }
         if model.is_certain(timestamp)
             && let Err((promise, reason)) = model.apply_mutation(write.mutation, timestamp)
         {
@@ -166,6 +178,39 @@ impl CollectionModel {
         Ok(())
     }
 
+    fn has_matching_row(&self, key: Key, filter: Option<Filter>, timestamp: Timestamp) -> bool {
+        let row = self.get_live_version(key, timestamp);
+        row.zip(filter)
+            .is_some_and(|(row, filter)| filter.matches(row.attributes))
+    }
+
+    /// Returns the possible numbers of rows that `changes` deletes, before it is applied.
+    fn count_deleted_rows(
+        &self,
+        changes: &RowChanges,
+        timestamp: Timestamp,
+    ) -> RangeInclusive<u64> {
+        let mut keys: HashSet<Key> = changes.deletes.iter().copied().collect();
+        if changes.delete_filter.is_some() {
+            keys.extend(self.versions.keys().chain(self.row_certain_through.keys()));
+        }
+        let (mut certain_count, mut uncertain_count) = (0, 0);
+        for key in keys {
+            if !self.is_row_certain(key, timestamp) {
+                uncertain_count += 1;
+            } else if let Some(row) = self.get_live_version(key, timestamp) {
+                let is_named = changes.deletes.contains(&key)
+                    && changes
+                        .delete_if
+                        .is_none_or(|filter| filter.matches(row.attributes));
+                certain_count += u64::from(
+                    is_named || self.has_matching_row(key, changes.delete_filter, timestamp),
+                );
+            }
+        }
+        certain_count..=certain_count + uncertain_count
+    }
+
     /// Returns a row whose known state at `timestamp` contradicts a condition or an update.
     fn find_failed_precondition(&self, changes: &RowChanges, timestamp: Timestamp) -> Option<Key> {
         let get_commit = |key| {
@@ -176,10 +221,9 @@ impl CollectionModel {
             .conditions
             .iter()
             .filter(|&&(key, expected)| get_commit(key) != expected);
-        let updates = changes
-            .updates
-            .iter()
-            .filter(|&&(key, _)| get_commit(key) == 0);
+        let updates = changes.updates.iter().filter(|&&(key, _)| {
+            get_commit(key) == 0 || self.has_matching_row(key, changes.delete_filter, timestamp)
+        });
         conditions
             .chain(updates)
             .map(|&(key, _)| key)
@@ -230,7 +274,11 @@ impl CollectionModel {
             }
         }
         for &key in &changes.deletes {
-            self.expire_row(key, timestamp);
+            if changes.delete_if.is_none()
+                || self.has_matching_row(key, changes.delete_if, timestamp)
+            {
+                self.expire_row(key, timestamp);
+            }
         }
         for &(key, version) in &changes.upserts {
             self.replace_row(key, version, version, timestamp);

@@ -19,6 +19,7 @@ pub(super) struct Write<'history> {
     pub first_copy: &'history Operation,
     pub mutation: &'history Mutation,
     pub outcome: Outcome,
+    pub deleted_count: Option<u64>,
     /// A copy that was refused because of the stored state or its own content.
     pub refusal: Option<(&'history Operation, &'history Failure)>,
     /// The lowest T among the copies.
@@ -116,6 +117,7 @@ fn group_copies<'history>(history: &'history History, report: &mut Report) -> Ve
             first_copy,
             mutation,
             outcome: Outcome::Refused,
+            deleted_count: group.iter().find_map(|(_, copy, ..)| copy.deleted_count),
             refusal: None,
             lowest_token: tokens.min().unwrap_or(0),
             is_acknowledged: false,
@@ -126,6 +128,12 @@ fn group_copies<'history>(history: &'history History, report: &mut Report) -> Ve
         report.add_to_statistic("writes_without_request_id", omits_request_id.into());
         let mut may_have_applied = false;
         for &(_, copy, _, result) in group {
+            if let (Some(first), Some(count)) = (write.deleted_count, copy.deleted_count)
+                && first != count
+            {
+                let reason = format!("copies report deleted_count {first} and {count}");
+                report.reject(Promise::AtMostOnce, copy, reason);
+            }
             match (result, write.outcome) {
                 (&Ok(timestamp), Outcome::Committed(first)) if timestamp != first => {
                     let reason = format!("copies committed at {first} and {timestamp}");

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 
 use super::History;
 
-const HEADER: &[u8] = b"tidegate history 2\n";
+const HEADER: &[u8] = b"tidegate history 3\n";
 
 impl History {
     /// Fails if `path` cannot be written, so that a long recording is not lost at its end.
@@ -33,7 +33,7 @@ impl History {
         let (content, checksum) = bytes
             .split_last_chunk()
             .filter(|(content, _)| content.starts_with(HEADER))
-            .with_context(|| format!("{name} is not a history file of format version 2"))?;
+            .with_context(|| format!("{name} is not a history file of format version 3"))?;
         ensure!(
             crc32fast::hash(content) == u32::from_le_bytes(*checksum),
             "{name} has a wrong checksum"

@@ -72,6 +72,8 @@ pub struct Operation {
     pub returned_token: Option<Timestamp>,
     /// The rows that P8 requires the returned token to name, and that it does not name.
     pub unnamed_own_keys: Vec<Key>,
+    /// The `deleted_count` in the response to a write.
+    pub deleted_count: Option<u64>,
     /// The request and the response.
     pub exchange: Exchange,
 }
@@ -119,6 +121,8 @@ pub struct RowChanges {
     pub upserts: Vec<(Key, Version)>,
     /// The rows to delete.
     pub deletes: Vec<Key>,
+    /// Limits `deletes` to the rows that match.
+    pub delete_if: Option<Filter>,
     /// The rows whose attributes become those of the given version. Each must exist.
     pub updates: Vec<(Key, Version)>,
     /// Deletes the rows that matched before the write.
@@ -132,6 +136,15 @@ pub struct RowChanges {
 }
 
 impl RowChanges {
+    /// Returns the keys for the request's field `deletes`.
+    pub fn get_unconditional_deletes(&self) -> &[Key] {
+        if self.delete_if.is_some() {
+            &[]
+        } else {
+            &self.deletes
+        }
+    }
+
     /// Returns the rows that get a new version, by upsert or by update.
     pub fn iterate_versions(&self) -> impl Iterator<Item = (Key, Version)> {
         self.upserts.iter().chain(&self.updates).copied()

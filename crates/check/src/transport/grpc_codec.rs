@@ -95,7 +95,11 @@ fn encode_mutation(
             request::Body::Write(proto::WriteRequest {
                 collection,
                 upserts: upserts.collect(),
-                deletes: format_ids(&changes.deletes),
+                deletes: format_ids(changes.get_unconditional_deletes()),
+                delete_if: changes.delete_if.map(|filter| proto::ConditionalDelete {
+                    ids: format_ids(&changes.deletes),
+                    filter: format_filter(Some(filter)),
+                }),
                 updates: updates.collect(),
                 conditions: conditions.collect(),
                 delete_filter: format_filter(changes.delete_filter),
@@ -266,7 +270,8 @@ pub(super) fn decode_response(body: response::Body) -> Result<Reply, Failure> {
         response::Body::Write(write) => {
             let commit_timestamp = write.commit_timestamp.to_string();
             (
-                json!({"commit_timestamp": commit_timestamp, "token": write.token}),
+                json!({"commit_timestamp": commit_timestamp, "token": write.token,
+                    "deleted_count": write.deleted_count}),
                 None,
             )
         }

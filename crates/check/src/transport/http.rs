@@ -180,14 +180,18 @@ fn encode_mutation(
                 let commit = commit.to_string();
                 json!({"id": format_id(key), "commit_timestamp": commit})
             });
-            let body = json!({
+            let mut body = json!({
                 "upserts": upserts.collect::<Value>(),
                 "updates": updates.collect::<Value>(),
                 "conditions": conditions.collect::<Value>(),
                 "delete_filter": changes.delete_filter.map(Filter::to_json),
-                "deletes": format_ids(&changes.deletes),
+                "deletes": format_ids(changes.get_unconditional_deletes()),
                 "timeout_ms": timeout_ms,
             });
+            if let Some(filter) = changes.delete_if {
+                body["delete_if"] =
+                    json!({"ids": format_ids(&changes.deletes), "filter": filter.to_json()});
+            }
             (Method::POST, "/write", body)
         }
     }

@@ -27,6 +27,7 @@ const VERSION_BITS: u32 = 40;
 pub(super) struct Generator {
     rows_per_collection: u64,
     dimension: usize,
+    has_version_1_nodes: bool,
     next_version: AtomicU64,
     /// The version last sent for each key of each stable collection.
     latest_versions: Vec<Vec<AtomicU64>>,
@@ -44,6 +45,7 @@ impl Generator {
         Self {
             rows_per_collection: options.rows,
             dimension: options.dimension,
+            has_version_1_nodes: options.has_version_1_nodes,
             next_version: AtomicU64::new((u64::from(options.recorder) + 1) << VERSION_BITS),
             latest_versions: collections.clone().map(create_row).collect(),
             receipt_keys: collections.map(|_| Mutex::default()).collect(),
@@ -162,6 +164,17 @@ impl Generator {
             changes.delete_filter = Some(Filter::RankRange {
                 start,
                 end: start + width,
+            });
+        }
+        if self.has_version_1_nodes {
+            // At cluster version 1, an update restores a row that the filter deletes.
+            changes
+                .delete_filter
+                .take_if(|_| !changes.updates.is_empty());
+        } else if !changes.deletes.is_empty() && rng.random_bool(0.1) {
+            changes.delete_if = Some(Filter::RankRange {
+                start: 0,
+                end: FIRST_RECEIPT_RANK / 2,
             });
         }
         changes.is_invalid = !changes.upserts.is_empty() && rng.random_bool(0.01);

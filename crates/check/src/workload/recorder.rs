@@ -167,10 +167,18 @@ impl Recorder {
         let mut attempt = self
             .send_request(caller, route, body, WRITE_TIMEOUT_MS)
             .await;
-        let result = attempt
-            .reply
-            .clone()
-            .and_then(|reply| decode_commit(&reply));
+        let deleted_count = match &attempt.reply {
+            Ok(Reply::Success(body)) => body["deleted_count"].as_u64(),
+            _ => None,
+        };
+        let requires_count =
+            matches!(mutation, Mutation::Rows(_)) && !self.options.has_version_1_nodes;
+        let result = attempt.reply.clone().and_then(|reply| match reply {
+            Reply::Success(body) if requires_count && deleted_count.is_none() => {
+                Err(Failure::Malformed(body.to_string()))
+            }
+            reply => decode_commit(&reply),
+        });
         if let (Ok(commit), Some(state), Mutation::Rows(changes)) =
             (&result, &mut attempt.returned, mutation)
         {
@@ -180,7 +188,10 @@ impl Recorder {
         let operation =
             self.complete_operation(caller, route, &attempt, create_exchange(result.clone()));
         if let Some(entry) = self.operations.lock().get_mut(index) {
-            *entry = operation;
+            *entry = Operation {
+                deleted_count,
+                ..operation
+            };
         }
         self.acknowledged_write_count
             .fetch_add(result.is_ok().into(), Ordering::Relaxed);
@@ -278,6 +289,7 @@ impl Recorder {
             sent_token: None,
             returned_token: None,
             unnamed_own_keys: Vec::new(),
+            deleted_count: None,
             exchange,
         }
     }

@@ -216,6 +216,7 @@ fn create_answer(state: &NodeState, body: &request::Body) -> response::Body {
     let token = create_token(state.watermark);
     match body {
         request::Body::Write(_) => response::Body::Write(WriteResponse {
+            deleted_count: None,
             commit_timestamp: state.watermark,
             token,
         }),

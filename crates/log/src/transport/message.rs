@@ -1,14 +1,15 @@
 //! The messages of the peer protocol.
 //!
 //! Released messages never change. A new variant goes last, and is sent only at a
-//! [`ClusterVersion`](tidegate_core::ClusterVersion) that has it.
+//! [`ClusterVersion`](ClusterVersion) that has it.
 
 use bytes::Bytes;
 use openraft::raft::{
     AppendError, AppendResult, ConflictHint, TransferLeaderRequest, TransferLeaderResponse,
 };
 use serde::{Deserialize, Serialize};
-use tidegate_core::{BuildVersion, Error, Timestamp};
+use tidegate_core::command::CommandOutcome;
+use tidegate_core::{BuildVersion, ClusterVersion, Error, Timestamp};
 
 use super::PeerError;
 use crate::batch::CommandBatch;
@@ -118,9 +119,10 @@ pub(crate) enum Response {
     HigherVote(Vote),
     Vote(VoteResponse),
     TransferLeader(TransferLeaderResponse<Types>),
-    Committed {
+    /// Stands for `Committed` at cluster version 1.
+    CommittedV1 {
         epoch: u32,
-        results: CommandResults,
+        results: Vec<Result<Timestamp, Error>>,
     },
     Confirmed(Confirmation),
     Rejoined(LogPosition),
@@ -131,9 +133,39 @@ pub(crate) enum Response {
     CheckpointOffer(CheckpointOffer),
     Chunk(Bytes),
     Relayed(Vec<Entry>),
+    Committed {
+        epoch: u32,
+        results: CommandResults,
+    },
 }
 
 impl Response {
+    /// Returns the reply to [`Request::Forward`] that every node at `version` can decode.
+    pub(crate) fn from_results(
+        version: ClusterVersion,
+        epoch: u32,
+        results: CommandResults,
+    ) -> Self {
+        if version > ClusterVersion::V1 {
+            return Self::Committed { epoch, results };
+        }
+        let results = Vec::from_iter(results.into_iter().map(|result| Ok(result?.timestamp)));
+        Self::CommittedV1 { epoch, results }
+    }
+
+    /// Converts a reply of cluster version 1 to its current form.
+    pub(crate) fn upgrade(self) -> Self {
+        let Self::CommittedV1 { epoch, results } = self else {
+            return self;
+        };
+        let results = Vec::from_iter(
+            results
+                .into_iter()
+                .map(|result| Ok(CommandOutcome::new(result?, None))),
+        );
+        Self::Committed { epoch, results }
+    }
+
     pub(crate) fn from_append_result(result: AppendResult<Types>) -> Self {
         match result {
             Ok(log_id) => Self::Matched(log_id),

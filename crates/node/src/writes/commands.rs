@@ -4,10 +4,11 @@
 
 use std::borrow::Cow;
 use std::collections::HashSet;
+use std::time::Duration;
 
 use smallvec::SmallVec;
 use tidegate_core::command::{
-    AttributeUpdate, Condition, ConditionalWrite, Operation, Upsert, Write,
+    AttributeUpdate, Condition, ConditionalWrite, Operation, RowChanges, Upsert, Write,
 };
 use tidegate_core::limits::{MAX_DIMENSION, MAX_IDS_PER_REQUEST, MAX_OWN_ROWS};
 use tidegate_core::validation::{
@@ -15,12 +16,12 @@ use tidegate_core::validation::{
     validate_vector,
 };
 use tidegate_core::{CollectionSettings, Command, Error, Result, RowKey, Timestamp};
+use tidegate_filter::Filter;
 use tidegate_proto::{
     CreateCollectionRequest, DeleteCollectionRequest, RebuildIndexRequest, WriteRequest,
 };
 
 use super::LogWrite;
-use crate::reads::parse_filter;
 
 fn encode<'a>(
     request_id: Option<[u8; 16]>,
@@ -70,7 +71,12 @@ impl LogWrite for RebuildIndexRequest {
 impl LogWrite for WriteRequest {
     fn encode_command(&self, request_id: Option<[u8; 16]>) -> Result<Vec<u8>> {
         validate_ids(self)?;
-        let has_delete_filter = parse_filter(&self.delete_filter)?.is_some();
+        let delete_filter = (!self.delete_filter.is_empty())
+            .then(|| validate_delete_filter("delete_filter", &self.delete_filter))
+            .transpose()?;
+        let delete_if = (self.delete_if.as_ref())
+            .map(|delete| validate_delete_filter("delete_if.filter", &delete.filter))
+            .transpose()?;
         let mut attributes: SmallVec<[Cow<'_, str>; 1]> =
             SmallVec::with_capacity(self.upserts.len());
         for (index, upsert) in self.upserts.iter().enumerate() {
@@ -95,7 +101,7 @@ impl LogWrite for WriteRequest {
                 .collect(),
             deletes: self.deletes.iter().map(String::as_str).collect(),
         };
-        if self.updates.is_empty() && self.conditions.is_empty() && !has_delete_filter {
+        if !is_conditional(self) {
             return encode(request_id, &self.collection, Operation::Write(write));
         }
         let updates = self.updates.iter().zip(update_attributes);
@@ -103,7 +109,7 @@ impl LogWrite for WriteRequest {
             id: &condition.id,
             commit_timestamp: Timestamp(condition.commit_timestamp),
         });
-        let write = ConditionalWrite {
+        let base = ConditionalWrite {
             write,
             updates: updates
                 .map(|(update, attributes)| AttributeUpdate {
@@ -112,13 +118,27 @@ impl LogWrite for WriteRequest {
                 })
                 .collect(),
             conditions: conditions.collect(),
-            delete_filter: has_delete_filter.then_some(&self.delete_filter),
+            delete_filter,
         };
+        let changes = RowChanges {
+            base,
+            conditional_deletes: get_conditional_deletes(self)
+                .iter()
+                .map(String::as_str)
+                .collect(),
+            delete_if,
+        };
+        // The node sets the cost once it has looked at the rows.
+        let cost = Duration::ZERO;
         encode(
             request_id,
             &self.collection,
-            Operation::ConditionalWrite(write),
+            Operation::ChangeRows { changes, cost },
         )
+    }
+
+    fn may_be_costly(&self) -> bool {
+        self.upserts.len() + self.deletes.len() > 1 || is_conditional(self)
     }
 
     fn get_own_rows(&self) -> SmallVec<[RowKey; 2]> {
@@ -131,9 +151,37 @@ impl LogWrite for WriteRequest {
     }
 }
 
+/// Returns whether the effect of `request` depends on the stored rows.
+fn is_conditional(request: &WriteRequest) -> bool {
+    request.delete_if.is_some()
+        || !(request.updates.is_empty()
+            && request.conditions.is_empty()
+            && request.delete_filter.is_empty())
+}
+
+fn get_conditional_deletes(request: &WriteRequest) -> &[String] {
+    request.delete_if.as_ref().map_or(&[], |delete| &delete.ids)
+}
+
+/// Returns `json` if it is a filter with a condition. An empty one is usually an unset variable.
+fn validate_delete_filter<'a>(field: &str, json: &'a str) -> Result<&'a str> {
+    let add_field = |error: Error| Error::invalid_argument(format!("{field}: {}", error.message));
+    if json.is_empty() || Filter::parse(json).map_err(add_field)?.is_empty() {
+        return Err(Error::invalid_argument(format!(
+            "{field} must have a condition, got {}, which matches every row",
+            quote(json)
+        )));
+    }
+    Ok(json)
+}
+
 /// Checks the number of ids, their lengths, and that no row is changed twice.
 fn validate_ids(request: &WriteRequest) -> Result<()> {
-    let id_count = request.upserts.len() + request.deletes.len() + request.updates.len();
+    let conditional_deletes = get_conditional_deletes(request);
+    let id_count = request.upserts.len()
+        + request.deletes.len()
+        + conditional_deletes.len()
+        + request.updates.len();
     validate_range(
         "number of ids (upserts plus deletes plus updates)",
         id_count,
@@ -156,7 +204,10 @@ fn validate_ids(request: &WriteRequest) -> Result<()> {
         .iter()
         .enumerate()
         .map(|(index, update)| ("updates", index, ".id", &update.id));
-    for (list, index, suffix, id) in upserts.chain(deletes).chain(updates) {
+    let conditional_deletes = (conditional_deletes.iter().enumerate())
+        .map(|(index, id)| ("delete_if.ids", index, "", id));
+    let ids = upserts.chain(deletes).chain(updates);
+    for (list, index, suffix, id) in ids.chain(conditional_deletes) {
         validate_id(format_args!("{list}[{index}]{suffix}"), id)?;
         if seen.as_mut().is_some_and(|seen| !seen.insert(id)) {
             return Err(Error::invalid_argument(format!(

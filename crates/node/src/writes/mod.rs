@@ -1,16 +1,20 @@
 //! The path of every write: validation, encoding, the log and the new token.
 
+mod admission;
 mod commands;
+mod staging;
 
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use smallvec::SmallVec;
+use tidegate_core::command::CommandOutcome;
 use tidegate_core::limits::DEFAULT_WRITE_TIMEOUT_MS;
 use tidegate_core::validation::{parse_request_id, parse_timeout, parse_token};
-use tidegate_core::{Error, ErrorCode, Result, RowKey, SessionToken, Timestamp};
+use tidegate_core::{Command, Error, ErrorCode, Result, RowKey, SessionToken};
 use tidegate_proto::{WriteOperation, WriteResponse};
 
+pub(crate) use self::admission::WriteAdmission;
 use crate::LogNode;
 use crate::gate::GateSource;
 
@@ -18,6 +22,18 @@ use crate::gate::GateSource;
 /// slowed down without errors; beyond this number, writes get `OVERLOADED` at once.
 pub(crate) const MAX_THROTTLED_WRITES: usize = 64;
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
+/// A write that has waited is not proposed with less time left, which would turn a refusal into an
+/// unknown outcome.
+const MIN_PROPOSAL_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// What delays a command.
+#[derive(Clone, Copy, PartialEq)]
+enum Backpressure {
+    /// The log's queue.
+    Log,
+    /// That queue, and the backlog of the collection's indexes.
+    Indexes,
+}
 
 /// A write that can be encoded as a log command.
 pub trait LogWrite: WriteOperation {
@@ -28,6 +44,11 @@ pub trait LogWrite: WriteOperation {
     fn get_own_rows(&self) -> SmallVec<[RowKey; 2]> {
         SmallVec::new()
     }
+
+    /// Returns whether the cost of applying the command has no small bound.
+    fn may_be_costly(&self) -> bool {
+        false
+    }
 }
 
 /// A validated and encoded write. It is much smaller than the future of a whole request, which
@@ -37,6 +58,7 @@ pub struct PreparedWrite {
     sent_token: Option<SessionToken>,
     own_rows: SmallVec<[RowKey; 2]>,
     deadline: Instant,
+    may_be_costly: bool,
 }
 
 impl PreparedWrite {
@@ -53,6 +75,7 @@ impl PreparedWrite {
             command: (request.encode_command(request_id.map(|id| id.into_bytes()))?).into(),
             sent_token,
             own_rows: request.get_own_rows(),
+            may_be_costly: request.may_be_costly(),
         })
     }
 }
@@ -65,7 +88,14 @@ impl LogNode {
 
     /// Commits a write, and takes its token. It returns after a quorum has flushed it to disk.
     pub async fn commit_prepared(&self, write: &mut PreparedWrite) -> Result<WriteResponse> {
-        let commit_timestamp = self.propose_with_backpressure(write).await?;
+        let outcome = if write.may_be_costly {
+            // Boxed, so that the future of a single-row write stays small.
+            Box::pin(self.commit_rows(write)).await?
+        } else {
+            self.propose_with_backpressure(&write.command, write, Backpressure::Indexes)
+                .await?
+        };
+        let commit_timestamp = outcome.timestamp;
         let identity = self.replica.log.get_cluster_identity().ok_or_else(|| {
             Error::outcome_unknown("this node left the cluster while the write was in progress")
         })?;
@@ -74,16 +104,43 @@ impl LogNode {
         Ok(WriteResponse {
             commit_timestamp: commit_timestamp.0,
             token: token.encode(),
+            deleted_count: outcome.deleted_count.map(u64::from),
         })
     }
 
-    async fn propose_with_backpressure(&self, write: &PreparedWrite) -> Result<Timestamp> {
-        let (command, token, deadline) =
-            (&write.command, write.sent_token.as_ref(), write.deadline);
+    /// Returns `OVERLOADED` if most replicas' indexes are behind, unless this replica's own show that
+    /// other collections are the cause.
+    fn check_index_backlog<'a>(
+        &self,
+        get_collection: impl FnOnce() -> Result<&'a str>,
+    ) -> Result<()> {
+        let Err(error) = self.replica.log.check_index_backlog() else {
+            return Ok(());
+        };
+        let lagging = self.lagging_collections.load();
+        if lagging.is_empty() || lagging.contains(get_collection()?) {
+            return Err(error);
+        }
+        Ok(())
+    }
+
+    async fn propose_with_backpressure(
+        &self,
+        command: &Bytes,
+        write: &PreparedWrite,
+        backpressure: Backpressure,
+    ) -> Result<CommandOutcome> {
+        let (token, deadline) = (write.sent_token.as_ref(), write.deadline);
+        let propose = || async {
+            if backpressure == Backpressure::Indexes {
+                self.check_index_backlog(|| Ok(Command::decode(command)?.collection))?;
+            }
+            self.replica.log.submit(command.clone(), deadline).await
+        };
         let mut permit = None;
         loop {
             let refusal = match token.map_or(Ok(()), |token| self.replica.check_token(token)) {
-                Ok(()) => match self.replica.log.propose(command.clone(), deadline).await {
+                Ok(()) => match propose().await {
                     Err(error) if error.code == ErrorCode::Overloaded => error,
                     result => return result,
                 },
@@ -93,8 +150,7 @@ impl LogNode {
                 Err(error) => return Err(error),
             };
             permit = permit.or_else(|| self.throttled_writes.try_acquire());
-            // A proposal right before the deadline would turn a refusal into an unknown outcome.
-            if permit.is_none() || Instant::now() + 5 * RETRY_INTERVAL > deadline {
+            if permit.is_none() || Instant::now() + MIN_PROPOSAL_TIMEOUT > deadline {
                 return Err(refusal);
             }
             Box::pin(tokio::time::sleep(RETRY_INTERVAL)).await;

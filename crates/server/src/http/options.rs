@@ -139,6 +139,9 @@ pub(super) struct WriteResponse {
     commit_timestamp: Timestamp,
     /// The session token for the next request.
     token: String,
+    /// The rows that a write to rows deleted. It can be absent until the cluster is at version 2.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    deleted_count: Option<u64>,
 }
 
 impl From<proto::WriteResponse> for WriteResponse {
@@ -146,6 +149,7 @@ impl From<proto::WriteResponse> for WriteResponse {
         Self {
             commit_timestamp: Timestamp(response.commit_timestamp),
             token: response.token,
+            deleted_count: response.deleted_count,
         }
     }
 }

@@ -77,6 +77,25 @@ impl From<Object<Condition>> for proto::Condition {
     }
 }
 
+/// Deletes those of the rows with these ids that match the filter.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct ConditionalDelete {
+    #[schema(value_type = Vec<RowId>, max_items = 10_000)]
+    ids: RowList<String>,
+    #[schema(value_type = Filter)]
+    filter: RawJson,
+}
+
+impl From<Object<ConditionalDelete>> for proto::ConditionalDelete {
+    fn from(Object(delete): Object<ConditionalDelete>) -> Self {
+        Self {
+            ids: RowList::into_elements(Some(delete.ids)),
+            filter: RawJson::into_text(Some(delete.filter)),
+        }
+    }
+}
+
 define_write_request! {
     #[schema(example = json!({
         "upserts": [{"id": "ticket-17", "vector": [1, 0, 0], "attributes": {"team": "billing"}}],
@@ -92,9 +111,11 @@ define_write_request! {
         updates: Option<RowList<Object<Update>>>,
         #[schema(value_type = Option<Vec<Condition>>, max_items = 10_000)]
         conditions: Option<RowList<Object<Condition>>>,
-        /// Deletes the matching rows before the other parts of the write apply.
+        /// Deletes the matching rows before the other parts of the write apply. It must not be empty.
         #[schema(value_type = Option<Filter>)]
         delete_filter: Option<RawJson>,
+        #[schema(value_type = Option<ConditionalDelete>)]
+        delete_if: Option<Object<ConditionalDelete>>,
     }
 }
 
@@ -113,6 +134,7 @@ async fn write(PathParameter(collection): PathParameter, call: Call) -> HttpResu
         updates: convert_all(RowList::into_elements(body.updates)),
         conditions: convert_all(RowList::into_elements(body.conditions)),
         delete_filter: RawJson::into_text(body.delete_filter),
+        delete_if: body.delete_if.map(Into::into),
     };
     call.execute_body::<_, _, WriteResponse>(convert).await
 }

@@ -19,7 +19,7 @@ STATE_DEPENDENT_REFUSAL = re.compile(
             r"magnitude of at most 1e17|number out of range",
             r"expected a decimal timestamp",
             r"vector and id are both set|vector dimension must be",
-            r"^INVALID_ARGUMENT: (searches\[\d+\]\.)?(delete_)?filter\b",
+            r"^INVALID_ARGUMENT: (searches\[\d+\]\.)?(delete_|delete_if\.)?filter\b",
             r"^INVALID_ARGUMENT: cursor\b",
         ]
     )

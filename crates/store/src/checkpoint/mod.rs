@@ -34,11 +34,11 @@ pub(crate) use purge::StorageHandle;
 use save::SavedState;
 pub(crate) use segment::VectorMoves;
 use stored_sizes::StoredSizes;
-use tidegate_core::Timestamp;
+use tidegate_core::{Error, Timestamp};
 
 use crate::deduplication::RequestChunk;
 use crate::state::State;
-use crate::{ChangeBatch, Snapshot, StoreError, StoreOptions};
+use crate::{ChangeBatch, Snapshot, Store, StoreError, StoreOptions};
 
 /// A checkpoint examines every slot, so at least this many bytes a slot are written between two.
 const MIN_INTERVAL_BYTES_PER_SLOT: u64 = 32;
@@ -123,6 +123,8 @@ struct Shared {
     is_requested: AtomicBool,
     /// The timestamp of the last batch that expired a row or dropped a collection.
     last_expiry_timestamp: AtomicU64,
+    /// Whether many vectors on the heap wait for a checkpoint that is due.
+    has_backlog: AtomicBool,
 }
 
 impl Shared {
@@ -151,6 +153,23 @@ impl Shared {
                 });
         directory.remove_obsolete_files();
         result
+    }
+}
+
+impl Store {
+    /// Returns `OVERLOADED` while long vectors arrive faster than checkpoints write them. Large writes
+    /// should then wait, before the writer has to slow all commands.
+    pub fn check_checkpoint_backlog(&self) -> Result<(), Error> {
+        if (self.storage.0.upgrade())
+            .is_some_and(|shared| shared.has_backlog.load(Ordering::Relaxed))
+        {
+            let message = "vectors arrive faster than the disk stores them";
+            return Err(Error::overloaded(
+                message,
+                MAX_THROTTLE_DELAY.as_millis() as u32,
+            ));
+        }
+        Ok(())
     }
 }
 
@@ -196,6 +215,7 @@ impl Checkpointer {
                 stored_sizes: ArcSwap::from_pointee(StoredSizes::measure(&saved_state.segments)),
                 is_requested: AtomicBool::new(false),
                 last_expiry_timestamp: AtomicU64::new(0),
+                has_backlog: AtomicBool::new(false),
                 storage: Mutex::new(Storage {
                     directory,
                     saved_state,
@@ -224,6 +244,7 @@ impl Checkpointer {
         self.deleted_bytes = 0;
         self.shared.is_requested.store(false, Ordering::Relaxed);
         self.external_vector_bytes = 0;
+        self.shared.has_backlog.store(false, Ordering::Relaxed);
     }
 
     fn iter_running_jobs(&self) -> impl Iterator<Item = Arc<Cancellation>> {
@@ -236,11 +257,17 @@ impl Checkpointer {
     }
 
     pub fn record_write(&mut self, size_bytes: u64, external_vector_bytes: u64) {
-        self.written_bytes += size_bytes;
-        self.external_vector_bytes += external_vector_bytes;
         let excess_bytes = self
             .external_vector_bytes
             .saturating_sub(self.interval_bytes.max(MAX_UNSAVED_VECTOR_BYTES));
+        self.external_vector_bytes += external_vector_bytes;
+        // The parts of a staged write can precede the last checkpoint.
+        self.written_bytes = (self.written_bytes + size_bytes).max(self.external_vector_bytes);
+        let has_backlog =
+            self.external_vector_bytes >= self.interval_bytes.max(MAX_UNSAVED_VECTOR_BYTES / 2);
+        self.shared
+            .has_backlog
+            .store(has_backlog, Ordering::Relaxed);
         if excess_bytes > 0 && self.iter_running_jobs().next().is_some() {
             // The rate falls as the excess grows, until it matches that of the disk.
             let bytes_per_second = THROTTLED_BYTES_PER_SECOND

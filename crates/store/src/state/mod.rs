@@ -2,6 +2,7 @@
 
 mod resolved;
 mod restore;
+mod staged;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -22,7 +23,7 @@ use crate::metadata::check_update;
 use crate::pins::PinRegistry;
 use crate::schedule::TableSchedule;
 use crate::table::{PREFETCH_GROUP_SIZE, TableWriter, has_external_vectors, prefetch_rows};
-use crate::write::{WritePlan, iterate_ids};
+use crate::write::{Preparation, WritePlan, iterate_ids};
 use crate::{CatalogChange, CatalogEvent, ChangeBatch, Collection, Metadata};
 
 /// [`Timestamp::MAX`] is reserved as the expiry of live versions. This limit leaves room for 2^62
@@ -64,6 +65,9 @@ pub(crate) struct State {
     changed_tables: Vec<usize>,
     reclamations: TableSchedule,
     effects: BatchEffects,
+    prepared_writes: staged::PreparedWrites,
+    /// Empty, except while a staged write commits.
+    preparation: Preparation,
 }
 
 impl State {
@@ -101,13 +105,17 @@ impl State {
             for command in &group {
                 self.timestamp = proposed.max(self.timestamp.next());
                 results.push(match command {
-                    Ok(command) => self.apply_at_most_once(command, registry),
+                    Ok(command) => match command.operation {
+                        Operation::Staged(staged) => self.apply_staged(command, staged, registry),
+                        _ => self.apply_at_most_once(command, registry),
+                    },
                     Err(error) => Err(error.clone()),
                 });
             }
         }
         self.timestamp = proposed.max(self.timestamp);
         self.requests.advance(self.timestamp);
+        self.expire_staged_writes();
         (results, self.take_effects())
     }
 
@@ -196,7 +204,7 @@ impl State {
                 let key = get_key()?;
                 Ok(Plan::Write(
                     key,
-                    WritePlan::prepare(&self.tables[key], write)?,
+                    WritePlan::prepare(&self.tables[key], write, &self.preparation)?,
                 ))
             }
             Operation::ConditionalWrite(write) => {
@@ -206,6 +214,13 @@ impl State {
                     WritePlan::prepare_conditional(&self.tables[key], write)?,
                 ))
             }
+            Operation::ChangeRows { changes, .. } => {
+                let key = get_key()?;
+                let plan =
+                    WritePlan::prepare_changes(&self.tables[key], changes, &self.preparation);
+                Ok(Plan::Write(key, plan?))
+            }
+            Operation::Staged(_) => unreachable!("a staged write commits as ChangeRows"),
             Operation::CreateCollection(settings) => plan_creation(
                 name,
                 *settings,
@@ -226,11 +241,14 @@ impl State {
 
     #[inline]
     fn apply(&mut self, command: &Command<'_>, registry: &PinRegistry) -> Result<CommandOutcome> {
+        let mut deleted_count = None;
         match self.plan(command)? {
             Plan::NoChange => {}
             Plan::Write(key, plan) => {
-                self.effects.derived_bytes +=
-                    plan.apply(&mut self.tables[key], self.timestamp, registry);
+                let table = &mut self.tables[key];
+                let effects = plan.apply(table, &mut self.preparation, self.timestamp, registry);
+                self.effects.derived_bytes += effects.derived_bytes;
+                deleted_count = Some(effects.deleted_count);
                 self.changed_tables.push(key);
             }
             Plan::Create(name, settings) => self.create_collection(Collection {
@@ -244,7 +262,7 @@ impl State {
             Plan::CommitRestore(commit) => self.commit_restore(commit),
             Plan::SetMetadata(update) => self.set_metadata(update),
         }
-        Ok(CommandOutcome::new(self.timestamp, None))
+        Ok(CommandOutcome::new(self.timestamp, deleted_count))
     }
 
     fn find_table_key(&self, id: CollectionId) -> Option<usize> {
@@ -352,6 +370,7 @@ impl State {
             if !changes.expired.is_empty() {
                 self.reclamations.schedule(key, self.timestamp);
             }
+            self.prepared_writes.record_changes(&changes);
             effects.changes.tables.push(changes);
         }
         effects

@@ -17,11 +17,11 @@ pub(crate) use id_index::{IdIndexWriter, Tag};
 use parking_lot::Mutex;
 use row_counts::RowCounts;
 pub use slots::has_external_vectors;
-pub(crate) use slots::{MappedFile, MappedVector, SlotLoader, Slots};
+pub(crate) use slots::{MappedFile, MappedVector, SlotLoader, Slots, StagedSlot};
 use smallvec::SmallVec;
 pub use stored_vector::StoredVector;
 use tidegate_core::{RowKey, Timestamp};
-pub(crate) use writer::{PREFETCH_GROUP_SIZE, TableWriter, prefetch_rows};
+pub(crate) use writer::{FilterScan, PREFETCH_GROUP_SIZE, TableWriter, prefetch_rows};
 
 use crate::pins::Pin;
 

@@ -1,5 +1,7 @@
 //! Changes to one table, and the reuse of its slots.
 
+mod scan;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -8,11 +10,11 @@ use smallvec::SmallVec;
 use tidegate_core::Timestamp;
 use tidegate_core::command::Upsert;
 
+pub(crate) use self::scan::FilterScan;
 use super::id_index::IdIndexWriter;
 use super::row_counts::BatchCount;
 use super::slots::SlotWriter;
-use super::{MappedVector, Row, SlotLoader, Table, Tag};
-use crate::parallel::map_in_parallel;
+use super::{MappedVector, Row, SlotLoader, StagedSlot, Table, Tag};
 use crate::pins::{Holder, PinId, PinRegistry, Protection};
 use crate::{Collection, TableChanges};
 
@@ -65,6 +67,8 @@ pub(crate) struct TableWriter {
     expired_versions: VecDeque<ExpiredVersion>,
     /// Versions that wait for one pin to be dropped.
     held_versions: Vec<(PinId, VecDeque<ExpiredVersion>)>,
+    /// Staged rows that will not be committed.
+    discarded_slots: Vec<StagedSlot>,
     inserted_slots: Vec<u32>,
     expired_slots: Vec<u32>,
 }
@@ -104,6 +108,7 @@ impl TableWriter {
             vacant_slots: Vec::new(),
             expired_versions: VecDeque::new(),
             held_versions: Vec::new(),
+            discarded_slots: Vec::new(),
             inserted_slots: Vec::new(),
             expired_slots: Vec::new(),
         }
@@ -145,10 +150,28 @@ impl TableWriter {
     /// Inserts or replaces a row. Its id must not have changed at `timestamp` already.
     #[inline]
     pub fn upsert(&mut self, row: Upsert<'_>, timestamp: Timestamp) {
-        let tag = Tag::from_id(row.id);
-        let older_slot = self.find_newest_slot(tag, row.id);
+        let staged = self.stage_row(row);
+        self.commit_row(row.id, staged, timestamp);
+    }
+
+    /// Copies `row` into a slot that no reader sees. The slot must be committed or discarded.
+    #[inline]
+    pub fn stage_row(&mut self, row: Upsert<'_>) -> StagedSlot {
         let slot = self.allocate_slot();
-        self.slots.write(slot, row, timestamp);
+        self.slots.stage(slot, row)
+    }
+
+    /// Lets [`reclaim`](Self::reclaim) clear `slots`.
+    pub fn discard_rows(&mut self, slots: impl Iterator<Item = StagedSlot>) {
+        self.discarded_slots.extend(slots);
+    }
+
+    /// Completes an [`upsert`](Self::upsert) of the row `id`, which `staged` holds.
+    #[inline]
+    pub fn commit_row(&mut self, id: &str, staged: StagedSlot, timestamp: Timestamp) {
+        let tag = Tag::from_id(id);
+        let older_slot = self.find_newest_slot(tag, id);
+        let slot = self.slots.commit(staged, timestamp);
         let links = self.slots.get_shared().get_links(slot);
         links.older.set(older_slot);
         links.newer.set(None);
@@ -177,62 +200,21 @@ impl TableWriter {
         }
     }
 
-    /// Deletes the rows whose attributes pass `is_match`. If `candidates` is present, it includes
-    /// those of them that were live at the last call of [`take_changes`](Self::take_changes).
-    ///
-    /// No other command applies meanwhile, so many slots are tested on all cores.
-    pub fn delete_matching(
-        &mut self,
-        mut candidates: Option<Vec<u32>>,
-        is_match: impl Fn(&str) -> bool + Sync,
-        timestamp: Timestamp,
-    ) {
-        const SLOTS_PER_TASK: usize = 1 << 14;
-        const PREFETCH_DISTANCE: usize = 16;
-        if let Some(slots) = &mut candidates {
-            slots.extend(&self.inserted_slots);
-        }
-        let slots = self.slots.get_shared();
-        let length = (candidates.as_ref()).map_or(slots.get_slot_count() as usize, Vec::len);
-        let get_slot = |index: usize| match &candidates {
-            Some(slots) => slots[index.min(length - 1)],
-            None => index as u32,
-        };
-        let test_slot = |index: usize| {
-            slots.prefetch_version(get_slot(index + 2 * PREFETCH_DISTANCE));
-            slots.prefetch_text(get_slot(index + PREFETCH_DISTANCE));
-            let slot = get_slot(index);
-            let row = (self.slots.get_row(slot))
-                .filter(|row| self.is_live(slot) && is_match(row.attributes))?;
-            Some(ExpiredVersion {
-                slot,
-                tag: Tag::from_id(row.id),
-            })
-        };
-        let find_matches = |start: usize| -> Vec<ExpiredVersion> {
-            (start..length)
-                .take(SLOTS_PER_TASK)
-                .filter_map(test_slot)
-                .collect()
-        };
-        let starts = (0..length).step_by(SLOTS_PER_TASK).collect();
-        for version in map_in_parallel(starts, find_matches).into_iter().flatten() {
-            self.expire_if_live(version.slot, version.tag, timestamp);
+    #[inline]
+    fn expire_if_live(&mut self, slot: u32, tag: Tag, timestamp: Timestamp) {
+        if self.is_live(slot) {
+            let checksum = self.compute_row_checksum(slot);
+            self.expire_version(ExpiredVersion { slot, tag }, checksum, timestamp);
         }
     }
 
     #[inline]
-    fn expire_if_live(&mut self, slot: u32, tag: Tag, timestamp: Timestamp) {
-        if self.is_live(slot) {
-            self.slots.expire(slot, timestamp);
-            self.expired_versions
-                .push_back(ExpiredVersion { slot, tag });
-            self.expired_slots.push(slot);
-            self.row_count -= 1;
-            self.checksum_sum = self
-                .checksum_sum
-                .wrapping_sub(self.compute_row_checksum(slot));
-        }
+    fn expire_version(&mut self, version: ExpiredVersion, checksum: u64, timestamp: Timestamp) {
+        self.slots.expire(version.slot, timestamp);
+        self.expired_versions.push_back(version);
+        self.expired_slots.push(version.slot);
+        self.row_count -= 1;
+        self.checksum_sum = self.checksum_sum.wrapping_sub(checksum);
     }
 
     #[inline]
@@ -299,6 +281,14 @@ impl TableWriter {
     /// them. If memory remains, returns the timestamp that must be released before the next call.
     pub fn reclaim(&mut self, protection: &Protection, budget: &mut usize) -> Option<Timestamp> {
         let vacant_slot_count = self.vacant_slots.len();
+        while *budget > 0
+            && let Some(StagedSlot { slot, .. }) = self.discarded_slots.pop()
+        {
+            let result = self.slots.clear(slot, protection);
+            assert!(result.is_ok(), "staged slot {slot} is pinned");
+            self.vacant_slots.push(slot);
+            *budget -= 1;
+        }
         let mut expired_versions = std::mem::take(&mut self.expired_versions);
         self.reclaim_from(&mut expired_versions, protection, budget);
         self.expired_versions = expired_versions;
@@ -320,7 +310,7 @@ impl TableWriter {
             count.store(count.load(Ordering::Relaxed) + 1, Ordering::Release);
         }
         let has_garbage = self.slots.collect_garbage(protection);
-        if has_garbage || !self.held_versions.is_empty() {
+        if has_garbage || !self.discarded_slots.is_empty() || !self.held_versions.is_empty() {
             return Some(Timestamp::ZERO);
         }
         let oldest_slot = self.expired_versions.front()?.slot;

@@ -8,4 +8,5 @@ mod model;
 mod purge;
 mod restore;
 mod retention;
+mod staged;
 mod support;

@@ -110,6 +110,9 @@ impl Model {
             Operation::ConditionalWrite(write) => apply_write(rows, &write, dimension, timestamp)?,
             Operation::SetMetadata(_) => unreachable!("the generator writes no metadata"),
             Operation::CommitRestore(_) => unreachable!("the generator restores nothing"),
+            Operation::ChangeRows { .. } | Operation::Staged(_) => {
+                unreachable!("the generator writes at cluster version 1")
+            }
         }
         Ok(timestamp)
     }

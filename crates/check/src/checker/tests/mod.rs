@@ -51,6 +51,7 @@ impl Scenario {
             sent_token: None,
             returned_token,
             unnamed_own_keys: Vec::new(),
+            deleted_count: None,
             exchange,
         });
         self.0.operations.last_mut().unwrap()

@@ -200,3 +200,39 @@ fn rejects_list_that_omits_the_collection_or_has_other_settings() {
         });
     }
 }
+
+#[test]
+fn deleted_count_must_match_the_rows_and_the_other_copies() {
+    let mutation = Mutation::Rows(RowChanges {
+        // Row 1 is absent, row 2 passes both filters, and row 3 passes none.
+        deletes: vec![1, 2, 3],
+        delete_if: Some(Filter::Version(2)),
+        delete_filter: Some(Filter::Version(2)),
+        ..RowChanges::default()
+    });
+    for (counts, expected) in [
+        ([1, 1], &[][..]),
+        ([2, 2], &[Promise::Snapshot]),
+        ([1, 0], &[Promise::AtMostOnce]),
+    ] {
+        let mut scenario = Scenario::new();
+        for count in counts {
+            scenario
+                .add_write(5, mutation.clone(), Ok(50))
+                .deleted_count = Some(count);
+        }
+        scenario.assert_violations(expected);
+    }
+}
+
+#[test]
+fn rejects_an_update_of_a_row_that_the_same_write_deletes() {
+    let mut scenario = Scenario::new();
+    let changes = RowChanges {
+        updates: vec![(2, 101)],
+        delete_filter: Some(Filter::Version(2)),
+        ..RowChanges::default()
+    };
+    scenario.add_write(5, Mutation::Rows(changes), Ok(50));
+    scenario.assert_violations(&[Promise::Precondition]);
+}

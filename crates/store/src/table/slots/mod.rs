@@ -167,7 +167,6 @@ impl SlotMemory {
         text: *mut u8,
         vector: &[u8],
         mapped_vector: Option<*mut f32>,
-        timestamp: Timestamp,
     ) {
         assert_eq!(vector.len(), self.dimension * size_of::<f32>());
         let version = self.get_version(slot);
@@ -185,6 +184,12 @@ impl SlotMemory {
                 external.address.store(address, Ordering::Release);
             }
         }
+    }
+
+    /// Makes the data in `slot` a live version from `timestamp` on.
+    #[inline]
+    fn start_lifetime(&self, slot: u32, timestamp: Timestamp) {
+        let version = self.get_version(slot);
         version
             .commit_timestamp
             .store(timestamp.0, Ordering::Release);
@@ -434,11 +439,8 @@ impl SlotLoader {
             .swap(text, Ordering::AcqRel);
         assert!(previous_text.is_null(), "slot {slot} is not vacant");
         // SAFETY: the swap claimed the slot for this thread.
-        unsafe {
-            self.0
-                .memory
-                .write(slot, text, row.vector, vector, timestamp)
-        };
+        unsafe { self.0.memory.write(slot, text, row.vector, vector) };
+        self.0.memory.start_lifetime(slot, timestamp);
     }
 
     pub(super) fn finish(self) -> SlotWriter {
@@ -447,6 +449,13 @@ impl SlotLoader {
             text_pool: TextPool::default(),
         }
     }
+}
+
+/// A filled slot that no pin covers, until it is committed or cleared.
+pub(crate) struct StagedSlot {
+    pub(super) slot: u32,
+    /// The size of the row.
+    pub size_bytes: usize,
 }
 
 /// The only handle that changes a published table.
@@ -468,17 +477,31 @@ impl SlotWriter {
             .reserve(self.slots.get_slot_count() as usize + count as usize);
     }
 
-    /// Fills the vacant `slot`. `timestamp` must be above the applied timestamp.
+    /// Fills the vacant `slot`, and leaves its lifetime empty.
     #[inline]
-    pub fn write(&mut self, slot: u32, row: Upsert<'_>, timestamp: Timestamp) {
+    pub fn stage(&mut self, slot: u32, row: Upsert<'_>) -> StagedSlot {
         assert!(self.get_row(slot).is_none(), "slot {slot} is not vacant");
         let text = self.text_pool.create(row);
+        let memory = &self.slots.memory;
+        // `move_vectors` recognizes a reused slot by its commit timestamp.
+        (memory.get_version(slot).commit_timestamp).store(Timestamp::MAX.0, Ordering::Release);
         // SAFETY: the slot is vacant, and `&mut self` is the only writer.
-        unsafe {
-            self.slots
-                .memory
-                .write(slot, text, row.vector, None, timestamp)
-        };
+        unsafe { memory.write(slot, text, row.vector, None) };
+        StagedSlot {
+            slot,
+            size_bytes: row.get_size_bytes(),
+        }
+    }
+
+    /// Starts the lifetime of `staged`, and returns its slot. `timestamp` must be above the applied
+    /// timestamp.
+    #[inline]
+    pub fn commit(&mut self, staged: StagedSlot, timestamp: Timestamp) -> u32 {
+        let (memory, slot) = (&self.slots.memory, staged.slot);
+        let text = memory.get_version(slot).text.load(Ordering::Relaxed);
+        assert!(!text.is_null(), "slot {slot} is vacant");
+        memory.start_lifetime(slot, timestamp);
+        slot
     }
 
     /// Ends the lifetime of `slot`. `timestamp` must be above the applied timestamp.

@@ -1,0 +1,177 @@
+//! The commands that spread one costly write over several log entries.
+//!
+//! The accepting node adds the write in parts, has the replicas prepare it in steps of bounded cost,
+//! and commits it. Only the commit changes rows. It has the effect that
+//! [`ChangeRows`](super::Operation::ChangeRows) would have at its timestamp, however much was prepared.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::{RowChanges, encode_value, serialize_bytes};
+use crate::{Error, Result};
+
+/// A part ends with the row that takes it to this size.
+const PART_BYTES: usize = 512 << 10;
+
+/// One command of a staged write.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StagedCommand<'a> {
+    /// Random, and different for each copy of a request.
+    pub write_id: u128,
+    /// The action.
+    #[serde(borrow)]
+    pub action: StagedAction<'a>,
+}
+
+/// The action of a [`StagedCommand`]. Only a commit uses the command's `request_id`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum StagedAction<'a> {
+    /// Stores a part. Parts may arrive in any order.
+    AddPart {
+        /// The position among the write's parts, from 0.
+        index: u32,
+        /// An output of [`RowChanges::encode_part`].
+        #[serde(serialize_with = "serialize_bytes")]
+        part: &'a [u8],
+    },
+    /// Does some of the commit's work in advance.
+    Prepare {
+        /// The [cost](super::cost) after which the step ends.
+        budget: Duration,
+    },
+    /// Applies the parts as one write, and removes them.
+    Commit {
+        /// Unless this many parts are stored, the result is `UNAVAILABLE`.
+        part_count: u32,
+        /// The number of ids in the parts, which decides the cost.
+        id_count: u32,
+    },
+    /// Removes the parts.
+    Abort,
+}
+
+impl<'a> RowChanges<'a> {
+    /// Returns the number of upserts, deletes, updates and conditions.
+    pub fn count_ids(&self) -> usize {
+        let base = &self.base;
+        base.write.upserts.len()
+            + base.write.deletes.len()
+            + base.updates.len()
+            + base.conditions.len()
+            + self.conditional_deletes.len()
+    }
+
+    /// Divides the changes into parts, of which the first has the filters.
+    pub fn split_into_parts(&self) -> Vec<Self> {
+        let mut first = Self::default();
+        (first.base.delete_filter, first.delete_if) = (self.base.delete_filter, self.delete_if);
+        let (mut parts, mut part_bytes) = (vec![first], self.get_filter_bytes());
+        let mut add_item = |size_bytes: usize, push_item: &dyn Fn(&mut Self)| {
+            if part_bytes >= PART_BYTES {
+                parts.push(Self::default());
+                part_bytes = 0;
+            }
+            part_bytes += size_bytes;
+            push_item(parts.last_mut().expect("the first part exists"));
+        };
+        for &upsert in &self.base.write.upserts {
+            add_item(upsert.get_size_bytes(), &|part| {
+                part.base.write.upserts.push(upsert)
+            });
+        }
+        for &id in &self.base.write.deletes {
+            add_item(id.len(), &|part| part.base.write.deletes.push(id));
+        }
+        for &id in &self.conditional_deletes {
+            add_item(id.len(), &|part| part.conditional_deletes.push(id));
+        }
+        for &update in &self.base.updates {
+            let size_bytes = update.id.len() + update.attributes.len();
+            add_item(size_bytes, &|part| part.base.updates.push(update));
+        }
+        for &condition in &self.base.conditions {
+            add_item(condition.id.len(), &|part| {
+                part.base.conditions.push(condition)
+            });
+        }
+        parts
+    }
+
+    /// Returns the size of the filters' text.
+    pub fn get_filter_bytes(&self) -> usize {
+        let filters = [self.base.delete_filter, self.delete_if];
+        filters.into_iter().flatten().map(str::len).sum()
+    }
+
+    /// Adds the rows of the next part.
+    pub fn append_part(&mut self, part: Self) {
+        self.base.write.upserts.extend(part.base.write.upserts);
+        self.base.write.deletes.extend(part.base.write.deletes);
+        self.conditional_deletes.extend(part.conditional_deletes);
+        self.base.updates.extend(part.base.updates);
+        self.base.conditions.extend(part.base.conditions);
+        self.base.delete_filter = self.base.delete_filter.or(part.base.delete_filter);
+        self.delete_if = self.delete_if.or(part.delete_if);
+    }
+
+    /// Returns the log representation of a part.
+    pub fn encode_part(&self) -> Vec<u8> {
+        encode_value(self)
+    }
+
+    /// Parses the log representation of a part.
+    pub fn decode_part(bytes: &'a [u8]) -> Result<Self> {
+        postcard::from_bytes(bytes).map_err(|error| {
+            Error::invalid_argument(format!("a part of a staged write is malformed: {error}"))
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Timestamp;
+    use crate::command::{AttributeUpdate, Condition, ConditionalWrite, Upsert, Write};
+
+    #[test]
+    fn parts_are_bounded_and_join_to_the_original() {
+        let ids = Vec::from_iter((0..3000).map(|index| format!("{index:400}")));
+        let ids = || ids.iter().map(String::as_str);
+        let changes = RowChanges {
+            base: ConditionalWrite {
+                write: Write {
+                    upserts: ids().map(|id| Upsert::new(id, &[1.0; 64], "{}")).collect(),
+                    deletes: ids().collect(),
+                },
+                updates: ids()
+                    .map(|id| AttributeUpdate {
+                        id,
+                        attributes: "{}",
+                    })
+                    .collect(),
+                conditions: ids()
+                    .map(|id| Condition {
+                        id,
+                        commit_timestamp: Timestamp(7),
+                    })
+                    .collect(),
+                delete_filter: Some(r#"{"a":1}"#),
+            },
+            conditional_deletes: ids().collect(),
+            delete_if: Some(r#"{"b":1}"#),
+        };
+        let parts = Vec::from_iter(
+            changes
+                .split_into_parts()
+                .iter()
+                .map(RowChanges::encode_part),
+        );
+        let mut joined = RowChanges::default();
+        for part in &parts {
+            assert!(part.len() < PART_BYTES * 11 / 10, "{} bytes", part.len());
+            joined.append_part(RowChanges::decode_part(part).unwrap());
+        }
+        assert!(joined.encode_part() == changes.encode_part());
+    }
+}

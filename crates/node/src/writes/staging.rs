@@ -1,0 +1,239 @@
+//! Commits a write of several rows or with conditions: as one command if its cost allows, and
+//! otherwise as a [staged write](tidegate_core::command::staged). See `journal/staged-writes.md`.
+
+use std::time::{Duration, Instant};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tidegate_core::command::cost::MAX_COMMAND_COST;
+use tidegate_core::command::staged::{StagedAction, StagedCommand};
+use tidegate_core::command::{CommandOutcome, Operation, Progress, RowChanges};
+use tidegate_core::{ClusterVersion, Command, Error, ErrorCode, Result};
+
+use super::admission::{MAX_UNCOUNTED_COST, wait_for_admission};
+use super::{Backpressure, MIN_PROPOSAL_TIMEOUT, PreparedWrite, RETRY_INTERVAL};
+use crate::LogNode;
+
+/// The pause after a step that was blocked.
+const BLOCKED_STEP_INTERVAL: Duration = Duration::from_millis(10);
+
+/// If an abort does not reach the log within this time, the parts stay until their lease ends.
+const ABORT_TIMEOUT: Duration = Duration::from_secs(5);
+
+impl LogNode {
+    /// Commits the command of a `WriteRequest`.
+    pub(super) async fn commit_rows(&self, write: &PreparedWrite) -> Result<CommandOutcome> {
+        let version = self
+            .replica
+            .log
+            .resolve_cluster_version(write.deadline)
+            .await?;
+        let mut command = Command::decode(&write.command)?;
+        command.operation = match command.operation {
+            Operation::ChangeRows { changes, .. } if version == ClusterVersion::V1 => {
+                if changes.delete_if.is_some() {
+                    version.check_feature(ClusterVersion::V2, "delete_if")?;
+                }
+                command.operation = Operation::ConditionalWrite(changes.base);
+                let command = command.encode().into();
+                return self
+                    .propose_with_backpressure(&command, write, Backpressure::Indexes)
+                    .await;
+            }
+            Operation::ChangeRows { changes, .. } => {
+                let cost = self
+                    .replica
+                    .store
+                    .pin_latest()
+                    .estimate_write_cost(command.collection, &changes);
+                let Some(cost) = cost else {
+                    return self
+                        .commit_staged(write, command.request_id, command.collection, changes)
+                        .await;
+                };
+                Operation::ChangeRows { changes, cost }
+            }
+            Operation::Write(rows)
+                if version > ClusterVersion::V1 && rows.estimate_cost() > MAX_COMMAND_COST =>
+            {
+                let mut changes = RowChanges::default();
+                changes.base.write = rows;
+                return self
+                    .commit_staged(write, command.request_id, command.collection, changes)
+                    .await;
+            }
+            operation => operation,
+        };
+        if command.operation.estimate_cost() > MAX_UNCOUNTED_COST {
+            self.wait_for_background_work(command.collection, write.deadline)
+                .await?;
+        }
+        self.propose_by_cost(&command, write, Backpressure::Indexes)
+            .await
+    }
+
+    async fn commit_staged(
+        &self,
+        write: &PreparedWrite,
+        request_id: Option<[u8; 16]>,
+        collection: &str,
+        changes: RowChanges<'_>,
+    ) -> Result<CommandOutcome> {
+        let admission = &self.write_admission;
+        let acquire_permits = async {
+            let update_guard = match changes.base.updates.is_empty() {
+                true => None,
+                false => Some(admission.staged_updates.lock(collection).await),
+            };
+            (
+                update_guard,
+                admission
+                    .admit_staged_write(collection, write.command.len())
+                    .await,
+            )
+        };
+        let _permits = wait_for_admission(write.deadline, acquire_permits).await?;
+        self.wait_for_background_work(collection, write.deadline)
+            .await?;
+        let mut staged = StagedWrite {
+            node: self,
+            write,
+            collection,
+            write_id: rand::random(),
+            is_committed: false,
+        };
+        let part_count = staged.prepare_commit(&changes).await.map_err(|error| match error.code {
+            // Only the commit changes rows, and it has not been sent.
+            ErrorCode::OutcomeUnknown | ErrorCode::Unavailable => Error::unavailable(
+                "the write was not applied: its preparation exceeded timeout_ms or lost the leader",
+            ),
+            _ => error,
+        })?;
+        let id_count = changes.count_ids() as u32;
+        let commit = Command {
+            request_id,
+            ..staged.create_command(StagedAction::Commit {
+                part_count,
+                id_count,
+            })
+        };
+        let result = self
+            .propose_by_cost(&commit, write, Backpressure::Log)
+            .await;
+        staged.is_committed = result.is_ok();
+        result
+    }
+
+    /// Waits while the indexes or the checkpoints are behind, which would otherwise slow all writes.
+    async fn wait_for_background_work(&self, collection: &str, deadline: Instant) -> Result<()> {
+        let check_backlogs = || {
+            self.replica.store.check_checkpoint_backlog()?;
+            self.check_index_backlog(|| Ok(collection))
+        };
+        while let Err(error) = check_backlogs() {
+            if Instant::now() + MIN_PROPOSAL_TIMEOUT > deadline {
+                return Err(error);
+            }
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    async fn propose_by_cost(
+        &self,
+        command: &Command<'_>,
+        write: &PreparedWrite,
+        backpressure: Backpressure,
+    ) -> Result<CommandOutcome> {
+        let admission = self
+            .write_admission
+            .admit_command(command.collection, command.operation.estimate_cost());
+        let _permit = wait_for_admission(write.deadline, admission).await?;
+        self.propose_with_backpressure(&command.encode().into(), write, backpressure)
+            .await
+    }
+}
+
+/// A write whose parts may be in the log. Dropping it, as when its caller leaves, aborts it.
+struct StagedWrite<'a> {
+    node: &'a LogNode,
+    write: &'a PreparedWrite,
+    collection: &'a str,
+    write_id: u128,
+    is_committed: bool,
+}
+
+impl<'a> StagedWrite<'a> {
+    fn create_command<'b>(&self, action: StagedAction<'b>) -> Command<'b>
+    where
+        'a: 'b,
+    {
+        Command {
+            request_id: None,
+            collection: self.collection,
+            operation: Operation::Staged(StagedCommand {
+                write_id: self.write_id,
+                action,
+            }),
+        }
+    }
+
+    async fn propose_action(&self, action: StagedAction<'_>) -> Result<Progress> {
+        let command = self.create_command(action);
+        let outcome = self
+            .node
+            .propose_by_cost(&command, self.write, Backpressure::Log);
+        Ok(outcome.await?.progress)
+    }
+
+    /// Adds the parts of `changes`, and sends steps until the leader has no work left. Returns the
+    /// number of parts.
+    async fn prepare_commit(&self, changes: &RowChanges<'_>) -> Result<u32> {
+        /// Parts that wait for admission or for their result.
+        const MAX_PENDING_PARTS: usize = 8;
+        let parts = &changes.split_into_parts();
+        let add_part = |index: usize| async move {
+            let (index, part) = (index as u32, &parts[index].encode_part());
+            self.propose_action(StagedAction::AddPart { index, part })
+                .await
+                .map(drop)
+        };
+        stream::iter(0..parts.len())
+            .map(Ok)
+            .try_for_each_concurrent(MAX_PENDING_PARTS, add_part)
+            .await?;
+        // Most filters select a few rows through an index, so the first step needs no permit.
+        let mut budget = MAX_UNCOUNTED_COST;
+        let mut scan_guard = None;
+        loop {
+            if budget == MAX_COMMAND_COST
+                && changes.base.delete_filter.is_some()
+                && scan_guard.is_none()
+            {
+                let lock = self.node.write_admission.long_scans.lock(self.collection);
+                scan_guard = Some(wait_for_admission(self.write.deadline, lock).await?);
+            }
+            match self
+                .propose_action(StagedAction::Prepare { budget })
+                .await?
+            {
+                Progress::Complete => return Ok(parts.len() as u32),
+                Progress::Incomplete => budget = MAX_COMMAND_COST.min(8 * budget),
+                Progress::Blocked => tokio::time::sleep(BLOCKED_STEP_INTERVAL).await,
+            }
+        }
+    }
+}
+
+impl Drop for StagedWrite<'_> {
+    fn drop(&mut self) {
+        if !self.is_committed {
+            let abort = self.create_command(StagedAction::Abort).encode();
+            drop(
+                self.node
+                    .replica
+                    .log
+                    .submit(abort.into(), Instant::now() + ABORT_TIMEOUT),
+            );
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! What a write deletes and reports, and writes that are too costly for one log entry.
+
+use serde_json::{Value, json};
+use tidegate_proto::{ConditionalDelete, WriteRequest};
+
+use crate::harness::*;
+
+/// Starts a node with the rows `0` to `5`, whose attribute `parity` is 0 or 1.
+async fn start_node_with_rows() -> TestNode {
+    let node = TestNode::start().await;
+    let create_row =
+        |id: u32| json!({"id": id.to_string(), "vector": [1, 0], "attributes": {"parity": id % 2}});
+    node.post(
+        WRITE,
+        json!({"upserts": Value::from_iter((0..6).map(create_row))}),
+    )
+    .await
+    .expect_success();
+    node
+}
+
+async fn count_rows(node: &TestNode, filter: Value) -> Value {
+    let request = json!({"filter": filter, "consistency": "strong", "timeout_ms": 60_000});
+    node.post(&format!("{NOTES}/count"), request)
+        .await
+        .expect_success()["count"]
+        .take()
+}
+
+#[tokio::test]
+async fn a_write_and_its_repeat_report_the_deleted_rows() {
+    let node = start_node_with_rows().await;
+    for (mut write, expected_count) in [
+        (json!({"deletes": ["absent"]}), 0),
+        (json!({"deletes": ["0", "absent"]}), 1),
+        (
+            json!({"delete_if": {"ids": ["1", "2", "absent"], "filter": {"parity": 1}}}),
+            1,
+        ),
+        (
+            json!({"delete_if": {"ids": [], "filter": {"parity": 1}}}),
+            0,
+        ),
+        (json!({"deletes": ["3"], "delete_filter": {"parity": 1}}), 2),
+    ] {
+        write["request_id"] = uuid::Uuid::now_v7().to_string().into();
+        for _ in 0..2 {
+            let response = node.post(WRITE, &write).await.expect_success();
+            assert_eq!(response["deleted_count"], expected_count, "{write}");
+        }
+    }
+    let request = WriteRequest {
+        collection: "notes".into(),
+        delete_if: Some(ConditionalDelete {
+            ids: vec!["2".into()],
+            filter: r#"{"parity":0}"#.into(),
+        }),
+        ..WriteRequest::default()
+    };
+    let response = node.connect_unary().write(request).await.unwrap();
+    assert_eq!(response.into_inner().deleted_count, Some(1));
+    assert_eq!(count_rows(&node, json!({})).await, 1);
+}
+
+#[tokio::test]
+async fn ambiguous_deletes_are_refused() {
+    let node = start_node_with_rows().await;
+    for filter in [
+        json!({}),
+        json!({"$and": []}),
+        json!({"$and": [{}, {"$or": [{}]}]}),
+        json!({"$or": [{"parity": 1}, {}]}),
+        json!({"$not": {"$not": {}}}),
+    ] {
+        let write = json!({"delete_filter": filter});
+        node.post(WRITE, write)
+            .await
+            .expect_invalid(&["delete_filter"]);
+        let write = json!({"delete_if": {"ids": ["0"], "filter": filter}});
+        node.post(WRITE, write)
+            .await
+            .expect_invalid(&["delete_if.filter"]);
+    }
+    let write = json!({"deletes": ["0"], "delete_if": {"ids": ["0"], "filter": {"parity": 1}}});
+    node.post(WRITE, write)
+        .await
+        .expect_invalid(&["delete_if.ids[0]"]);
+    let write = json!({"delete_filter": {"parity": 0}, "updates": [{"id": "0", "attributes": {"seen": true}}]});
+    node.post(WRITE, write).await.expect_error(
+        409,
+        "FAILED_PRECONDITION",
+        &["updates[0].id", "delete_filter"],
+    );
+    assert_eq!(count_rows(&node, json!({})).await, 6);
+}
+
+#[tokio::test]
+async fn a_write_of_many_entries_applies_whole_or_not_at_all() {
+    let node = start_node_with_rows().await;
+    let attributes = json!({"text": "x".repeat(60_000)});
+    let ids = || (10..110).map(|id: u32| id.to_string());
+    let upserts = ids().map(|id| json!({"id": id, "vector": [0, 1], "attributes": attributes}));
+    let write =
+        json!({"upserts": Value::from_iter(upserts), "deletes": ["0"], "timeout_ms": 60_000});
+    let mut invalid = write.clone();
+    invalid["upserts"][99]["vector"] = json!([1]);
+    node.post(WRITE, invalid)
+        .await
+        .expect_invalid(&["upserts[99].vector"]);
+    assert_eq!(count_rows(&node, json!({})).await, 6);
+    assert_eq!(
+        node.post(WRITE, write).await.expect_success()["deleted_count"],
+        1
+    );
+    assert_eq!(count_rows(&node, json!({})).await, 105);
+
+    let updates = ids().map(|id| json!({"id": id, "attributes": {"seen": true}}));
+    let write = json!({"updates": Value::from_iter(updates), "timeout_ms": 60_000});
+    let written = node.post(WRITE, write).await.expect_success();
+    assert_eq!(count_rows(&node, json!({"seen": true})).await, 100);
+    let read = node
+        .post(
+            GET,
+            json!({"ids": ["10", "109"], "token": written["token"]}),
+        )
+        .await
+        .expect_success();
+    for index in 0..2 {
+        assert_eq!(
+            read["rows"][index]["commit_timestamp"],
+            written["commit_timestamp"]
+        );
+        assert_eq!(read["rows"][index]["attributes"]["seen"], true);
+    }
+}

@@ -1,0 +1,228 @@
+//! The transition function for [staged writes](tidegate_core::command::staged).
+//!
+//! Their parts are replicated state, and are kept in the metadata so that checkpoints include them.
+//! Their preparations are local, and lost at a restart.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidegate_core::command::staged::{StagedAction, StagedCommand};
+use tidegate_core::command::{CommandOutcome, Operation, Progress, RowChanges};
+use tidegate_core::{CollectionId, Command, Error, Result, Timestamp};
+
+use super::State;
+use crate::pins::PinRegistry;
+use crate::write::Preparation;
+use crate::{Metadata, TableChanges};
+
+/// The key of a write's lease is this prefix and its id. The keys of its parts follow that one.
+const KEY_PREFIX: &str = "staged_write/";
+
+/// A staged write is removed after this long without a command, as when its node has failed.
+const LEASE_DURATION: Duration = Duration::from_secs(30);
+
+/// A preparation that blocks this many steps of one other write without a step of its own is discarded.
+const MAX_BLOCKED_STEPS: usize = 100;
+
+struct PreparedWrite {
+    collection: CollectionId,
+    preparation: Preparation,
+    /// For each other write, its steps that were blocked since the last step of this one.
+    blocked_step_counts: BTreeMap<u128, usize>,
+}
+
+/// The preparations of this replica, by lease key.
+#[derive(Default)]
+pub(super) struct PreparedWrites(BTreeMap<String, PreparedWrite>);
+
+impl PreparedWrites {
+    /// Returns the write that has prepared updates of `collection`. There is only one: each would
+    /// hold a copy of the rows, and the first commit would outdate the others' work.
+    fn find_updater(&mut self, collection: CollectionId) -> Option<(&String, &mut PreparedWrite)> {
+        (self.0.iter_mut())
+            .find(|(_, write)| write.collection == collection && write.preparation.has_updates())
+    }
+
+    pub fn record_changes(&mut self, changes: &TableChanges) {
+        for write in self.0.values_mut() {
+            if write.collection == changes.collection {
+                write.preparation.record_insertions(&changes.inserted);
+            }
+        }
+    }
+}
+
+fn create_missing_parts_error() -> Error {
+    Error::unavailable("the staged parts of the write expired before its commit")
+}
+
+impl State {
+    pub(super) fn apply_staged(
+        &mut self,
+        command: &Command<'_>,
+        staged: StagedCommand<'_>,
+        registry: &PinRegistry,
+    ) -> Result<CommandOutcome> {
+        let key = format!("{KEY_PREFIX}{:032x}", staged.write_id);
+        let mut outcome = CommandOutcome::new(self.timestamp, None);
+        match staged.action {
+            StagedAction::AddPart { index, part } => {
+                self.discard_prepared_write(&key);
+                self.store_staged_value(format!("{key}/{index:08x}"), part);
+                self.store_staged_value(key, &[]);
+                self.record_catalog();
+            }
+            StagedAction::Prepare { budget } => {
+                let parts = self.list_parts(&key);
+                if parts.is_empty() {
+                    return Err(create_missing_parts_error());
+                }
+                self.store_staged_value(key.clone(), &[]);
+                self.record_catalog();
+                if let Some(mut write) = self.take_prepared_write(&key, command.collection) {
+                    let may_update = self
+                        .prepared_writes
+                        .find_updater(write.collection)
+                        .is_none();
+                    let table = &mut self.tables[self.table_keys[command.collection]];
+                    let progress =
+                        (write.preparation).run_step(table, &parts, budget, may_update, registry);
+                    if progress == Ok(Progress::Blocked) {
+                        self.record_blocked_step(write.collection, staged.write_id);
+                    }
+                    write.blocked_step_counts.clear();
+                    self.prepared_writes.0.insert(key, write);
+                    outcome.progress = progress?;
+                }
+            }
+            StagedAction::Commit { part_count, .. } => {
+                let result = self.commit_staged(command, &key, part_count, registry);
+                self.remove_staged_write(&key);
+                return result;
+            }
+            StagedAction::Abort => self.remove_staged_write(&key),
+        }
+        Ok(outcome)
+    }
+
+    /// Missing parts are not recorded under the `request_id`, so that a retry can apply.
+    fn commit_staged(
+        &mut self,
+        command: &Command<'_>,
+        key: &str,
+        part_count: u32,
+        registry: &PinRegistry,
+    ) -> Result<CommandOutcome> {
+        let parts = self.list_parts(key);
+        if parts.len() != part_count as usize {
+            return Err(create_missing_parts_error());
+        }
+        let mut changes = RowChanges::default();
+        for part in &parts {
+            changes.append_part(RowChanges::decode_part(part)?);
+        }
+        let cost = command.operation.estimate_cost();
+        let command = Command {
+            request_id: command.request_id,
+            collection: command.collection,
+            operation: Operation::ChangeRows { changes, cost },
+        };
+        let Some(mut write) = self.take_prepared_write(key, command.collection) else {
+            return self.apply_at_most_once(&command, registry);
+        };
+        std::mem::swap(&mut self.preparation, &mut write.preparation);
+        let result = self.apply_at_most_once(&command, registry);
+        std::mem::swap(&mut self.preparation, &mut write.preparation);
+        self.release_slots(write);
+        result
+    }
+
+    /// Removes the staged writes whose lease has ended.
+    pub(super) fn expire_staged_writes(&mut self) {
+        let expired_keys: Vec<String> = (self.iterate_metadata(KEY_PREFIX))
+            .filter(|(key, lease)| {
+                self.timestamp.saturating_duration_since(lease.timestamp) > LEASE_DURATION
+                    && !key[KEY_PREFIX.len()..].contains('/')
+            })
+            .map(|(key, _)| key.clone())
+            .collect();
+        expired_keys
+            .iter()
+            .for_each(|key| self.remove_staged_write(key));
+    }
+
+    /// Returns the write's preparation for the collection that has `name` now, if there is one.
+    fn take_prepared_write(&mut self, key: &str, name: &str) -> Option<PreparedWrite> {
+        let collection = self.catalog.find_by_name(name)?.collection.id;
+        if (self.prepared_writes.0.get(key)).is_some_and(|write| write.collection != collection) {
+            self.discard_prepared_write(key);
+        }
+        Some(
+            (self.prepared_writes.0.remove(key)).unwrap_or_else(|| PreparedWrite {
+                collection,
+                preparation: Preparation::default(),
+                blocked_step_counts: BTreeMap::new(),
+            }),
+        )
+    }
+
+    fn record_blocked_step(&mut self, collection: CollectionId, write_id: u128) {
+        let Some((key, updater)) = self.prepared_writes.find_updater(collection) else {
+            return;
+        };
+        let step_count = updater.blocked_step_counts.entry(write_id).or_default();
+        *step_count += 1;
+        if *step_count > MAX_BLOCKED_STEPS {
+            let key = key.clone();
+            self.discard_prepared_write(&key);
+        }
+    }
+
+    fn iterate_metadata<'a>(
+        &'a self,
+        prefix: &'a str,
+    ) -> impl Iterator<Item = (&'a String, &'a Metadata)> {
+        use std::ops::Bound::{Included, Unbounded};
+        (self
+            .catalog
+            .metadata
+            .range::<str, _>((Included(prefix), Unbounded)))
+        .take_while(move |(key, _)| key.starts_with(prefix))
+    }
+
+    fn list_parts(&self, key: &str) -> Vec<Arc<[u8]>> {
+        let parts = self.iterate_metadata(key).skip(1);
+        parts.map(|(_, part)| Arc::clone(&part.value)).collect()
+    }
+
+    fn store_staged_value(&mut self, key: String, value: &[u8]) {
+        let metadata = Metadata {
+            timestamp: self.timestamp,
+            value: value.into(),
+        };
+        self.catalog.metadata.insert_mut(key, metadata);
+    }
+
+    fn remove_staged_write(&mut self, key: &str) {
+        self.discard_prepared_write(key);
+        let keys = Vec::from_iter(self.iterate_metadata(key).map(|(key, _)| key.clone()));
+        for key in keys {
+            self.catalog.metadata.remove_mut(&key);
+        }
+        self.record_catalog();
+    }
+
+    fn discard_prepared_write(&mut self, key: &str) {
+        if let Some(write) = self.prepared_writes.0.remove(key) {
+            self.release_slots(write);
+        }
+    }
+
+    fn release_slots(&mut self, write: PreparedWrite) {
+        if let Some(table_key) = self.find_table_key(write.collection) {
+            self.tables[table_key].discard_rows(write.preparation.into_slots());
+            self.reclamations.schedule(table_key, Timestamp::ZERO);
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! Finds the rows that match a filter in steps, while the table changes, and then deletes them.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use smallvec::SmallVec;
+use tidegate_core::Timestamp;
+
+use super::{ExpiredVersion, PREFETCH_GROUP_SIZE, TableWriter};
+use crate::filter_matcher::FilterMatcher;
+use crate::pins::PinRegistry;
+use crate::table::{Lifetime, Tag};
+
+/// Testing more candidates than one for this many slots is no faster than testing every slot.
+const MIN_SLOTS_PER_CANDIDATE: usize = 2;
+
+/// An index selects its candidates in one step, so the lookups and the result are limited.
+const MAX_INDEXED_OPERANDS: usize = 1024;
+const MAX_CANDIDATES: usize = 1 << 18;
+
+/// The cost of loading one slot.
+const SLOT_COST: Duration = Duration::from_nanos(10);
+
+/// All that expiring a version needs, so that the commit does not load its row again.
+struct MatchedVersion {
+    version: ExpiredVersion,
+    checksum: u64,
+    /// Differs if the slot was reused.
+    commit_timestamp: Timestamp,
+}
+
+/// Every live row that matches is in `matches`, is untested, or was inserted in the current batch.
+pub(crate) struct FilterScan {
+    untested_range: Range<u32>,
+    untested_slots: VecDeque<u32>,
+    /// One list for each step. One growing array would pause the writer to copy itself.
+    matches: Vec<Vec<MatchedVersion>>,
+}
+
+impl FilterScan {
+    /// Starts with the candidates of an index, or else with every slot.
+    pub fn start(table: &TableWriter, matcher: &FilterMatcher, registry: &PinRegistry) -> Self {
+        let (filter, slot_count) = (matcher.get_filter(), table.shared.slots.get_slot_count());
+        let max_count = MAX_CANDIDATES.min(slot_count as usize / MIN_SLOTS_PER_CANDIDATE);
+        let candidates = (registry.list_listeners().iter())
+            .filter(|_| filter.count_operands() <= MAX_INDEXED_OPERANDS)
+            .find_map(|listener| listener.select_slots(table.collection.id, filter, max_count));
+        Self {
+            untested_range: 0..if candidates.is_some() { 0 } else { slot_count },
+            untested_slots: candidates.unwrap_or_default().into(),
+            matches: Vec::new(),
+        }
+    }
+
+    /// Must receive the inserted slots of every batch that ends after [`start`](Self::start).
+    pub fn add_slots(&mut self, slots: &[u32]) {
+        self.untested_slots.extend(slots);
+    }
+
+    /// Tests slots until `budget` is zero or none is left.
+    pub fn test_slots(
+        &mut self,
+        table: &TableWriter,
+        matcher: &FilterMatcher,
+        budget: &mut Duration,
+    ) {
+        let slots = &table.shared.slots;
+        let mut matches = Vec::new();
+        while !budget.is_zero() {
+            let take_slot =
+                || (self.untested_slots.pop_front()).or_else(|| self.untested_range.next());
+            let mut group: SmallVec<[u32; PREFETCH_GROUP_SIZE]> = std::iter::from_fn(take_slot)
+                .take(PREFETCH_GROUP_SIZE)
+                .inspect(|&slot| slots.prefetch_version(slot))
+                .collect();
+            if group.is_empty() {
+                break;
+            }
+            let group_cost = SLOT_COST * group.len() as u32;
+            group.retain(|slot| table.is_live(*slot));
+            group.iter().for_each(|&slot| slots.prefetch_text(slot));
+            for slot in group {
+                let row = table.slots.get_row(slot).expect("the slot is live");
+                if budget.is_zero() {
+                    self.untested_slots.push_back(slot);
+                } else if matcher.matches(row.attributes, budget) {
+                    matches.push(MatchedVersion {
+                        version: ExpiredVersion {
+                            slot,
+                            tag: Tag::from_id(row.id),
+                        },
+                        checksum: row.compute_checksum(),
+                        commit_timestamp: row.commit_timestamp,
+                    });
+                }
+            }
+            *budget = budget.saturating_sub(group_cost);
+        }
+        self.matches.push(matches);
+    }
+
+    /// Tests the remaining slots, and deletes the matching rows that are still live.
+    pub fn delete_matches(
+        mut self,
+        table: &mut TableWriter,
+        matcher: &FilterMatcher,
+        timestamp: Timestamp,
+    ) {
+        self.add_slots(&table.inserted_slots);
+        self.test_slots(table, matcher, &mut { Duration::MAX });
+        let match_count = self.matches.iter().map(Vec::len).sum();
+        table.expired_versions.reserve(match_count);
+        table.expired_slots.reserve(match_count);
+        for matches in &self.matches {
+            for (index, matched) in matches.iter().enumerate() {
+                if let Some(later) = matches.get(index + PREFETCH_GROUP_SIZE) {
+                    table.shared.slots.prefetch_version(later.version.slot);
+                }
+                let unchanged = Lifetime {
+                    commit_timestamp: matched.commit_timestamp,
+                    expiry_timestamp: Timestamp::MAX,
+                };
+                if table.shared.slots.get_lifetime(matched.version.slot) == unchanged {
+                    table.expire_version(matched.version, matched.checksum, timestamp);
+                }
+            }
+        }
+    }
+}

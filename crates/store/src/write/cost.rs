@@ -1,0 +1,61 @@
+//! Estimates the cost of a write that reads the rows that it changes.
+
+use std::time::Duration;
+
+use tidegate_core::command::RowChanges;
+use tidegate_core::command::cost::{
+    MAX_COMMAND_COST, ROW_COST, estimate_copy_cost, estimate_update_cost,
+};
+use tidegate_core::limits::{MAX_ATTRIBUTES_BYTES, MAX_DIMENSION};
+use tidegate_filter::Filter;
+
+use crate::Snapshot;
+use crate::filter_matcher::estimate_match_cost;
+
+/// Parsing a filter takes this many times as long as copying it.
+const PARSE_COST_FACTOR: usize = 32;
+
+pub(super) fn estimate_parse_cost(changes: &RowChanges<'_>) -> Duration {
+    estimate_copy_cost(PARSE_COST_FACTOR * changes.get_filter_bytes())
+}
+
+impl Snapshot {
+    /// Returns the cost of applying `changes` as one command, or `None` if it can exceed
+    /// [`MAX_COMMAND_COST`]. An absent row counts as the largest, since the snapshot may be old.
+    pub fn estimate_write_cost(
+        &self,
+        collection: &str,
+        changes: &RowChanges<'_>,
+    ) -> Option<Duration> {
+        let base = &changes.base;
+        if base.delete_filter.is_some() {
+            return None;
+        }
+        let table = self.find_table(collection);
+        let dimension = table.map_or(MAX_DIMENSION, |table| {
+            table.get_collection().settings.dimension
+        });
+        let get_attribute_bytes = |id| {
+            let row = table.and_then(|table| table.get_row(table.find_by_id(id)?));
+            row.map_or(MAX_ATTRIBUTES_BYTES, |row| row.attributes.len())
+        };
+        let mut total = Duration::ZERO;
+        let mut add_cost = |cost| {
+            total += cost;
+            (total <= MAX_COMMAND_COST).then_some(())
+        };
+        add_cost(base.write.estimate_cost() + ROW_COST * base.conditions.len() as u32)?;
+        for update in &base.updates {
+            let attribute_bytes = get_attribute_bytes(update.id) + update.attributes.len();
+            add_cost(estimate_update_cost(dimension, attribute_bytes))?;
+        }
+        if let Some(json) = changes.delete_if {
+            add_cost(estimate_parse_cost(changes))?;
+            let filter = Filter::parse(json).ok()?;
+            for id in &changes.conditional_deletes {
+                add_cost(2 * ROW_COST + estimate_match_cost(&filter, get_attribute_bytes(id)))?;
+            }
+        }
+        Some(total)
+    }
+}

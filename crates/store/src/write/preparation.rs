@@ -1,0 +1,199 @@
+//! Does the work of a staged write ahead of its commit, in steps of bounded cost.
+//!
+//! A preparation is a cache on one replica. The commit uses each result only if the row version from
+//! which it was computed is still live, and computes whatever is missing, so replicas agree
+//! however far each has come.
+
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use tidegate_core::command::cost::{MAX_COMMAND_COST, ROW_COST, estimate_update_cost};
+use tidegate_core::command::{AttributeUpdate, Progress, RowChanges, Upsert};
+use tidegate_core::priority::ThreadPriority;
+use tidegate_core::{Result, Timestamp};
+
+use super::cost::estimate_parse_cost;
+use super::update::{compute_attributes, stage_update};
+use super::{WriteFilters, validate_upsert};
+use crate::Row;
+use crate::filter_matcher::estimate_match_cost;
+use crate::pins::PinRegistry;
+use crate::table::{FilterScan, StagedSlot, TableWriter};
+
+/// A value that was computed from the row version with `commit_timestamp`.
+pub(super) struct Derived<T> {
+    commit_timestamp: Timestamp,
+    pub value: T,
+}
+
+/// Returns the value at `index` if it was computed from `row`.
+pub(super) fn find_current<'a, T>(
+    values: &'a [Option<Derived<T>>],
+    index: usize,
+    row: Option<Row<'_>>,
+) -> Option<&'a T> {
+    let derived = values.get(index)?.as_ref()?;
+    (derived.commit_timestamp == row?.commit_timestamp).then_some(&derived.value)
+}
+
+/// Each list has the results for a prefix of the write's list, with `None` where a check failed.
+#[derive(Default)]
+pub(crate) struct Preparation {
+    pub(super) filters: Option<Arc<WriteFilters>>,
+    pub(super) scan: Option<FilterScan>,
+    pub(super) upserts: Vec<Option<StagedSlot>>,
+    /// Whether each row passes `delete_if`.
+    pub(super) deletes: Vec<Option<Derived<bool>>>,
+    pub(super) updates: Vec<Option<Derived<StagedSlot>>>,
+    /// Parses filters that are too long for one step.
+    parser: Option<JoinHandle<Result<WriteFilters>>>,
+    /// The position of the next row to prepare.
+    part_index: usize,
+    row_index: usize,
+}
+
+impl Preparation {
+    pub fn has_updates(&self) -> bool {
+        !self.updates.is_empty()
+    }
+
+    /// Must receive the slots that each batch inserts into the table.
+    pub fn record_insertions(&mut self, slots: &[u32]) {
+        if let Some(scan) = &mut self.scan {
+            scan.add_slots(slots);
+        }
+    }
+
+    /// Continues until `budget` is spent, or at the first update unless `may_update`.
+    pub fn run_step(
+        &mut self,
+        table: &mut TableWriter,
+        parts: &[Arc<[u8]>],
+        mut budget: Duration,
+        may_update: bool,
+        registry: &PinRegistry,
+    ) -> Result<Progress> {
+        let Some(filters) = self.poll_filters(&parts[0])? else {
+            return Ok(Progress::Blocked);
+        };
+        while let Some(part) = parts.get(self.part_index) {
+            let part = RowChanges::decode_part(part)?;
+            let (upserts, deletes) = (&part.base.write.upserts, &part.conditional_deletes);
+            loop {
+                if budget.is_zero() {
+                    return Ok(Progress::Incomplete);
+                }
+                let index = self.row_index;
+                if let Some(&upsert) = upserts.get(index) {
+                    self.prepare_upsert(table, upsert, &mut budget);
+                } else if let Some(id) = deletes.get(index - upserts.len()) {
+                    self.prepare_delete(table, id, &filters, &mut budget);
+                } else if let Some(update) =
+                    part.base.updates.get(index - upserts.len() - deletes.len())
+                {
+                    if !may_update {
+                        return Ok(Progress::Blocked);
+                    }
+                    self.prepare_update(table, update, &filters, &mut budget);
+                } else {
+                    break;
+                }
+                self.row_index += 1;
+            }
+            (self.part_index, self.row_index) = (self.part_index + 1, 0);
+        }
+        if let Some(matcher) = &filters.delete_filter {
+            let start_scan = || FilterScan::start(table, matcher, registry);
+            (self.scan.get_or_insert_with(start_scan)).test_slots(table, matcher, &mut budget);
+        }
+        Ok(if budget.is_zero() {
+            Progress::Incomplete
+        } else {
+            Progress::Complete
+        })
+    }
+
+    /// Returns the filters in `first_part`, or `None` while another thread parses them.
+    fn poll_filters(&mut self, first_part: &Arc<[u8]>) -> Result<Option<Arc<WriteFilters>>> {
+        if let Some(parser) = self.parser.take_if(|parser| parser.is_finished()) {
+            self.filters = Some(Arc::new(parser.join().expect("parsing does not panic")?));
+        } else if self.filters.is_none() && self.parser.is_none() {
+            let part = Arc::clone(first_part);
+            let parse = move || WriteFilters::parse(&RowChanges::decode_part(&part)?);
+            if estimate_parse_cost(&RowChanges::decode_part(first_part)?) <= MAX_COMMAND_COST / 16 {
+                self.filters = Some(Arc::new(parse()?));
+            } else {
+                // If no thread can start, the next step tries again.
+                self.parser = thread::Builder::new()
+                    .name("filter-parse".into())
+                    .spawn(move || {
+                        ThreadPriority::Deferrable.apply_to_current_thread();
+                        parse()
+                    })
+                    .ok();
+            }
+        }
+        Ok(self.filters.clone())
+    }
+
+    fn prepare_upsert(
+        &mut self,
+        table: &mut TableWriter,
+        upsert: Upsert<'_>,
+        budget: &mut Duration,
+    ) {
+        let validation = validate_upsert(self.upserts.len(), &upsert, table.collection.settings);
+        self.upserts
+            .push(validation.ok().map(|()| table.stage_row(upsert)));
+        *budget = budget.saturating_sub(upsert.estimate_cost());
+    }
+
+    fn prepare_delete(
+        &mut self,
+        table: &TableWriter,
+        id: &str,
+        filters: &WriteFilters,
+        budget: &mut Duration,
+    ) {
+        if let Some(matcher) = &filters.delete_if {
+            *budget = budget.saturating_sub(ROW_COST);
+            self.deletes
+                .push(table.find_live_row(id).map(|row| Derived {
+                    commit_timestamp: row.commit_timestamp,
+                    value: matcher.matches(row.attributes, budget),
+                }));
+        }
+    }
+
+    fn prepare_update(
+        &mut self,
+        table: &mut TableWriter,
+        update: &AttributeUpdate<'_>,
+        filters: &WriteFilters,
+        budget: &mut Duration,
+    ) {
+        let row = table.find_live_row(update.id);
+        let row_bytes = row.map_or(0, |row| row.attributes.len());
+        let filter = filters.get_update_filter();
+        let dimension = table.collection.settings.dimension;
+        let cost = estimate_update_cost(dimension, row_bytes + update.attributes.len())
+            + filter.map_or(Duration::ZERO, |filter| {
+                estimate_match_cost(filter, row_bytes)
+            });
+        *budget = budget.saturating_sub(cost);
+        let attributes = compute_attributes(self.updates.len(), update, row, filters).ok();
+        let version = row.map(|row| row.commit_timestamp).zip(attributes);
+        self.updates
+            .push(version.map(|(commit_timestamp, attributes)| Derived {
+                commit_timestamp,
+                value: stage_update(table, update.id, &attributes),
+            }));
+    }
+
+    /// Returns the staged slots that no commit has used.
+    pub fn into_slots(self) -> impl Iterator<Item = StagedSlot> {
+        let updates = self.updates.into_iter().flatten();
+        (self.upserts.into_iter().flatten()).chain(updates.map(|derived| derived.value))
+    }
+}

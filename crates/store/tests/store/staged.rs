@@ -1,0 +1,301 @@
+//! Writes of cluster version 2: their deleted counts, and their staging over several commands.
+
+use std::time::Duration;
+
+use rand::prelude::*;
+use tidegate_core::command::staged::{StagedAction, StagedCommand};
+use tidegate_core::command::{
+    AttributeUpdate, CommandOutcome, MetadataUpdate, Operation, Progress, RowChanges, Upsert,
+};
+use tidegate_core::{ClusterVersion, ErrorCode, Result, Timestamp};
+use tidegate_store::{Store, StoreWriter};
+
+use crate::support::*;
+
+fn execute_command(writer: &mut StoreWriter, command: &[u8]) -> Result<CommandOutcome> {
+    writer.apply_commands(START, &[command]).remove(0)
+}
+
+fn encode_changes(changes: RowChanges<'_>) -> Vec<u8> {
+    encode(Operation::ChangeRows {
+        changes,
+        cost: Duration::ZERO,
+    })
+}
+
+fn encode_action(write_id: u128, action: StagedAction<'_>) -> Vec<u8> {
+    encode(Operation::Staged(StagedCommand { write_id, action }))
+}
+
+fn encode_part(write_id: u128, index: u32, changes: &RowChanges<'_>) -> Vec<u8> {
+    let part = &changes.encode_part();
+    encode_action(write_id, StagedAction::AddPart { index, part })
+}
+
+fn encode_step(write_id: u128, budget_us: u64) -> Vec<u8> {
+    let budget = Duration::from_micros(budget_us);
+    encode_action(write_id, StagedAction::Prepare { budget })
+}
+
+fn encode_commit(write_id: u128, part_count: u32) -> Vec<u8> {
+    encode_action(
+        write_id,
+        StagedAction::Commit {
+            part_count,
+            id_count: 0,
+        },
+    )
+}
+
+fn encode_no_op() -> Vec<u8> {
+    encode_action(u128::MAX, StagedAction::Abort)
+}
+
+fn run_step(writer: &mut StoreWriter, write_id: u128, budget_us: u64) -> Progress {
+    execute_command(writer, &encode_step(write_id, budget_us))
+        .unwrap()
+        .progress
+}
+
+/// Records cluster version 2, and creates rows whose ids count from 0 and whose values are 1.
+fn create_rows(writer: &mut StoreWriter, row_count: u32, dimension: usize) {
+    let version = encode(Operation::SetMetadata(MetadataUpdate {
+        key: ClusterVersion::METADATA_KEY,
+        expected_timestamp: Timestamp::ZERO,
+        value: Some(&ClusterVersion::V2.to_number().to_le_bytes()),
+    }));
+    apply(writer, &version).unwrap();
+    apply(writer, &encode_creation(dimension)).unwrap();
+    upsert_rows(writer, 0..row_count, 1, dimension);
+}
+
+fn create_changes<'a>(delete_filter: Option<&'a str>, updated_ids: &[&'a str]) -> RowChanges<'a> {
+    let mut changes = RowChanges::default();
+    let attributes = r#"{"value":2}"#;
+    changes.base.updates.extend(
+        updated_ids
+            .iter()
+            .map(|&id| AttributeUpdate { id, attributes }),
+    );
+    changes.base.delete_filter = delete_filter;
+    changes
+}
+
+fn count_rows(store: &Store) -> usize {
+    store
+        .pin_latest()
+        .find_table(COLLECTION)
+        .unwrap()
+        .scan_slots()
+        .count()
+}
+
+#[test]
+fn an_update_of_a_deleted_row_is_refused_except_in_a_command_of_version_1() {
+    let (store, mut writer) = Store::open_in_memory();
+    create_rows(&mut writer, 3, 2);
+    let changes = create_changes(Some(r#"{"value":1}"#), &["0"]);
+    let error = apply(&mut writer, &encode_changes(changes.clone())).unwrap_err();
+    assert_eq!(
+        (error.code, count_rows(&store)),
+        (ErrorCode::FailedPrecondition, 3)
+    );
+    apply(
+        &mut writer,
+        &encode(Operation::ConditionalWrite(changes.base)),
+    )
+    .unwrap();
+    assert_eq!(count_rows(&store), 1);
+}
+
+#[test]
+fn a_repeat_returns_the_first_count_after_a_restart() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut writer = open_store(directory.path()).1;
+    create_rows(&mut writer, 3, 2);
+    let (changes, request_id) = (
+        create_changes(Some(r#"{"value":1}"#), &[]),
+        create_request_id(START_MS, 1),
+    );
+    let commit_copy = |writer: &mut StoreWriter, write_id| {
+        apply(writer, &encode_part(write_id, 0, &changes)).unwrap();
+        assert_eq!(run_step(writer, write_id, 100), Progress::Complete);
+        execute_command(
+            writer,
+            &add_request_id(&encode_commit(write_id, 1), request_id),
+        )
+        .unwrap()
+    };
+    let first = commit_copy(&mut writer, 1);
+    assert_eq!(first.deleted_count, Some(3));
+    upsert_rows(&mut writer, 0..2, 1, 2);
+    writer.write_checkpoint(Vec::new()).unwrap();
+    drop(writer);
+    let (store, mut writer) = open_store(directory.path());
+    assert_eq!(
+        (commit_copy(&mut writer, 2), count_rows(&store)),
+        (first, 2)
+    );
+}
+
+#[test]
+fn steps_follow_their_budget_and_change_no_row() {
+    let (store, mut writer) = Store::open_in_memory();
+    create_rows(&mut writer, 10_000, 2);
+    let changes = create_changes(Some(r#"{"value":1}"#), &[]);
+    let [small, large] = [(1, 5), (2, 50)].map(|(write_id, budget_us)| {
+        apply(&mut writer, &encode_part(write_id, 0, &changes)).unwrap();
+        (1..1000)
+            .find(|_| run_step(&mut writer, write_id, budget_us) == Progress::Complete)
+            .unwrap()
+    });
+    assert!(large > 1 && small > 5 * large, "{small} and {large} steps");
+    assert_eq!(count_rows(&store), 10_000);
+    let counts = [1, 2].map(|write_id| {
+        execute_command(&mut writer, &encode_commit(write_id, 1))
+            .unwrap()
+            .deleted_count
+    });
+    assert_eq!((counts, count_rows(&store)), ([Some(10_000), Some(0)], 0));
+}
+
+#[test]
+fn an_abandoned_write_releases_its_collection_its_slots_and_its_request_id() {
+    let (store, mut writer) = Store::open_in_memory();
+    create_rows(&mut writer, 100, 2);
+    let ids = Vec::from_iter((0..100).map(|id| id.to_string()));
+    let changes = create_changes(None, &Vec::from_iter(ids.iter().map(String::as_str)));
+    for write_id in 0..10 {
+        apply(&mut writer, &encode_part(write_id, 0, &changes)).unwrap();
+        let blocked_count =
+            (0..1000).find(|_| run_step(&mut writer, write_id, 1000) == Progress::Complete);
+        assert_eq!(blocked_count.unwrap() > 0, write_id > 0);
+    }
+    assert!(get_slot_count(&store) < 400);
+
+    writer.apply_tick(Timestamp::from_unix_millis(START_MS + 60_000));
+    assert!(
+        store
+            .pin_latest()
+            .list_metadata()
+            .all(|(key, _)| !key.starts_with("staged"))
+    );
+    let request_id = create_request_id(START_MS, 1);
+    let error = apply(
+        &mut writer,
+        &add_request_id(&encode_commit(9, 1), request_id),
+    )
+    .unwrap_err();
+    assert_eq!(error.code, ErrorCode::Unavailable);
+    assert_eq!(find_value(&store.pin_latest(), "0"), Some(1));
+    apply(
+        &mut writer,
+        &add_request_id(&encode_changes(changes), request_id),
+    )
+    .unwrap();
+}
+
+const ROW_COUNT: u32 = 60;
+
+/// Returns the commands of a staged write, last one first, each with its equivalent without staging.
+fn generate_staged_write(
+    write_id: u128,
+    dimension: usize,
+    random: &mut StdRng,
+) -> Vec<[Vec<u8>; 2]> {
+    let mut ids = Vec::from_iter((0..ROW_COUNT).map(|id| id.to_string()));
+    ids.shuffle(random);
+    let ids = Vec::from_iter(ids.iter().map(String::as_str));
+    let [attributes, delete_filter, delete_if] =
+        [(); 3].map(|()| format!(r#"{{"value":{}}}"#, random.random_range(1..5)));
+    let vector = vec![write_id as f32; dimension + usize::from(random.random_bool(0.05))];
+    let mut parts = [
+        create_changes(random.random_bool(0.5).then_some(&delete_filter), &[]),
+        create_changes(None, &ids[..random.random_range(0..3)]),
+    ];
+    parts[0].delete_if = Some(&delete_if);
+    for (part, ids) in parts.iter_mut().zip(ids[3..].chunks(12)) {
+        part.base.write.upserts.extend(
+            ids[..8]
+                .iter()
+                .map(|id| Upsert::new(id, &vector, &attributes)),
+        );
+        part.base.write.deletes.push(ids[8]);
+        part.conditional_deletes.extend(&ids[9..]);
+    }
+    let mut commands = vec![
+        encode_part(write_id, 1, &parts[1]),
+        encode_part(write_id, 0, &parts[0]),
+    ];
+    commands.extend(
+        (0..random.random_range(0..8)).map(|_| encode_step(write_id, random.random_range(1..15))),
+    );
+    if random.random_bool(0.1) {
+        commands.push(encode_action(write_id, StagedAction::Abort));
+        return commands
+            .into_iter()
+            .rev()
+            .map(|command| [command, encode_no_op()])
+            .collect();
+    }
+    let [mut changes, second_part] = parts;
+    changes.append_part(second_part);
+    let preparation = commands
+        .into_iter()
+        .rev()
+        .map(|command| [command, encode_no_op()]);
+    [[encode_commit(write_id, 2), encode_changes(changes)]]
+        .into_iter()
+        .chain(preparation)
+        .collect()
+}
+
+#[test]
+fn a_staged_write_equals_one_command_at_its_commit() {
+    for (seed, dimension) in (0..).zip(DIMENSIONS) {
+        let mut random = StdRng::seed_from_u64(seed);
+        let directory = tempfile::tempdir().unwrap();
+        let (mut writer, mut reference) =
+            (open_store(directory.path()).1, Store::open_in_memory().1);
+        create_rows(&mut writer, ROW_COUNT, dimension);
+        create_rows(&mut reference, ROW_COUNT, dimension);
+        let (mut writes, mut deleted_count) = ([(); 3].map(|()| Vec::new()), 0);
+        for round in 0..5000 {
+            let id = random.random_range(0..ROW_COUNT).to_string();
+            let [command, equivalent] = match random.random_range(0..1000) {
+                0 => [(); 2].map(|()| encode(Operation::DropCollection)),
+                1..50 => [(); 2].map(|()| encode_creation(dimension)),
+                50..80 => [(); 2].map(|()| encode_delete(&id)),
+                80..600 => [(); 2].map(|()| encode_upsert(&id, round % 4 + 1, dimension)),
+                _ => {
+                    let commands = writes.choose_mut(&mut random).unwrap();
+                    if commands.is_empty() {
+                        *commands = generate_staged_write(round.into(), dimension, &mut random);
+                    }
+                    commands.pop().unwrap()
+                }
+            };
+            let [actual, expected] =
+                [(&mut writer, command), (&mut reference, equivalent)].map(|(writer, command)| {
+                    let result = execute_command(writer, &command)
+                        .map(|outcome| outcome.deleted_count.unwrap_or(0));
+                    (
+                        result,
+                        writer.compute_checksum().rows,
+                        writer.get_store().pin_latest().compute_digest(),
+                    )
+                });
+            assert_eq!(actual, expected, "seed {seed}, round {round}");
+            deleted_count += actual.0.unwrap_or(0);
+            if random.random_bool(0.01) {
+                writer.write_checkpoint(Vec::new()).unwrap();
+                if random.random() {
+                    drop(writer);
+                    writer = open_store(directory.path()).1;
+                }
+            }
+        }
+        assert!(deleted_count > 1000, "{deleted_count} rows were deleted");
+        assert!(get_slot_count(writer.get_store()) < 5 * ROW_COUNT);
+    }
+}
