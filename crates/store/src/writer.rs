@@ -46,6 +46,7 @@ impl StoreWriter {
     /// Each command, refused or not, takes the timestamp max(previous + 1, `proposed`). A repeated
     /// `request_id` returns the result of its first copy. An empty batch is a tick, which raises the
     /// applied timestamp to `proposed`. Snapshots see the batch only when all of it is applied.
+    /// From cluster version 2, timestamps that lead `proposed` keep advancing at nearly its rate.
     ///
     /// The call never waits for the disk, except that it sleeps for up to 100 ms when long vectors
     /// arrive much faster than a checkpoint can write them.
@@ -152,6 +153,7 @@ impl StoreWriter {
             snapshot: self.store.pin_latest(),
             log_state,
             requests: self.state.requests.take_unsaved_records(),
+            window: self.state.requests.create_summary(),
         };
         checkpointer.submit(job, self.state.count_slots(), Box::new(on_done));
     }

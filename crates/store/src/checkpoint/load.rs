@@ -12,9 +12,9 @@ use tidegate_core::limits::MAX_DIMENSION;
 use tidegate_core::{CollectionId, RowKey};
 
 use super::manifest::{FileKind, Manifest, SegmentRecord};
-use super::save::{REQUESTS_FORMAT, REQUESTS_FORMAT_V1, SavedState};
+use super::requests::load_requests;
+use super::save::SavedState;
 use super::segment::{Block, DEAD_ROW, ERASED_TIMESTAMP, SEGMENT_FORMAT, Segment, decode_block};
-use crate::deduplication::{DeduplicationWindow, RequestRecord, RequestRecordV1};
 use crate::file::{FileFormat, FileReader, FileSummary, create_corruption_error};
 use crate::parallel::map_in_parallel;
 use crate::state::State;
@@ -199,28 +199,4 @@ fn load_segment(
         blocks,
         is_mapped,
     })
-}
-
-fn load_requests(directory: &Path, manifest: &Manifest) -> io::Result<DeduplicationWindow> {
-    let mut window = DeduplicationWindow::default();
-    for record in &manifest.request_files {
-        let path = record.file.id.get_path(FileKind::Requests, directory);
-        let is_version_1 = FileReader::read_version(&path)? == REQUESTS_FORMAT_V1.version;
-        let format = if is_version_1 {
-            REQUESTS_FORMAT_V1
-        } else {
-            REQUESTS_FORMAT
-        };
-        read_frames(&path, format, record.file.summary, false, |_, payload| {
-            if is_version_1 {
-                let records: &[RequestRecordV1] = bytemuck::try_cast_slice(payload).ok()?;
-                window.load(&Vec::from_iter(records.iter().map(RequestRecord::from)));
-            } else {
-                window.load(bytemuck::try_cast_slice(payload).ok()?);
-            }
-            Some(())
-        })?;
-    }
-    window.finish_loading(manifest.timestamp);
-    Ok(window)
 }

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidegate_core::{CollectionId, Timestamp};
 
 use crate::Collection;
+use crate::deduplication::Expiry;
 use crate::file::{FileFormat, FileSummary, create_corruption_error, read_file, write_file};
 
 const MANIFEST_FORMAT: FileFormat = FileFormat {
@@ -111,6 +112,9 @@ pub(super) struct Manifest {
     /// Follows the other fields in the file, unless it is empty.
     #[serde(skip)]
     pub metadata: Vec<MetadataRecord>,
+    /// Follows the metadata in the file, from cluster version 2 on.
+    #[serde(skip)]
+    pub request_expiry: Option<Expiry>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -122,9 +126,10 @@ pub(super) struct MetadataRecord {
 
 impl Manifest {
     pub fn write(&self, path: &Path) -> io::Result<FileSummary> {
-        let content = match &self.metadata[..] {
-            [] => postcard::to_stdvec(self),
-            metadata => postcard::to_stdvec(&(self, metadata)),
+        let content = match (&self.metadata[..], &self.request_expiry) {
+            (metadata, Some(expiry)) => postcard::to_stdvec(&(self, metadata, expiry)),
+            ([], None) => postcard::to_stdvec(self),
+            (metadata, None) => postcard::to_stdvec(&(self, metadata)),
         };
         write_file(path, MANIFEST_FORMAT, &content.map_err(io::Error::other)?)
     }
@@ -132,10 +137,13 @@ impl Manifest {
     pub fn read(path: &Path) -> io::Result<Self> {
         let content = read_file(path, MANIFEST_FORMAT)?;
         let create_error = |error| create_corruption_error(path, error);
-        let (mut manifest, rest): (Self, _) =
+        let (mut manifest, mut rest): (Self, _) =
             postcard::take_from_bytes(&content).map_err(create_error)?;
         if !rest.is_empty() {
-            manifest.metadata = postcard::from_bytes(rest).map_err(create_error)?;
+            (manifest.metadata, rest) = postcard::take_from_bytes(rest).map_err(create_error)?;
+        }
+        if !rest.is_empty() {
+            manifest.request_expiry = Some(postcard::from_bytes(rest).map_err(create_error)?);
         }
         Ok(manifest)
     }

@@ -13,6 +13,7 @@ mod erasure;
 mod load;
 mod manifest;
 mod purge;
+mod requests;
 mod save;
 mod segment;
 mod stored_sizes;
@@ -36,7 +37,7 @@ pub(crate) use segment::VectorMoves;
 use stored_sizes::StoredSizes;
 use tidegate_core::{Error, Timestamp};
 
-use crate::deduplication::RequestChunk;
+use crate::deduplication::{RequestChunk, WindowSummary};
 use crate::state::State;
 use crate::{ChangeBatch, Snapshot, Store, StoreError, StoreOptions};
 
@@ -89,6 +90,7 @@ pub(crate) struct CheckpointJob {
     pub log_state: Vec<u8>,
     /// The deduplication entries since the previous job.
     pub requests: Vec<RequestChunk>,
+    pub window: WindowSummary,
 }
 
 /// The writer's request to abandon one checkpoint.

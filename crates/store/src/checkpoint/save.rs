@@ -4,27 +4,16 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 
-use tidegate_core::{ClusterVersion, CollectionId, Timestamp};
+use tidegate_core::{CollectionId, Timestamp};
 
 use super::directory::CheckpointDirectory;
 use super::load::read_frames;
-use super::manifest::{FileId, FileKind, Manifest, MetadataRecord, RequestFileRecord, StoredFile};
+use super::manifest::{FileId, FileKind, Manifest, MetadataRecord, RequestFileRecord};
+use super::requests::save_requests;
 use super::segment::{DEAD_ROW, SEGMENT_FORMAT, Segment, SegmentWriter, VectorMoves};
 use super::{Cancellation, Checkpoint, CheckpointJob};
-use crate::deduplication::{RequestChunk, RequestRecordV1, get_first_bucket_index};
-use crate::file::{FileFormat, FileWriter};
+use crate::deduplication::RequestChunk;
 use crate::{Snapshot, StoreError};
-
-pub(super) const REQUESTS_FORMAT: FileFormat = FileFormat {
-    magic: *b"TGREQSTS",
-    version: 2,
-};
-
-/// The format at cluster version 1.
-pub(super) const REQUESTS_FORMAT_V1: FileFormat = FileFormat {
-    version: 1,
-    ..REQUESTS_FORMAT
-};
 
 /// Compaction keeps the size of all segments within this multiple of their live rows.
 const MAX_SPACE_AMPLIFICATION: f64 = 1.7;
@@ -59,15 +48,12 @@ impl SavedState {
             snapshot,
             log_state,
             requests,
+            window,
         } = job;
         let timestamp = snapshot.get_timestamp();
-        let first_bucket_index = get_first_bucket_index(timestamp);
         self.unsaved_requests.extend(requests);
-        self.unsaved_requests.retain(|chunk| {
-            chunk
-                .iter()
-                .any(|record| record.bucket_index >= first_bucket_index)
-        });
+        self.unsaved_requests
+            .retain(|chunk| chunk.iter().any(|record| window.is_needed(record)));
         cancellation.check()?;
 
         self.mark_dead_rows(&snapshot);
@@ -102,13 +88,13 @@ impl SavedState {
         drop(snapshot);
         let (new_segments, vector_moves) = writer.finish()?;
 
-        let mut request_files = self.request_files.clone();
-        request_files.retain(|record| record.last_bucket_index >= first_bucket_index);
-        request_files.extend(write_requests(
+        let request_files = save_requests(
+            &self.request_files,
             &self.unsaved_requests,
+            &window,
             cluster_version,
             &directory.path,
-        )?);
+        )?;
         let manifest = Manifest {
             timestamp,
             log_state,
@@ -120,6 +106,7 @@ impl SavedState {
                 .collect(),
             request_files: request_files.clone(),
             metadata,
+            request_expiry: window.expiry,
         };
         let id = FileId::generate();
         manifest.write(&id.get_path(FileKind::Manifest, &directory.path))?;
@@ -241,40 +228,4 @@ fn collect_live_rows(
             .extend(block.iter_live_slots());
     }
     Ok(())
-}
-
-fn write_requests(
-    chunks: &[RequestChunk],
-    cluster_version: ClusterVersion,
-    directory: &Path,
-) -> Result<Option<RequestFileRecord>, StoreError> {
-    let Some(last_bucket_index) = chunks
-        .iter()
-        .flatten()
-        .map(|record| record.bucket_index)
-        .max()
-    else {
-        return Ok(None);
-    };
-    let id = FileId::generate();
-    let format = match cluster_version {
-        ClusterVersion::V1 => REQUESTS_FORMAT_V1,
-        ClusterVersion::V2 => REQUESTS_FORMAT,
-    };
-    let mut writer = FileWriter::create(&id.get_path(FileKind::Requests, directory), format)?;
-    for records in chunks {
-        if format == REQUESTS_FORMAT_V1 {
-            let records: Vec<_> = records.iter().map(RequestRecordV1::from).collect();
-            writer.write_frame(bytemuck::cast_slice(&records))?;
-        } else {
-            writer.write_frame(bytemuck::cast_slice(records))?;
-        }
-    }
-    Ok(Some(RequestFileRecord {
-        file: StoredFile {
-            id,
-            summary: writer.commit()?,
-        },
-        last_bucket_index,
-    }))
 }

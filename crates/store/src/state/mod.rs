@@ -91,7 +91,8 @@ impl State {
         commands: &[impl AsRef<[u8]>],
         registry: &PinRegistry,
     ) -> (Vec<Result<CommandOutcome>>, BatchEffects) {
-        let proposed = proposed.min(MAX_PROPOSED_TIMESTAMP);
+        let previous = self.timestamp;
+        let proposed = (self.requests).start_batch(proposed.min(MAX_PROPOSED_TIMESTAMP), previous);
         let mut results = Vec::with_capacity(commands.len());
         let mut group = Vec::with_capacity(commands.len().min(PREFETCH_GROUP_SIZE));
         for encoded_group in commands.chunks(PREFETCH_GROUP_SIZE) {
@@ -114,6 +115,11 @@ impl State {
             }
         }
         self.timestamp = proposed.max(self.timestamp);
+        if !self.requests.has_wall_clock()
+            && self.catalog.get_cluster_version() >= tidegate_core::ClusterVersion::V2
+        {
+            self.requests.enable_wall_clock(previous);
+        }
         self.requests.advance(self.timestamp);
         self.expire_staged_writes();
         (results, self.take_effects())
@@ -143,12 +149,11 @@ impl State {
             return self.apply(command, registry);
         };
         let id = RequestId::parse(id_bytes)?;
-        let is_remembered = id.is_remembered(timestamp);
+        let is_remembered = self.requests.is_remembered(id, timestamp);
         if is_remembered && let Some(outcome) = self.requests.find(id) {
             return self.repeat_outcome(command, id, outcome);
         }
-        let result = id
-            .check_window(timestamp)
+        let result = (self.requests.check_window(id, timestamp))
             .and_then(|()| self.apply(command, registry));
         if is_remembered {
             let error_code = result.as_ref().err().map(|error| error.code);
@@ -181,8 +186,7 @@ impl State {
                 outcome.deleted_count,
             ));
         };
-        let current_error = id
-            .check_window(outcome.timestamp)
+        let current_error = (self.requests.check_window(id, outcome.timestamp))
             .and_then(|()| self.plan(command))
             .err();
         Err(current_error.filter(|error| error.code == code).unwrap_or_else(|| {

@@ -2,6 +2,7 @@
 
 mod checkpoints;
 mod checksums;
+mod clock_jumps;
 mod commands;
 mod concurrency;
 mod model;

@@ -5,7 +5,12 @@
 //! cache, and a whole bucket expires at once. A bucket's index implies the high time bits, so the
 //! rest of the id and the result fit into 24 bytes without loss. Older buckets are sorted arrays.
 //!
-//! Every decision depends only on commit timestamps, so it is the same on all replicas.
+//! Every decision depends only on the log, so it is the same on all replicas. The window is around
+//! the commit timestamp. From cluster version 2 there is a second one around the leader's clock,
+//! which differs only after that clock was set back.
+
+mod clock;
+mod expiry;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,7 +19,9 @@ use hashbrown::HashTable;
 use tidegate_core::{Error, ErrorCode, Result, Timestamp};
 use uuid::Uuid;
 
-/// The largest accepted distance between the time in a `request_id` and the commit timestamp.
+pub(crate) use self::expiry::Expiry;
+
+/// The largest accepted distance between the time in a `request_id` and the cluster's clock.
 pub const DEDUPLICATION_WINDOW: Duration = Duration::from_secs(125);
 
 const WINDOW_MS: u64 = DEDUPLICATION_WINDOW.as_millis() as u64;
@@ -76,7 +83,7 @@ impl RequestId {
 
     /// Refuses an id that is outside the window around `timestamp`.
     #[inline]
-    pub fn check_window(self, timestamp: Timestamp) -> Result<()> {
+    fn check_window(self, timestamp: Timestamp) -> Result<()> {
         let now_ms = timestamp.to_unix_millis();
         if self.unix_millis.abs_diff(now_ms) <= WINDOW_MS {
             return Ok(());
@@ -96,7 +103,7 @@ impl RequestId {
 
     /// Returns whether results for this id are stored and looked up at `timestamp`.
     #[inline]
-    pub fn is_remembered(self, timestamp: Timestamp) -> bool {
+    fn is_remembered(self, timestamp: Timestamp) -> bool {
         let now_ms = timestamp.to_unix_millis();
         (now_ms.saturating_sub(WINDOW_MS)..=now_ms + MAX_REMEMBERED_LEAD_MS)
             .contains(&self.unix_millis)
@@ -153,9 +160,9 @@ fn hash_key(key: u128) -> u64 {
     xxhash_rust::xxh3::xxh3_64(&key.to_le_bytes())
 }
 
-/// Returns the index of the oldest bucket that is still needed at `timestamp`.
-pub(crate) fn get_first_bucket_index(timestamp: Timestamp) -> u64 {
-    timestamp.to_unix_millis().saturating_sub(WINDOW_MS) >> BUCKET_SHIFT
+/// Returns the index of the oldest bucket that is still needed at `unix_millis`.
+fn get_first_bucket_index(unix_millis: u64) -> u64 {
+    unix_millis.saturating_sub(WINDOW_MS) >> BUCKET_SHIFT
 }
 
 /// An entry as a checkpoint stores it.
@@ -217,6 +224,10 @@ struct Bucket {
 }
 
 impl Bucket {
+    fn count_entries(&self) -> usize {
+        self.sorted.len() + self.unsorted.len()
+    }
+
     fn sort(&mut self) {
         self.sorted.reserve_exact(self.unsorted.len());
         self.sorted.extend(std::mem::take(&mut self.unsorted));
@@ -225,8 +236,24 @@ impl Bucket {
     }
 }
 
+/// What a checkpoint needs besides the new entries.
+pub(crate) struct WindowSummary {
+    pub first_bucket_index: u64,
+    pub entry_count: usize,
+    pub expiry: Option<Expiry>,
+}
+
+impl WindowSummary {
+    pub fn is_needed(&self, record: &RequestRecord) -> bool {
+        record.bucket_index >= self.first_bucket_index
+            && (self.expiry.as_ref()).is_none_or(|expiry| !expiry.is_dropped(record.bucket_index))
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct DeduplicationWindow {
+    /// Absent at cluster version 1, where buckets expire by the commit timestamp.
+    expiry: Option<Expiry>,
     buckets: BTreeMap<u64, Bucket>,
     /// The buckets below this index have been sorted.
     first_unsorted_index: u64,
@@ -252,11 +279,70 @@ impl DeduplicationWindow {
     }
 
     /// Makes the loaded entries searchable.
-    pub fn finish_loading(&mut self, timestamp: Timestamp) {
-        self.buckets = self.buckets.split_off(&get_first_bucket_index(timestamp));
+    pub fn finish_loading(&mut self, timestamp: Timestamp, expiry: Option<Expiry>) {
+        self.buckets.retain(|&index, _| match &expiry {
+            Some(expiry) => !expiry.is_dropped(index),
+            None => index >= get_first_bucket_index(timestamp.to_unix_millis()),
+        });
+        self.expiry = expiry;
         self.buckets.values_mut().for_each(Bucket::sort);
-        self.first_unsorted_index =
-            timestamp.to_unix_millis().saturating_sub(SORTING_AGE_MS) >> BUCKET_SHIFT;
+        self.first_unsorted_index = self.get_sorting_end_index(timestamp);
+    }
+
+    pub fn has_wall_clock(&self) -> bool {
+        self.expiry.is_some()
+    }
+
+    /// Switches to the rules of cluster version 2. The last `advance` was to `timestamp`.
+    pub fn enable_wall_clock(&mut self, timestamp: Timestamp) {
+        self.expiry = Some(Expiry::new(timestamp, &mut self.buckets));
+    }
+
+    /// Returns the least timestamp of a batch that the leader has `proposed` after `applied`.
+    #[inline]
+    pub fn start_batch(&mut self, proposed: Timestamp, applied: Timestamp) -> Timestamp {
+        match &mut self.expiry {
+            Some(expiry) => expiry.record_proposal(proposed, applied, &mut self.buckets),
+            None => proposed,
+        }
+    }
+
+    #[inline]
+    fn read_clock(&self, timestamp: Timestamp) -> Timestamp {
+        (self.expiry.as_ref()).map_or(timestamp, |expiry| {
+            Timestamp::from_unix_millis(expiry.clock.unix_millis)
+        })
+    }
+
+    fn get_sorting_end_index(&self, timestamp: Timestamp) -> u64 {
+        (self.read_clock(timestamp).to_unix_millis()).saturating_sub(SORTING_AGE_MS) >> BUCKET_SHIFT
+    }
+
+    #[inline]
+    fn is_dropped(&self, id: RequestId) -> bool {
+        (self.expiry.as_ref()).is_some_and(|expiry| expiry.is_dropped(id.get_bucket_index()))
+    }
+
+    /// Returns whether results for `id` are stored and looked up at `timestamp`.
+    #[inline]
+    pub fn is_remembered(&self, id: RequestId, timestamp: Timestamp) -> bool {
+        (id.is_remembered(timestamp) || id.is_remembered(self.read_clock(timestamp)))
+            && !self.is_dropped(id)
+    }
+
+    /// Refuses an `id` that is outside both windows, or whose first result may have been dropped.
+    #[inline]
+    pub fn check_window(&self, id: RequestId, timestamp: Timestamp) -> Result<()> {
+        (id.check_window(self.read_clock(timestamp)))
+            .or_else(|error| id.check_window(timestamp).map_err(|_| error))?;
+        if self.is_dropped(id) {
+            let message = format!(
+                "request_id {} has a time whose results expired before the cluster's clock was set back",
+                id.uuid
+            );
+            return Err(Error::new(ErrorCode::RequestExpired, message));
+        }
+        Ok(())
     }
 
     #[inline]
@@ -302,22 +388,27 @@ impl DeduplicationWindow {
 
     /// Drops and compacts buckets. No later command has a timestamp below `timestamp`.
     pub fn advance(&mut self, timestamp: Timestamp) {
-        let end_index = timestamp.to_unix_millis().saturating_sub(SORTING_AGE_MS) >> BUCKET_SHIFT;
+        let end_index = self.get_sorting_end_index(timestamp);
         if end_index <= self.first_unsorted_index {
+            self.first_unsorted_index = end_index;
             return;
         }
-        let first_index = get_first_bucket_index(timestamp);
-        while let Some(bucket) = self
-            .buckets
-            .first_entry()
-            .filter(|bucket| *bucket.key() < first_index)
-        {
-            bucket.remove();
+        if self.expiry.is_none() {
+            let first_index = get_first_bucket_index(timestamp.to_unix_millis());
+            self.buckets = self.buckets.split_off(&first_index);
         }
         self.buckets
             .range_mut(self.first_unsorted_index..end_index)
             .for_each(|(_, bucket)| bucket.sort());
         self.first_unsorted_index = end_index;
+    }
+
+    pub fn create_summary(&self) -> WindowSummary {
+        WindowSummary {
+            first_bucket_index: self.buckets.keys().next().copied().unwrap_or(u64::MAX),
+            entry_count: self.buckets.values().map(Bucket::count_entries).sum(),
+            expiry: self.expiry.clone(),
+        }
     }
 
     pub fn take_unsaved_records(&mut self) -> Vec<RequestChunk> {
