@@ -60,6 +60,40 @@ async fn check_sharded_faults(seed: u64, faults: &[Fault]) -> Result<()> {
 }
 
 async fn check_cluster(cluster: ClusterOptions, seed: u64, faults: &[Fault]) -> Result<()> {
+    check_workload(cluster, create_workload_options(seed), faults).await
+}
+
+/// Runs at 768 dimensions, where vectors are read from checkpoint files.
+async fn check_long_vectors(cluster: ClusterOptions, seed: u64, faults: &[Fault]) -> Result<()> {
+    let workload = WorkloadOptions {
+        dimension: 768,
+        rows: 1500,
+        ..create_workload_options(seed)
+    };
+    check_workload(cluster, workload, faults).await
+}
+
+/// Runs every third kind of fault that needs no shards, starting with `first_index`.
+async fn check_long_vector_faults(first_index: usize) -> Result<()> {
+    let mut faults = Vec::from(<Fault as clap::ValueEnum>::value_variants());
+    faults.retain(|fault| !matches!(fault, Fault::Reshard | Fault::IndexNodeChange));
+    faults.retain(|&fault| {
+        cfg!(target_os = "linux") || !matches!(fault, Fault::PowerLoss | Fault::RestartWithZoneDown)
+    });
+    let faults = Vec::from_iter(faults.into_iter().skip(first_index).step_by(3));
+    check_long_vectors(
+        ClusterOptions::new(BINARY, 3),
+        20 + first_index as u64,
+        &faults,
+    )
+    .await
+}
+
+async fn check_workload(
+    cluster: ClusterOptions,
+    workload: WorkloadOptions,
+    faults: &[Fault],
+) -> Result<()> {
     let directory = tempfile::tempdir()?;
     let cluster = cluster.with_small_log();
     let schedule = Schedule {
@@ -67,15 +101,7 @@ async fn check_cluster(cluster: ClusterOptions, seed: u64, faults: &[Fault]) -> 
         minimum_duration: Duration::ZERO,
         is_verbose: false,
     };
-    assert_passed(
-        &run_faults(
-            cluster,
-            create_workload_options(seed),
-            schedule,
-            directory.path(),
-        )
-        .await?,
-    );
+    assert_passed(&run_faults(cluster, workload, schedule, directory.path()).await?);
     Ok(())
 }
 
@@ -138,6 +164,19 @@ async fn keeps_promises_through_lag_and_clock_jumps() -> Result<()> {
         &[Fault::LogDelay, Fault::SlowIndexing, Fault::ClockJump],
     )
     .await
+}
+
+#[tokio::test]
+async fn serves_again_after_large_clock_jumps() -> Result<()> {
+    check_faults(1, 14, &[Fault::LargeClockJump]).await?;
+    check_sharded_faults(15, &[Fault::LargeClockJump, Fault::FullRestart]).await
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn serves_again_after_restarts_with_a_zone_down() -> Result<()> {
+    check_faults(3, 16, &[Fault::RestartWithZoneDown, Fault::PowerLoss]).await?;
+    check_faults(6, 17, &[Fault::RestartWithZoneDown]).await
 }
 
 #[tokio::test]
@@ -205,4 +244,26 @@ async fn sharded_cluster_keeps_promises_through_map_changes() -> Result<()> {
         &[Fault::Reshard, Fault::Reshard, Fault::IndexNodeChange],
     )
     .await
+}
+
+#[tokio::test]
+async fn keeps_promises_at_768_dimensions_through_the_first_third_of_the_faults() -> Result<()> {
+    check_long_vector_faults(0).await
+}
+
+#[tokio::test]
+async fn keeps_promises_at_768_dimensions_through_the_second_third_of_the_faults() -> Result<()> {
+    check_long_vector_faults(1).await
+}
+
+#[tokio::test]
+async fn keeps_promises_at_768_dimensions_through_the_last_third_of_the_faults() -> Result<()> {
+    check_long_vector_faults(2).await
+}
+
+#[tokio::test]
+async fn sharded_cluster_keeps_promises_at_768_dimensions() -> Result<()> {
+    let cluster = ClusterOptions::new(BINARY, 3).with_shards(2, 1);
+    let faults = [Fault::Reshard, Fault::IndexNodeChange, Fault::BitFlip];
+    check_long_vectors(cluster, 23, &faults).await
 }

@@ -38,6 +38,8 @@ pub enum Fault {
     SlowIndexing,
     /// The victims' wall clocks jump by up to a minute
     ClockJump,
+    /// The victims' wall clocks, and then all, jump by 3 minutes to a year and are corrected
+    LargeClockJump,
     /// The victims cannot write to their disks
     DiskFull,
     /// SIGKILL, and the data directory is emptied
@@ -52,6 +54,8 @@ pub enum Fault {
     MissingFile,
     /// SIGKILL for every node
     FullRestart,
+    /// SIGKILL for a zone, which stays down while the other voters restart
+    RestartWithZoneDown,
     /// SIGKILL for the victims or for every node, and unsynced writes are lost (Linux only)
     PowerLoss,
     /// Voters lose acknowledged writes and then meet only nodes that never had them
@@ -89,7 +93,9 @@ impl Fault {
     /// Returns whether the fault can start only while every node is healthy.
     pub(super) fn needs_healthy_cluster(self) -> bool {
         // A disk that was damaged counts toward the minority until its node has recovered.
-        self.loses_data() || self.changes_shard_map()
+        self.loses_data()
+            || self.changes_shard_map()
+            || matches!(self, Fault::LargeClockJump | Fault::RestartWithZoneDown)
     }
 
     /// Returns whether the cluster must keep working if the only victims are a minority.
@@ -157,6 +163,8 @@ impl Runner {
                 self.set_faults(victims, json!({"clock_offset_ms": offset_ms}))
                     .await
             }
+            Fault::LargeClockJump => self.jump_and_correct_clocks(victims).await,
+            Fault::RestartWithZoneDown => self.restart_with_zone_down().await,
             Fault::DiskFull => {
                 self.set_faults(victims, json!({"is_disk_full": true}))
                     .await
@@ -183,7 +191,7 @@ impl Runner {
         }
     }
 
-    async fn set_faults(&mut self, victims: &[usize], faults: Value) -> Result<()> {
+    pub(super) async fn set_faults(&mut self, victims: &[usize], faults: Value) -> Result<()> {
         self.note_event(faults.to_string());
         for &index in victims {
             self.cluster.nodes[index]
@@ -260,7 +268,7 @@ impl Runner {
         }
     }
 
-    async fn cut_power(&mut self, victims: &[usize]) -> Result<()> {
+    pub(super) async fn cut_power(&mut self, victims: &[usize]) -> Result<()> {
         self.cluster.kill_nodes(victims).await?;
         let simulator = self
             .power_loss

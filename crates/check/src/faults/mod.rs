@@ -3,6 +3,7 @@
 pub mod disk;
 mod inject;
 mod power_loss;
+mod recovery;
 mod runner;
 mod shards;
 mod upgrade;
