@@ -14,6 +14,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Write latency and throughput](write-latency.md)
 - [What the log assumes of openraft and the file system](log-audit.md)
 - [Commit timestamps and freshness](timestamps.md)
+- [Recovering from a clock jump](clock-jumps.md)
 - [The rejoin rule](rejoin.md)
 - [Checking the rejoin rule](rejoin-model.md)
 - [Restarting while a member is down](flush-record.md)

@@ -42,6 +42,11 @@ before. What remains is a replica that moves away under the same URL, returns to
 left on a machine that has not rebooted, and finds no leader and a member missing. Closing that needs
 peers that store each member's latest start, which was not built.
 
+## Result
+
+On a debug build on one machine, writes resumed 1.1 to 1.4 s after the restarted processes were started,
+in 12 trials with SIGKILL: 1 or 2 restarts of 3 replicas with one down, and 2 or 8 of 12 with four down.
+
 ## Files
 
 Named by cluster id, files would pile up with every test cluster, and an empty directory could not find

@@ -29,7 +29,8 @@ local clock in both directions. Peers' clocks are stored as offsets from the loc
 offsets from the local wall clock they would have followed the very jump that they should detect.
 `a_leader_with_a_wrong_clock_does_not_move_timestamps` tests an hour each way.
 
-Not solved: if most clocks jump forward together, timestamps follow and cannot come back.
+If most clocks jump forward together, timestamps follow and cannot come back; see
+[clock-jumps.md](clock-jumps.md).
 
 ## Freshness
 
