@@ -25,6 +25,8 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [The memory of a whole node](memory.md)
 - [Checkpoints, and vectors on disk](checkpoints.md)
 - [Import, export, backup and restore](import-export.md)
+- [An atomic restore](atomic-restore.md)
+- [Keeping attributes unchanged](attribute-text.md)
 
 ## Indexes
 
