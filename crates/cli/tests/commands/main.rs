@@ -2,6 +2,7 @@
 
 mod bench;
 mod cluster;
+mod connections;
 mod harness;
 mod serve;
 mod shards;
