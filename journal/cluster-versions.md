@@ -70,6 +70,18 @@ same shards, so the function needed no change. NEON was not run.
 Layouts from builds before e0d1e47 cannot be told from those of 0.1.0. Replacing every unversioned layout would
 reindex every released cluster at its upgrade, so they count as version 1.
 
+## Results
+
+`tidegate check faults --upgrade-from` with a build of 1b37842, every kind of fault, and `--rate 300 --rows 5000`:
+
+| Cluster | Seed | Faults | Operations | Violations |
+|---|---|---|---|---|
+| 5 replicas | 31 | 38 | 32,608 | 0 |
+| 3 replicas of 2 shards | 32 | 38 | 53,260 | 0 |
+
+`.ci/test-upgrade` took 3 min 54 s on a busy 32-core machine: 98 s to build 1b37842 with the dependencies already
+compiled, 74 s to build this commit, and 60 s for the tests.
+
 ## What is not covered
 
 Once the version has risen, the only way back is a backup. A single node has nobody to wait for, so for it

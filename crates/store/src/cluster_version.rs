@@ -3,6 +3,7 @@
 use std::fmt::Display;
 use std::io::{self, Write};
 
+use tidegate_core::command::RowChanges;
 use tidegate_core::{ClusterVersion, Command, RELEASE_VERSION};
 
 use crate::catalog::Catalog;
@@ -13,6 +14,12 @@ fn decode_cluster_version(value: &[u8]) -> Result<ClusterVersion, String> {
     let bytes =
         (value.try_into()).map_err(|_| format!("cluster version {value:?} is malformed"))?;
     ClusterVersion::from_number(u32::from_le_bytes(bytes)).map_err(|error| error.to_string())
+}
+
+/// Decodes a committed part of a staged write. A failure ends the process.
+pub(crate) fn decode_part(bytes: &[u8]) -> RowChanges<'_> {
+    RowChanges::decode_part(bytes)
+        .unwrap_or_else(|error| exit_on_uninterpretable_entry(error.message))
 }
 
 impl Catalog {

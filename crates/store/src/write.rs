@@ -25,6 +25,7 @@ use tidegate_filter::Filter;
 pub(crate) use self::preparation::Preparation;
 use self::preparation::find_current;
 use self::update::{compute_attributes, stage_update};
+use crate::exit_on_uninterpretable_entry;
 use crate::filter_matcher::FilterMatcher;
 use crate::pins::PinRegistry;
 use crate::table::{FilterScan, PREFETCH_GROUP_SIZE, TableWriter, prefetch_rows};
@@ -40,12 +41,14 @@ pub(crate) struct WriteFilters {
 }
 
 impl WriteFilters {
+    /// The accepting node has parsed the filters, so a failure means that it runs a later release.
     fn parse(changes: &RowChanges<'_>) -> Result<Self> {
         Self::parse_at_version(
             changes.base.delete_filter,
             changes.delete_if,
             ClusterVersion::V2,
         )
+        .inspect_err(|error| exit_on_uninterpretable_entry(&error.message))
     }
 
     fn parse_at_version(

@@ -1,7 +1,8 @@
 //! A command that this build cannot interpret ends the process, so each case runs in a child.
 
-use tidegate_core::command::{MetadataUpdate, Operation};
-use tidegate_core::{ClusterVersion, Command, ErrorCode, Timestamp};
+use tidegate_core::command::staged::{StagedAction, StagedCommand};
+use tidegate_core::command::{MetadataUpdate, Operation, RowChanges};
+use tidegate_core::{ClusterVersion, CollectionSettings, Command, ErrorCode, Metric, Timestamp};
 use tidegate_store::Store;
 
 const CHILD_VARIABLE: &str = "TIDEGATE_TEST_IS_CHILD";
@@ -30,7 +31,15 @@ fn assert_exits(commands: &[Vec<u8>], expected: &str) {
     if std::env::var_os(CHILD_VARIABLE).is_some() {
         let (_store, mut writer) = Store::open_in_memory();
         writer.apply_batch(Timestamp(1), &[encode_version(2, Timestamp::ZERO)]);
-        writer.apply_batch(Timestamp(2), commands);
+        let settings = CollectionSettings {
+            dimension: 2,
+            metric: Metric::L2,
+        };
+        writer.apply_batch(
+            Timestamp(2),
+            &[encode_operation(Operation::CreateCollection(settings))],
+        );
+        writer.apply_batch(Timestamp(3), commands);
         return;
     }
     let output = std::process::Command::new(std::env::current_exe().unwrap())
@@ -55,6 +64,38 @@ fn an_unknown_command_stops_the_node() {
 fn an_unknown_field_of_a_command_stops_the_node() {
     let command = [encode_operation(Operation::DropCollection), vec![1]].concat();
     assert_exits(&[command], "1 unknown bytes");
+}
+
+#[test]
+fn an_unknown_filter_operator_stops_the_node() {
+    let mut changes = RowChanges::default();
+    changes.base.delete_filter = Some(r#"{"team":{"$any":["a"]}}"#);
+    let cost = Default::default();
+    assert_exits(
+        &[encode_operation(Operation::ChangeRows { changes, cost })],
+        "$any",
+    );
+}
+
+#[test]
+fn an_unknown_part_of_a_staged_write_stops_the_node() {
+    let actions = [
+        StagedAction::AddPart {
+            index: 0,
+            part: b"unknown",
+        },
+        StagedAction::Commit {
+            part_count: 1,
+            id_count: 0,
+        },
+    ];
+    let commands = actions.map(|action| {
+        encode_operation(Operation::Staged(StagedCommand {
+            write_id: 1,
+            action,
+        }))
+    });
+    assert_exits(&commands, "staged write is malformed");
 }
 
 #[test]

@@ -12,6 +12,7 @@ use tidegate_core::command::{CommandOutcome, Operation, Progress, RowChanges};
 use tidegate_core::{CollectionId, Command, Error, Result, Timestamp};
 
 use super::State;
+use crate::cluster_version::decode_part;
 use crate::pins::PinRegistry;
 use crate::write::Preparation;
 use crate::{Metadata, TableChanges};
@@ -120,7 +121,7 @@ impl State {
         }
         let mut changes = RowChanges::default();
         for part in &parts {
-            changes.append_part(RowChanges::decode_part(part)?);
+            changes.append_part(decode_part(part));
         }
         let cost = command.operation.estimate_cost();
         let command = Command {

@@ -9,7 +9,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use tidegate_core::command::cost::{MAX_COMMAND_COST, ROW_COST, estimate_update_cost};
-use tidegate_core::command::{AttributeUpdate, Progress, RowChanges, Upsert};
+use tidegate_core::command::{AttributeUpdate, Progress, Upsert};
 use tidegate_core::priority::ThreadPriority;
 use tidegate_core::{Result, Timestamp};
 
@@ -17,6 +17,7 @@ use super::cost::estimate_parse_cost;
 use super::update::{compute_attributes, stage_update};
 use super::{WriteFilters, validate_upsert};
 use crate::Row;
+use crate::cluster_version::decode_part;
 use crate::filter_matcher::estimate_match_cost;
 use crate::pins::PinRegistry;
 use crate::table::{FilterScan, StagedSlot, TableWriter};
@@ -78,7 +79,7 @@ impl Preparation {
             return Ok(Progress::Blocked);
         };
         while let Some(part) = parts.get(self.part_index) {
-            let part = RowChanges::decode_part(part)?;
+            let part = decode_part(part);
             let (upserts, deletes) = (&part.base.write.upserts, &part.conditional_deletes);
             loop {
                 if budget.is_zero() {
@@ -120,8 +121,8 @@ impl Preparation {
             self.filters = Some(Arc::new(parser.join().expect("parsing does not panic")?));
         } else if self.filters.is_none() && self.parser.is_none() {
             let part = Arc::clone(first_part);
-            let parse = move || WriteFilters::parse(&RowChanges::decode_part(&part)?);
-            if estimate_parse_cost(&RowChanges::decode_part(first_part)?) <= MAX_COMMAND_COST / 16 {
+            let parse = move || WriteFilters::parse(&decode_part(&part));
+            if estimate_parse_cost(&decode_part(first_part)) <= MAX_COMMAND_COST / 16 {
                 self.filters = Some(Arc::new(parse()?));
             } else {
                 // If no thread can start, the next step tries again.
