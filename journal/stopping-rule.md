@@ -57,7 +57,8 @@ and filtered. The last two start with their first search.
 - Targets took turns by steps, so the long steps for 100 hits left few samples for the top-10 class. They now take turns by time.
 - An index without samples searches at the highest effort. A class without samples takes the effort of a reference search.
   Exact scans until the first result were not tried: they cost more, while the calibrator needs the CPU.
-- Index files have a new format version, because they hold three results and an effort has a new meaning.
+- An index file was saved only after changes, so that of a quiet collection often had no result. A class's first result now causes a save.
+  The files of 0.1.0 still load, without their result, because an effort has a new meaning.
 
 ## The matrix, before and after
 

@@ -23,7 +23,7 @@ use tidegate_store::file::{
     FileFormat, FileReader, FileWriter, TEMPORARY_SUFFIX, create_corruption_error,
 };
 
-use crate::calibration::CalibrationResults;
+use crate::calibration::{CalibrationResult, CalibrationResults};
 use crate::engine::EngineState;
 use crate::managed_vector_index::{ManagedVectorIndex, create_index};
 use crate::pipeline::Pipeline;
@@ -32,7 +32,7 @@ use crate::vector_index::{REMOVED_SLOT, UpdateContext, VectorIndex};
 
 const FORMAT: FileFormat = FileFormat {
     magic: *b"TGVECIDX",
-    version: 3,
+    version: 2,
 };
 const EXTENSION: &str = "index";
 /// Fewer changes than this are redone faster than a file is written.
@@ -58,8 +58,12 @@ struct Header {
     timestamp: Timestamp,
     kind: IndexKind,
     settings: CollectionSettings,
-    calibration: CalibrationResults,
+    /// The result of release 0.1.0, whose effort has another scale. It is ignored, and written empty.
+    unused_calibration: CalibrationResult,
     slot_count: u32,
+    /// The last field, which the files of release 0.1.0 lack.
+    #[serde(skip_deserializing)]
+    calibration: CalibrationResults,
 }
 
 /// The key and commit timestamp of the row in a slot, little-endian. Zero marks an empty slot.
@@ -118,9 +122,14 @@ fn parse_collection_id(path: &Path) -> Option<CollectionId> {
 
 fn open_file(path: &Path) -> io::Result<(FileReader, Header)> {
     let mut reader = FileReader::open(path, FORMAT)?;
-    let header = reader
-        .read_frame()?
-        .and_then(|(_, payload)| postcard::from_bytes(payload).ok());
+    let header = reader.read_frame()?.and_then(|(_, payload)| {
+        let (header, remainder) = postcard::take_from_bytes::<Header>(payload).ok()?;
+        let calibration = postcard::from_bytes(remainder).unwrap_or_default();
+        Some(Header {
+            calibration,
+            ..header
+        })
+    });
     let header = header.ok_or_else(|| create_corruption_error(path, "the header is malformed"))?;
     Ok((reader, header))
 }
@@ -144,6 +153,7 @@ fn save(managed: &ManagedVectorIndex, table: TableView<'_>) -> io::Result<()> {
         timestamp: table.get_timestamp(),
         kind: managed.kind,
         settings: table.get_collection().settings,
+        unused_calibration: CalibrationResult::default(),
         calibration: managed.calibration.get_results(),
         slot_count: table.get_slot_count(),
     };

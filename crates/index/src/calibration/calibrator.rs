@@ -67,14 +67,12 @@ impl Target {
         let (calibration, (row_count, change_count)) =
             (self.get_calibration(), self.get_counts(table));
         let mut progress = calibration.progress.lock();
-        let max_share = (FULL_RATE_CPU_SHARE_PER_CORE * options.thread_count as f64)
-            .min(MAX_FULL_RATE_CPU_SHARE);
         let urgency =
             progress.find_urgency(calibration, self.class, row_count, change_count, is_eager)?;
         Some(match urgency {
             Urgency::Uncalibrated => UNCALIBRATED_CPU_SHARE,
             Urgency::Loading => LOADING_CPU_SHARE,
-            Urgency::Rate(rate) => (rate * max_share).max(ROUTINE_CPU_SHARE),
+            Urgency::Rate(rate) => (rate * compute_full_rate_share(engine)).max(ROUTINE_CPU_SHARE),
         })
     }
 
@@ -113,6 +111,11 @@ impl Target {
     }
 }
 
+fn compute_full_rate_share(engine: &EngineState) -> f64 {
+    (FULL_RATE_CPU_SHARE_PER_CORE * engine.context.options.thread_count as f64)
+        .min(MAX_FULL_RATE_CPU_SHARE)
+}
+
 /// Lists the indexes that are due for a step with their shares of a core, the most urgent
 /// first. It also drops unused partial indexes, which needs the same periodic visit.
 fn list_due_targets(engine: &EngineState) -> Vec<(Target, f64)> {
@@ -145,8 +148,12 @@ fn list_due_targets(engine: &EngineState) -> Vec<(Target, f64)> {
     }
     // Taking turns would keep all of many new indexes uncalibrated until the last one is done.
     targets.sort_by_cached_key(|(target, share)| {
-        (*share != UNCALIBRATED_CPU_SHARE)
-            .then(|| target.get_calibration().progress.lock().last_step_time)
+        // While the margin of `Top10` is wide, it raises the effort of the other classes too.
+        let has_priority = target.class == SearchClass::Top10
+            && target.partial.is_none()
+            && *share >= compute_full_rate_share(engine);
+        let last_step_time = target.get_calibration().progress.lock().last_step_time;
+        (*share != UNCALIBRATED_CPU_SHARE).then_some((!has_priority, last_step_time))
     });
     targets
 }

@@ -73,7 +73,7 @@ fn is_calibrated_eagerly(table: TableView<'_>, options: &EngineOptions) -> bool 
 }
 
 /// What the samples say of an index.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct CalibrationResult {
     /// Infinite if only an exact scan reaches the recall.
     pub effort: f32,
