@@ -20,6 +20,8 @@ every 20 minutes and deletes spread evenly. They were not measured at that size.
 | Overwrite the row in place (chosen) | 0.11 MB/s | 11 MB/s | Files are no longer immutable |
 
 A vector touches 1.75 pages of 4 KiB on average and its record one more, so a row costs 11 KiB, 3.5 times its size.
+At 30,000 overwrites/s, 18% of the rows die between two purges and share the pages of their records, so erasing
+writes about 200 MB/s, as much again as the log and the checkpoints. A longer retention leaves more of it to compaction.
 File systems that write back larger units write more, but never more than the segment.
 
 Immutability had provided three things, each of which needed a replacement:

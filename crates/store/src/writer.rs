@@ -55,7 +55,7 @@ impl StoreWriter {
         proposed: Timestamp,
         commands: &[impl AsRef<[u8]>],
     ) -> Vec<Result<CommandOutcome>> {
-        self.reclaim_memory();
+        self.reclaim_memory(commands.is_empty());
         let (results, effects) = self
             .state
             .apply_batch(proposed, commands, &self.store.registry);
@@ -90,15 +90,17 @@ impl StoreWriter {
         changes: &[ResolvedChange<'_>],
         size_bytes: usize,
     ) -> Result<()> {
-        self.reclaim_memory();
+        self.reclaim_memory(changes.is_empty());
         let effects = self.state.apply_resolved(timestamp, changes)?;
         self.publish(effects, size_bytes);
         Ok(())
     }
 
-    fn reclaim_memory(&mut self) {
+    fn reclaim_memory(&mut self, is_tick: bool) {
         let registry = &self.store.registry;
-        let budget = BASE_RECLAMATION_BUDGET + 4 * self.previous_insertion_count;
+        // An idle log has only one batch a second.
+        let budget = BASE_RECLAMATION_BUDGET * if is_tick { 8 } else { 1 }
+            + 4 * self.previous_insertion_count;
         if let Some(checkpointer) = &self.checkpointer {
             for moves in checkpointer.take_vector_moves(budget) {
                 self.state.move_vectors(&moves, registry);

@@ -75,6 +75,30 @@ impl<T> AlignedBuffer<T> {
         .unwrap_or_else(|_| panic!("buffer length {length} overflows the address space"))
     }
 
+    /// Returns the pages that lie entirely within `elements` to the operating system.
+    ///
+    /// # Safety
+    ///
+    /// Nothing may access those elements during the call. Any of their bytes may become zero.
+    pub(super) unsafe fn discard(&self, elements: std::ops::Range<usize>) {
+        const MAX_PAGE_BYTES: usize = if cfg!(target_arch = "x86_64") {
+            4 << 10
+        } else {
+            64 << 10
+        };
+        assert!(elements.end <= self.length);
+        let Some(mapping) = &self.mapping else { return };
+        let get_offset =
+            |index| self.pointer.as_ptr().wrapping_add(index).addr() - mapping.as_ptr().addr();
+        let start = get_offset(elements.start).next_multiple_of(MAX_PAGE_BYTES);
+        let end = get_offset(elements.end) / MAX_PAGE_BYTES * MAX_PAGE_BYTES;
+        if start < end {
+            let advice = memmap2::UncheckedAdvice::DontNeed;
+            // SAFETY: guaranteed by the caller. A refusal only leaves the pages resident.
+            let _ = unsafe { mapping.unchecked_advise_range(advice, start, end - start) };
+        }
+    }
+
     /// Returns the address of the first element without borrowing any element.
     pub(super) fn get_pointer(&self) -> *mut T {
         self.pointer.as_ptr()

@@ -109,6 +109,23 @@ impl<T: Zeroable> SegmentedArray<T> {
         unsafe { std::ptr::copy(values.as_ptr(), self.get_row_pointer(index), values.len()) }
     }
 
+    /// Returns the memory of `rows` to the operating system, as far as it fills whole pages.
+    ///
+    /// # Safety
+    ///
+    /// As for [`write_row`](Self::write_row), for each of the rows. Any of their bytes may become zero.
+    pub unsafe fn discard_rows(&self, mut rows: std::ops::Range<usize>) {
+        while !rows.is_empty() {
+            let (segment, offset) = locate_row(rows.start);
+            let end = get_segment_row_count(segment).min(offset + rows.len());
+            if let Some(buffer) = self.segments[segment].get() {
+                // SAFETY: guaranteed by the caller.
+                unsafe { buffer.discard(offset * self.row_length..end * self.row_length) };
+            }
+            rows.start += end - offset;
+        }
+    }
+
     /// Returns the address of row `index` without borrowing it.
     #[inline(always)]
     pub fn get_row_pointer(&self, index: usize) -> *mut T {

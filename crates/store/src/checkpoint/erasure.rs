@@ -127,6 +127,17 @@ impl<'a> Erasure<'a> {
         let Some(correction_offset) = patches.first().map(|patch| patch.offset) else {
             return Ok(());
         };
+        // The reads of a block overlap. It is only advice, so a refusal is ignored.
+        #[cfg(target_os = "linux")]
+        for patch in &*patches {
+            let length = std::num::NonZeroU64::new(patch.length as u64);
+            let _ = rustix::fs::fadvise(
+                &self.file,
+                patch.offset,
+                length,
+                rustix::fs::Advice::WillNeed,
+            );
+        }
         let mut correction = 0;
         for patch in &*patches {
             let old_checksum = crc32fast::hash(&self.read_range(patch.offset, patch.length)?);

@@ -10,6 +10,7 @@
 
 mod directory;
 mod erasure;
+mod installation;
 mod load;
 mod manifest;
 mod purge;
@@ -26,8 +27,9 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use arc_swap::{ArcSwap, ArcSwapOption};
-use directory::{CheckpointDirectory, find_manifest};
+use directory::CheckpointDirectory;
 use erasure::finish_erasure;
+use installation::StagedCheckpoint;
 use load::load_checkpoint;
 use manifest::{FileKind, Manifest};
 use parking_lot::Mutex;
@@ -177,6 +179,7 @@ impl Store {
 
 /// Schedules checkpoints and owns the thread that writes them.
 pub(crate) struct Checkpointer {
+    path: PathBuf,
     options: StoreOptions,
     shared: Arc<Shared>,
     worker: Option<(mpsc::Sender<Task>, JoinHandle<()>)>,
@@ -198,8 +201,12 @@ impl Checkpointer {
     ) -> Result<(Self, State), StoreError> {
         let (mut directory, manifest_id) = CheckpointDirectory::open(path, current)?;
         let (mut state, mut saved_state) = (State::default(), SavedState::default());
-        if let Some(id) = manifest_id {
-            finish_erasure(path)?;
+        finish_erasure(path)?;
+        if let Some(staged) = StagedCheckpoint::resume(path) {
+            directory.move_files(&staged.source, staged.id, &staged.manifest)?;
+            directory.commit(staged.id, staged.manifest)?;
+            (state, saved_state) = (staged.state, staged.saved_state);
+        } else if let Some(id) = manifest_id {
             let manifest = Manifest::read(&id.get_path(FileKind::Manifest, path))?;
             (state, saved_state) = load_checkpoint(path, &manifest)?;
             directory.publish(&directory.describe(id, manifest)?);
@@ -212,6 +219,7 @@ impl Checkpointer {
             .name("checkpoint".into())
             .spawn(run_jobs)?;
         let mut checkpointer = Self {
+            path: path.to_owned(),
             options,
             shared: Arc::new(Shared {
                 stored_sizes: ArcSwap::from_pointee(StoredSizes::measure(&saved_state.segments)),
@@ -330,9 +338,13 @@ impl Checkpointer {
     }
 
     pub fn install(&mut self, source: &Path) -> Result<(Arc<Checkpoint>, State), StoreError> {
-        let id = find_manifest(source)?;
-        let manifest = Manifest::read(&id.get_path(FileKind::Manifest, source))?;
-        let (mut state, saved_state) = load_checkpoint(source, &manifest)?;
+        let StagedCheckpoint {
+            id,
+            manifest,
+            mut state,
+            saved_state,
+            ..
+        } = StagedCheckpoint::load(&self.path, source)?;
         state.requests.enable_checkpoints();
 
         self.cancel_jobs();

@@ -24,6 +24,9 @@ pub(crate) const PREFETCH_GROUP_SIZE: usize = 32;
 /// Slots that a full table adds at once.
 const GROWTH_SLOT_COUNT: u32 = 16;
 
+/// A table with fewer vacant slots keeps their memory.
+const MIN_DISCARDED_SLOT_COUNT: usize = 16_384;
+
 /// Loads what finding each of `rows` reads: bucket, version and id. Each stage runs for all rows
 /// before the next one starts, so the group waits for memory three times instead of once a row.
 #[inline]
@@ -308,6 +311,11 @@ impl TableWriter {
         if self.vacant_slots.len() > vacant_slot_count {
             let count = &self.shared.reclamation_count;
             count.store(count.load(Ordering::Relaxed) + 1, Ordering::Release);
+            // Overwrites reuse a smaller number of slots at once.
+            if self.vacant_slots.len() > MIN_DISCARDED_SLOT_COUNT.max(self.row_count / 4) {
+                let slots = self.vacant_slots[vacant_slot_count..].to_vec();
+                self.slots.discard_vacant_vectors(slots);
+            }
         }
         let has_garbage = self.slots.collect_garbage(protection);
         if has_garbage || !self.discarded_slots.is_empty() || !self.held_versions.is_empty() {

@@ -93,6 +93,24 @@ fn a_purge_waits_for_snapshots_and_transfers() {
 }
 
 #[test]
+fn releasing_the_memory_of_deleted_rows_keeps_their_neighbors() {
+    let ((store, mut writer), dimension) = (tidegate_store::Store::open_in_memory(), 100);
+    apply(&mut writer, &encode_creation(dimension)).unwrap();
+    upsert_rows(&mut writer, 0..ROW_COUNT, LIVE_VALUE, dimension);
+    let (live_ids, deleted_ids): (Vec<_>, Vec<_>) = (0..ROW_COUNT).partition(|id| id % 37 == 0);
+    let deletes = deleted_ids.iter().map(|id| encode_delete(&id.to_string()));
+    writer.apply_batch(START, &Vec::from_iter(deletes));
+    writer.apply_tick(START);
+    upsert_rows(&mut writer, deleted_ids.iter().copied(), 2, dimension);
+    let snapshot = store.pin_latest();
+    for (ids, expected) in [(live_ids, LIVE_VALUE), (deleted_ids, 2)] {
+        for id in ids {
+            assert_eq!(find_value(&snapshot, &id.to_string()), Some(expected));
+        }
+    }
+}
+
+#[test]
 fn deletes_make_a_checkpoint_due_that_releases_their_disk_space() {
     let (directory, dimension) = (tempfile::tempdir().unwrap(), DIMENSIONS[1]);
     let (_, mut writer) = open_store(directory.path());

@@ -539,6 +539,28 @@ impl SlotWriter {
         Ok(())
     }
 
+    /// Returns to the operating system the pages of vectors around `slots` that are entirely vacant.
+    pub fn discard_vacant_vectors(&mut self, mut slots: Vec<u32>) {
+        /// The slots in this many bytes on each side are examined.
+        const SCAN_BYTES: usize = 64 << 10;
+        let Vectors::Inline(vectors) = &self.slots.memory.vectors else {
+            return;
+        };
+        let is_vacant = |slot: &u32| self.get_row(*slot).is_none();
+        let scan_count = SCAN_BYTES / vectors.get_row_length();
+        slots.sort_unstable();
+        let mut end = 0;
+        for slot in slots {
+            if slot as usize >= end {
+                let (before, after) = ((0..slot).rev(), slot..self.slots.get_slot_count());
+                let start = slot as usize - before.take(scan_count).take_while(is_vacant).count();
+                end = slot as usize + after.take(scan_count).take_while(is_vacant).count();
+                // SAFETY: no pin covers a vacant slot, and `&mut self` is the only writer.
+                unsafe { vectors.discard_rows(start..end) };
+            }
+        }
+    }
+
     /// Serves each vector of `moves` from its equal copy in a checkpoint taken at `timestamp`.
     /// Slots that were cleared or reused since then are skipped.
     pub fn move_vectors<'a>(

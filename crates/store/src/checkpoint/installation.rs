@@ -1,0 +1,91 @@
+//! Lets a start finish the installation of a checkpoint during which the process died.
+//!
+//! An installation holds the old and the new rows in memory. Without this, a node that has room for
+//! only one of them would be killed again after each restart.
+
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use super::directory::find_manifest;
+use super::load::load_checkpoint;
+use super::manifest::{FileId, FileKind, Manifest};
+use super::save::SavedState;
+use crate::state::State;
+
+/// Holds the path of the staged files, relative to the parent of the store's directory.
+const MARKER_FILE_NAME: &str = "installing";
+
+/// A verified checkpoint whose files are still in the staging directory.
+pub(super) struct StagedCheckpoint {
+    pub source: PathBuf,
+    pub id: FileId,
+    pub manifest: Manifest,
+    pub state: State,
+    pub saved_state: SavedState,
+}
+
+impl StagedCheckpoint {
+    fn read(source: &Path) -> io::Result<Self> {
+        let id = find_manifest(source)?;
+        let manifest = Manifest::read(&id.get_path(FileKind::Manifest, source))?;
+        let (state, saved_state) = load_checkpoint(source, &manifest)?;
+        Ok(Self {
+            source: source.to_owned(),
+            id,
+            manifest,
+            state,
+            saved_state,
+        })
+    }
+
+    /// Loads the checkpoint in `source` for the store in `directory`.
+    pub fn load(directory: &Path, source: &Path) -> io::Result<Self> {
+        let Some(Ok(relative_path)) = directory.parent().map(|parent| source.strip_prefix(parent))
+        else {
+            return Self::read(source);
+        };
+        let marker = directory.join(MARKER_FILE_NAME);
+        fs::write(&marker, relative_path.as_os_str().as_bytes())?;
+        let result = Self::read(source);
+        fs::remove_file(marker).and(result)
+    }
+
+    /// Repeats an interrupted [`load`](Self::load), once. A failure leaves the current checkpoint.
+    pub fn resume(directory: &Path) -> Option<Self> {
+        let marker = directory.join(MARKER_FILE_NAME);
+        let relative_path = fs::read(&marker).ok()?;
+        fs::remove_file(marker).ok()?;
+        Self::read(&directory.parent()?.join(OsStr::from_bytes(&relative_path)))
+            .inspect_err(|error| tracing::warn!(%error, "cannot finish installing a checkpoint"))
+            .ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidegate_core::Timestamp;
+
+    use super::*;
+    use crate::{Store, StoreOptions};
+
+    #[test]
+    fn a_start_finishes_an_interrupted_installation_unless_its_files_are_missing() {
+        let parent = tempfile::tempdir().unwrap();
+        let open_store =
+            |name| Store::open(&parent.path().join(name), StoreOptions::default()).unwrap();
+        for (name, timestamp) in [("rows", 1), ("download", 2)] {
+            let (_, mut writer) = open_store(name);
+            writer.apply_tick(Timestamp(timestamp));
+            writer.write_checkpoint(Vec::new()).unwrap();
+        }
+        for (source, expected) in [("missing", 1), ("download", 2), ("download", 2)] {
+            fs::write(parent.path().join("rows").join(MARKER_FILE_NAME), source).unwrap();
+            assert_eq!(
+                open_store("rows").0.get_applied_timestamp(),
+                Timestamp(expected)
+            );
+        }
+    }
+}
