@@ -105,7 +105,7 @@ Single cells in the steady state under `cosine`, with CPU µs. These times come 
 The graph index, on 100,000 clustered or synthetic rows under each metric, had a lowest mean of 0.964.
 
 In this mixed workload the top-10 class shares the calibrator with about 10 other targets. It has few samples after 20 s, so its margin
-is wide, and it spends more than a recall of 0.96 needs.
+is wide, and it spends more than a recall of 0.96 needs. Since these runs it has priority until it has 512 samples.
 
 ## Cost of an unfiltered top-10 search
 

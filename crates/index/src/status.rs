@@ -41,11 +41,12 @@ pub struct IndexStatus {
     pub memory_bytes: u64,
     /// How many frequently used filters have a partial index that serves searches.
     pub partial_index_count: usize,
-    /// The recall@10 that the last calibration measured at the effort that it chose.
+    /// The lowest mean recall that calibration measured for a class of searches, at the effort that
+    /// it chose. The classes are top-10, a larger `k`, and filtered.
     pub sampled_recall: Option<f32>,
-    /// The same for unfiltered searches with `k` above 10.
+    /// The recall of unfiltered searches with `k` above 10.
     pub sampled_large_k_recall: Option<f32>,
-    /// The same for filtered searches: the lowest recall of the index and its partial indexes.
+    /// The recall of filtered searches: the lowest of the index and its partial indexes.
     pub sampled_filtered_recall: Option<f32>,
     /// The effort for 10 hits, where 1 suits typical embeddings. Infinity means exact searches.
     pub search_effort: Option<f32>,
@@ -125,18 +126,22 @@ pub(crate) fn get_status(engine: &EngineState) -> EngineStatus {
             Some(calibration.get_result()).filter(|result| result.row_count > 0)
         });
         let partial_indexes = collection.vectors.structure.partial_indexes.list_indexes();
+        let sampled_filtered_recall = (partial_indexes.iter())
+            .flat_map(|index| index.calibration.get_results())
+            .filter(|result| result.row_count > 0)
+            .chain(filtered)
+            .map(|result| result.recall)
+            .reduce(f32::min);
         let vectors = IndexStatus {
             partial_index_count: (partial_indexes.iter())
                 .filter(|index| index.is_serving())
                 .count(),
-            sampled_recall: top_10.map(|result| result.recall),
-            sampled_large_k_recall: large_k.map(|result| result.recall),
-            sampled_filtered_recall: (partial_indexes.iter())
-                .flat_map(|index| index.calibration.get_results())
-                .filter(|result| result.row_count > 0)
-                .chain(filtered)
+            sampled_recall: (top_10.into_iter().chain(large_k))
                 .map(|result| result.recall)
+                .chain(sampled_filtered_recall)
                 .reduce(f32::min),
+            sampled_large_k_recall: large_k.map(|result| result.recall),
+            sampled_filtered_recall,
             search_effort: top_10.map(|result| result.effort),
             ..describe(&*collection.vectors, "")
         };

@@ -228,7 +228,9 @@ fn holds_for_each_k_and_selectivity_on_small_clusters_after_a_load_and_a_restart
             get_sampled_recalls(&fixture)
         });
         assert!(
-            sampled_recalls.iter().all(|&recall| recall >= 0.95),
+            sampled_recalls
+                .iter()
+                .all(|&recall| recall >= sampled_recalls[0].max(0.95)),
             "{sampled_recalls:?}"
         );
         assert_recalls(&fixture);
