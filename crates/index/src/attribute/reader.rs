@@ -136,11 +136,13 @@ impl<'a> Candidates<'a> {
     }
 
     /// Returns the size of what [`scan_codes`](Self::scan_codes) reads, or `None` if the index
-    /// cannot exclude any row.
+    /// cannot exclude any row, or if nearly all codes would be those of excluded rows.
     pub fn measure_code_scan(&self) -> Option<CodeScanSize> {
         let quantizer = self.reader.snapshot.quantizer.as_ref();
         let entry_bytes = quantizer.map_or(0, |quantizer| quantizer.get_entry_bytes());
-        (!matches!(self.selection, Selection::All)).then(|| {
+        let can_scan =
+            !matches!(self.selection, Selection::All) && !self.selection.has_selective_exclusion();
+        can_scan.then(|| {
             let mut size = CodeScanSize::default();
             self.selection.visit_lists(&mut |list| match list.codes {
                 Some(_) => size.code_bytes += list.range.len() * entry_bytes,

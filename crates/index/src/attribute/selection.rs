@@ -168,6 +168,18 @@ impl<'a> Selection<'a> {
         }
     }
 
+    /// Returns whether an [`Exclusion`] removes nearly all rows of the lists.
+    pub(super) fn has_selective_exclusion(&self) -> bool {
+        const MAX_REMAINING_FRACTION: f32 = 0.05;
+        match self {
+            Self::All | Self::Field(_) => false,
+            Self::Exclusion(exclusion) => exclusion.estimate_fraction() <= MAX_REMAINING_FRACTION,
+            Self::Intersection(operands) | Self::Union(operands) => {
+                operands.iter().any(Self::has_selective_exclusion)
+            }
+        }
+    }
+
     /// Estimates the selected share of `row_count` rows, assuming independent conditions.
     pub fn estimate_fraction(&self, row_count: usize) -> f32 {
         let estimate = |operand: &Self| operand.estimate_fraction(row_count);

@@ -290,6 +290,7 @@ fn a_negation_excludes_the_arrays_that_have_other_elements_too() {
     assert!(slots.contains(1));
     assert_eq!(slots.count_slots(), 11);
     assert!(selection.estimate_fraction(1_000) < 0.02);
+    assert!(selection.has_selective_exclusion());
 }
 
 #[test]
