@@ -36,3 +36,15 @@ def test_filters_scores_and_diversity(session: Session) -> None:
     with pytest.raises(TidegateError, match="empty filter"):
         store.delete(filter={})
     assert len(store.similarity_search("refund")) == 1
+
+
+async def test_delete_never_exceeds_its_ids(session: Session) -> None:
+    store = TidegateVectorStore(
+        DeterministicFakeEmbedding(size=4), str(uuid.uuid4()), session=session
+    )
+    ids = store.add_texts(["text"] * 3, [{"tenant": name} for name in "xxy"], ids=list("abc"))
+    store.delete([], filter={"tenant": "x"})
+    with pytest.raises(TidegateError, match="single id 'abc'"):
+        store.delete("abc")  # type: ignore[arg-type]
+    await store.adelete(["a", "c"], filter={"tenant": "x"})
+    assert [document.id for document in store.get_by_ids(ids)] == ["b", "c"]

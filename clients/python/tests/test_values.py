@@ -60,6 +60,28 @@ def test_parquet_values_equal_python_values(
     assert len(find_ids(session, collection, {"time": {"$gte": NOON.date()}})) == 4
     [row] = session.get(collection, ["a"]).rows
     assert [row.attributes["owner"]] == row.attributes["owners"] == [str(owners[0])]
+    assert session.delete(collection, filter={"time": {"$lt": NOON}}).deleted_count == 1
+    assert session.delete(collection, filter={"owner_hex": owners[1]}).deleted_count == 1
+    assert find_ids(session, collection) == ["c", "d"]
+
+
+def test_integers_beyond_64_bits_stay_exact(session: Session, collection: str) -> None:
+    attributes = [{"serial": serial} for serial in (2**64, 2**64 + 1, -(2**63) - 1)]
+    session.upsert(collection, range(3), [VECTOR] * 3, attributes)
+    assert [row.attributes for row in session.get(collection, range(3)).rows] == attributes
+    session.delete(collection, filter=attributes[1])
+    assert find_ids(session, collection) == ["0", "2"]
+
+
+def test_a_delete_never_exceeds_its_ids(session: Session, collection: str) -> None:
+    session.upsert(collection, list("abc"), [VECTOR] * 3, [{"tenant": name} for name in "xxy"])
+    filter = {"tenant": "x"}
+    assert session.delete(collection, [], filter=filter).deleted_count == 0
+    with pytest.raises(TidegateError, match=r"ids .* None"):
+        session.delete(collection, None, filter=filter)  # type: ignore[arg-type]
+    assert session.delete(collection, ["a", "c", "absent"], filter=filter).deleted_count == 1
+    assert find_ids(session, collection) == ["b", "c"]
+    assert session.delete(collection, ["a", "b"]).deleted_count == 1
 
 
 def test_pandas_columns_are_accepted(session: Session, collection: str) -> None:

@@ -49,6 +49,8 @@ class WriteResult:
     """A committed write."""
 
     commit_timestamp: int
+    deleted_count: int | None = 0
+    """The number of rows that it deleted. It is `None` before cluster version 2."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -1,6 +1,8 @@
 """The operations that commit to the log. Each function returns the task of one request."""
 
 from collections.abc import Iterable, Mapping, Sequence
+from functools import partial
+from types import EllipsisType
 from typing import Unpack
 
 from numpy.typing import ArrayLike
@@ -8,19 +10,28 @@ from numpy.typing import ArrayLike
 from tidegate import _encoding as encoding
 from tidegate import _messages_pb2 as messages
 from tidegate._call import Call
+from tidegate._errors import ErrorCode, TidegateError
 from tidegate._json import encode_attributes, encode_delete_filter
 from tidegate._types import Attributes, Filter, IndexKind, Metric, RowId, WriteOptions, WriteResult
 
 
-def _parse_write(response: messages.Response) -> tuple[WriteResult, str]:
-    return WriteResult(response.write.commit_timestamp), response.write.token
+def _parse_write(request: messages.Request, response: messages.Response) -> tuple[WriteResult, str]:
+    message = response.write
+    deleted_count = message.deleted_count if message.HasField("deleted_count") else None
+    if deleted_count is None and request.write.HasField("delete_if"):
+        # A node of version 1 ignores that field.
+        raise TidegateError(
+            ErrorCode.FAILED_PRECONDITION,
+            "a delete with both ids and filter needs cluster version 2; nothing was deleted",
+        )
+    return WriteResult(message.commit_timestamp, deleted_count), message.token
 
 
 def _create_call(
     frame: messages.RequestFrame, message: messages.WriteOptions, options: WriteOptions
 ) -> Call[WriteResult]:
     encoding.set_write_options(message, options)
-    return Call(frame, message, options.get("node_id"), _parse_write)
+    return Call(frame, message, options.get("node_id"), partial(_parse_write, frame.requests[0]))
 
 
 def create_write_call(
@@ -34,6 +45,13 @@ def create_write_call(
     for id, vector, attributes in upserts:
         add_upsert(id=id, vector=vector, attributes=attributes)
     return request, _create_call(frame, request.options, options)
+
+
+def _add_conditions(request: messages.WriteRequest, conditions: Mapping[str, int]) -> None:
+    condition_ids = encoding.convert_ids("conditions", conditions)
+    for id, timestamp in zip(condition_ids, conditions.values(), strict=True):
+        commit_timestamp = encoding.convert_unsigned("conditions", timestamp, 2**64 - 1)
+        request.conditions.add(id=id, commit_timestamp=commit_timestamp)
 
 
 def create_collection(
@@ -89,7 +107,7 @@ def write(
         attributes: One JSON object or `None` for each of `ids`.
         updates: Attributes to merge into existing rows, by id. `None` removes a key.
         deletes: The rows to delete.
-        delete_filter: Also deletes the rows that match before this write.
+        delete_filter: Also deletes every row that matches before this write, in `deletes` or not.
         conditions: The `commit_timestamp` that each row must have, by id; 0 means absent.
             Otherwise nothing changes and the error is `FAILED_PRECONDITION`.
         options: See `WriteOptions`.
@@ -100,13 +118,10 @@ def write(
     request, call = create_write_call(collection, upserts, options)
     request.deletes.extend(encoding.convert_ids("deletes", deletes))
     request.delete_filter = encode_delete_filter("delete_filter", delete_filter)
-    updates, conditions = updates or {}, conditions or {}
+    updates = updates or {}
     for id, value in zip(encoding.convert_ids("updates", updates), updates.values(), strict=True):
         request.updates.add(id=id, attributes=encode_attributes("updates", value))
-    condition_ids = encoding.convert_ids("conditions", conditions)
-    for id, timestamp in zip(condition_ids, conditions.values(), strict=True):
-        commit_timestamp = encoding.convert_unsigned("conditions", timestamp, 2**64 - 1)
-        request.conditions.add(id=id, commit_timestamp=commit_timestamp)
+    _add_conditions(request, conditions or {})
     return call
 
 
@@ -143,11 +158,24 @@ def update(
 
 def delete(
     collection: str,
-    ids: Iterable[RowId] = (),
+    ids: Iterable[RowId] | EllipsisType = ...,
     *,
     filter: Filter | None = None,
     conditions: Mapping[str, int] | None = None,
     **options: Unpack[WriteOptions],
 ) -> Call[WriteResult]:
-    """Delete the rows `ids` and those that match `filter`, atomically. Absent ids are ignored."""
-    return write(collection, deletes=ids, delete_filter=filter, conditions=conditions, **options)
+    """Delete the rows `ids`, or those that match `filter`, atomically. Absent ids are ignored.
+
+    Given both, it deletes only those of `ids` that match `filter`, so none if `ids` is empty.
+    """
+    request, call = create_write_call(collection, (), options)
+    filter_text = encode_delete_filter("delete_filter", filter)
+    if ids is ...:
+        request.delete_filter = filter_text
+    elif (id_list := encoding.convert_ids("ids", ids)) and filter_text:
+        request.delete_if.ids.extend(id_list)
+        request.delete_if.filter = filter_text
+    else:
+        request.deletes.extend(id_list)
+    _add_conditions(request, conditions or {})
+    return call

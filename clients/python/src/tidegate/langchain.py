@@ -13,6 +13,7 @@ from langchain_core.vectorstores import VectorStore
 from langchain_core.vectorstores.utils import maximal_marginal_relevance
 
 from tidegate import Client, ErrorCode, Filter, Hit, Metric, Row, Session, TidegateError
+from tidegate._encoding import convert_ids
 
 _IDS_PER_REQUEST = 10_000
 
@@ -27,8 +28,10 @@ def _ignore_missing_collection() -> Iterator[None]:
             raise
 
 
-def _split_ids(ids: Sequence[str]) -> Iterator[Sequence[str]]:
-    return (ids[start : start + _IDS_PER_REQUEST] for start in range(0, len(ids), _IDS_PER_REQUEST))
+def _split_ids(ids: Iterable[str]) -> Iterator[list[str]]:
+    unique_ids = list(dict.fromkeys(convert_ids("ids", ids)))
+    for start in range(0, len(unique_ids), _IDS_PER_REQUEST):
+        yield unique_ids[start : start + _IDS_PER_REQUEST]
 
 
 class TidegateVectorStore(VectorStore):
@@ -112,21 +115,22 @@ class TidegateVectorStore(VectorStore):
     def delete(
         self, ids: list[str] | None = None, *, filter: Filter | None = None, **kwargs: Any
     ) -> bool:
-        """Delete the documents `ids` and those that match `filter`."""
+        """Delete the documents `ids`, or those that match `filter`. Given both, both must hold."""
         if ids is None and filter is None:
             raise ValueError("delete needs ids or filter")
         with _ignore_missing_collection():
-            for batch in _split_ids(list(dict.fromkeys(ids or ()))):
-                self.session.delete(self.collection, batch)
-            if filter is not None:
+            if ids is None:
                 self.session.delete(self.collection, filter=filter)
+            else:
+                for batch in _split_ids(ids):
+                    self.session.delete(self.collection, batch, filter=filter)
         return True
 
     def get_by_ids(self, ids: Sequence[str], /) -> list[Document]:
         """Return the documents `ids`, leaving out absent ones."""
         rows: list[Row] = []
         with _ignore_missing_collection():
-            for batch in _split_ids(list(dict.fromkeys(ids))):
+            for batch in _split_ids(ids):
                 rows += self.session.get(self.collection, batch).rows
         return list(map(self._create_document, rows))
 
