@@ -46,6 +46,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Filters that no search has used before](filter-codes.md)
 - [Broad filters and conjunctions](filter-columns.md)
 - [Comparing UUIDs, date-times and large integers](filter-values.md)
+- [Bounding the cost of a filter](filter-cost.md)
 
 ## Serving
 
