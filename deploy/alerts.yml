@@ -24,8 +24,28 @@ groups:
         annotations:
           summary: "Only {{ $value }} replicas vote. One more failure stops writes."
 
+      - alert: TidegateShardUnavailable
+        expr: max(tidegate_unavailable_shards and tidegate_has_leader == 1) > 0
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "Searches fail, because {{ $value }} shards have no ready copy."
+
+      - alert: TidegateChecksumMismatch
+        expr: tidegate_checksum_mismatch == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has found rows that differ between nodes."
+
+      - alert: TidegateNodeRebuilt
+        expr: tidegate_checksum_rebuild_age_seconds < 3600
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} had wrong rows and replaced them. Save its diverged-* directory."
+
       - alert: TidegateNodeNotReady
-        expr: tidegate_ready == 0 or tidegate_voter == 0
+        expr: (tidegate_ready == 0 unless (tidegate_unavailable_shards > 0 and tidegate_has_leader == 1)) or tidegate_voter == 0
         for: 10m
         labels: { severity: warning }
         annotations:

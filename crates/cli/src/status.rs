@@ -198,7 +198,18 @@ fn get_role(status: &NodeStatus) -> &'static str {
 fn describe_state(status: &NodeStatus) -> String {
     let readiness = describe_readiness(status.is_ready);
     let details = status.catch_up.as_ref().map(describe_progress);
-    match details.or(status.recovery_cause.clone()) {
+    let checksum_problem = status
+        .checksum
+        .as_ref()
+        .and_then(|checksum| checksum.problem.clone());
+    let shards = &status.unavailable_shards;
+    let shard_problem =
+        (!shards.is_empty()).then(|| format!("shards {shards:?} have no ready copy"));
+    match checksum_problem
+        .or(details)
+        .or(status.recovery_cause.clone())
+        .or(shard_problem)
+    {
         Some(details) => format!("{readiness}: {details}"),
         None => readiness.to_owned(),
     }

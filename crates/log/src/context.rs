@@ -15,6 +15,7 @@ use tidegate_store::Store;
 use tokio::sync::{Notify, Semaphore, watch};
 
 use crate::batch::Pacer;
+use crate::checksums::Checksums;
 use crate::clock::ClusterClock;
 use crate::config::{LogConfig, ReplicaId};
 use crate::consensus::Consensus;
@@ -50,6 +51,7 @@ pub(crate) struct Context {
     pub(crate) view: watch::Sender<ClusterView>,
     pub(crate) gossip: Gossip,
     pub(crate) freshness: Freshness,
+    pub(crate) checksums: Checksums,
     pub(crate) queue: CommandQueue,
     /// One permit for each batch that may be in flight.
     pub(crate) batch_permits: Arc<Semaphore>,
@@ -91,6 +93,7 @@ impl Context {
             clock: ClusterClock::new(faults.subscribe()),
             gossip: Gossip::new(config.member.replica, view.subscribe()),
             freshness: Freshness::default(),
+            checksums: Checksums::default(),
             queue: CommandQueue::default(),
             batch_permits: Arc::new(Semaphore::new(MAX_BATCHES_IN_FLIGHT)),
             peers: PeerPool::default(),

@@ -28,7 +28,7 @@ use crate::{admin, host, membership, proposer, retention, transport, version};
 /// which stops when [`Self::shutdown`] is called or the last clone is dropped.
 #[derive(Clone)]
 pub struct ReplicatedLog {
-    context: Arc<Context>,
+    pub(crate) context: Arc<Context>,
     thread: Arc<LogThread>,
 }
 
@@ -128,15 +128,18 @@ impl ReplicatedLog {
     /// Returns a timestamp at or above that of every write acknowledged before this call, or
     /// `NOT_READY` if no leader confirms one by `deadline`. Concurrent calls share one request.
     pub async fn confirm_commit_timestamp(&self, deadline: Instant) -> Result<Timestamp> {
-        self.context.freshness.confirm(deadline).await
+        let timestamp = self.context.freshness.confirm(deadline).await?;
+        self.context.checksums.check_not_divergent()?;
+        Ok(timestamp)
     }
 
     /// Returns the lowest watermark that is proven to be at most `max_staleness` old, or `None`
-    /// if this node has no confirmation that recent.
+    /// if this node has no confirmation that recent. A divergent node has none, so it serves no read.
     ///
     /// The log renews the proof twice a second. [`Self::confirm_commit_timestamp`] renews it too.
     pub fn get_freshness_floor(&self, max_staleness: Duration) -> Option<Timestamp> {
-        self.context.freshness.get_floor(max_staleness)
+        let floor = self.context.freshness.get_floor(max_staleness);
+        floor.filter(|_| !self.context.checksums.is_divergent())
     }
 
     /// Returns the newest confirmed commit timestamp and its age. It is at or above that of every
@@ -200,6 +203,7 @@ impl ReplicatedLog {
     /// epoch recovered, and `NOT_READY` if this node has not reached the token's epoch. A read
     /// must call it again after waiting for a watermark, because an epoch may have begun.
     pub fn check_token(&self, identity: ClusterIdentity, timestamp: Timestamp) -> Result<()> {
+        self.context.checksums.check_not_divergent()?;
         self.context.identity.check_token(identity, timestamp)
     }
 

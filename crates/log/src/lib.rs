@@ -23,6 +23,7 @@ mod admission;
 mod apply_policy;
 mod batch;
 mod catch_up;
+mod checksums;
 mod clock;
 mod config;
 mod consensus;
@@ -54,6 +55,7 @@ mod version;
 mod view;
 mod wal;
 
+pub use checksums::{ChecksumReport, ChecksumState};
 pub use config::{ClusterSecret, LogConfig, Member, ReplicaId, format_node_id, parse_node_id};
 pub use faults::LogFaults;
 pub use freshness::Freshness;

@@ -13,7 +13,7 @@ use crate::consensus::{Consensus, OpenLog};
 use crate::context::Context;
 use crate::state_machine::Applier;
 use crate::status::RecoveryCause;
-use crate::{admission, catch_up, freshness, leadership, proposer, retention, view};
+use crate::{admission, catch_up, checksums, freshness, leadership, proposer, retention, view};
 
 const RESTART_DELAY: Duration = Duration::from_secs(1);
 
@@ -111,6 +111,7 @@ async fn run_log(
     mut stop: watch::Receiver<bool>,
 ) {
     tokio::spawn(proposer::run_proposer(context.clone()));
+    tokio::spawn(checksums::run_comparisons(context.clone()));
     tokio::spawn(freshness::renew_proofs(context.clone()));
     tokio::spawn(freshness::answer_waiters(context.clone()));
     let mut stopped = std::pin::pin!(async move { drop(stop.wait_for(|&stop| stop).await) });

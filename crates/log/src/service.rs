@@ -7,6 +7,7 @@ use openraft::LinearizerOption;
 use tidegate_core::Error;
 
 use crate::batch::CommandBatch;
+use crate::checksums::{ChecksumState, report_checksums};
 use crate::consensus::Consensus;
 use crate::context::Context;
 use crate::proposer::FORWARD_TIMEOUT;
@@ -68,9 +69,16 @@ pub(crate) async fn handle_request(
         Request::FetchEntries { after } => {
             Response::Entries(catch_up::read_committed_entries(&consensus, after).await?)
         }
+        // A copy of rows that may be wrong would add a vote for them.
+        Request::FetchCheckpointOffer
+            if context.checksums.get_state() != ChecksumState::Consistent =>
+        {
+            return Err(Error::unavailable("the node's rows differ from another replica's").into());
+        }
         Request::FetchCheckpointOffer => {
             Response::CheckpointOffer(transfer::offer_checkpoint(context, &consensus)?)
         }
+        Request::FetchChecksums => Response::Checksums(report_checksums(context)?),
         Request::FetchChunk(request) => {
             Response::Chunk(transfer::read_chunk(context, request).await?)
         }

@@ -9,7 +9,7 @@ use openraft::storage::{ApplyResponder, EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder, alias};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidegate_store::{Checkpoint, Store, StoreWriter};
+use tidegate_store::{Checkpoint, ChecksumSample, Store, StoreWriter};
 
 use crate::TIMING_TARGET;
 use crate::apply_policy::ApplyPolicy;
@@ -198,6 +198,10 @@ impl Applier {
         }
         match entry.payload {
             EntryPayload::Normal(Proposal::Commands { timestamp, batch }) => {
+                let applied = self.context.store.get_applied_timestamp();
+                if let Some(agreed) = ChecksumSample::find_timestamp(applied, timestamp) {
+                    self.context.checksums.history.record_sample(agreed, writer);
+                }
                 let commands: Vec<&[u8]> = batch.iter().collect();
                 let started_at = read_boot_time();
                 (self.context.pacer).record_applied(started_at, &batch);
@@ -221,6 +225,7 @@ impl Applier {
     fn install_checkpoint(&self, directory: &Path) -> io::Result<()> {
         let _checkpoint_guard = self.checkpoint_lock.lock();
         let mut inner = self.inner.lock();
+        self.context.checksums.history.clear();
         let installed: Result<Arc<Checkpoint>, _> = inner.writer.install_checkpoint(directory);
         if let Err(error) = fs::remove_dir_all(directory) {
             tracing::debug!(%error, ?directory, "cannot remove the download directory");

@@ -72,6 +72,10 @@ impl NodeConfig {
         self.seed_urls.is_empty() && !self.data_directory.join(LOG_DIRECTORY_NAME).exists()
     }
 
+    pub(crate) fn has_peer_seeds(&self) -> bool {
+        self.seed_urls.iter().any(|url| *url != self.member.url)
+    }
+
     pub(crate) fn has_fixed_replica(&self) -> bool {
         !matches!(
             self.role,

@@ -9,6 +9,7 @@
 
 mod config;
 mod counters;
+mod divergence;
 mod dump;
 mod executor;
 mod forwarding;
@@ -29,6 +30,7 @@ mod writes;
 
 pub use config::{NodeConfig, NodeRole};
 pub use counters::NodeMetrics;
+pub use divergence::quarantine_divergent_files;
 pub use dump::Dump;
 pub use executor::Arrival;
 pub use index_node::IndexNode;

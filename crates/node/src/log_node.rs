@@ -16,6 +16,7 @@ use tidegate_shard::coordinator::Part;
 use tokio::sync::Semaphore;
 
 use crate::counters::Limiter;
+use crate::divergence::RebuildPolicy;
 use crate::dump::MAX_CONCURRENT_DUMPS;
 use crate::forwarding::Forwarder;
 use crate::node::{refuse_role, wrap_result};
@@ -40,6 +41,7 @@ pub struct LogNode {
     /// The collections whose writes wait while the indexes are behind. Empty stands for all.
     pub(crate) lagging_collections: ArcSwap<BTreeSet<String>>,
     pub(crate) dump_permits: Arc<Semaphore>,
+    pub(crate) rebuild_policy: RebuildPolicy,
     pub(crate) replay: Mutex<Option<ReplayProgress>>,
 }
 
@@ -62,6 +64,7 @@ impl LogNode {
                 write_admission: WriteAdmission::default(),
                 lagging_collections: ArcSwap::default(),
                 dump_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_DUMPS)),
+                rebuild_policy: RebuildPolicy::load(&config),
                 replay: Mutex::default(),
                 member: config.member,
                 data_directory: config.data_directory,

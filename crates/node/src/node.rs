@@ -67,9 +67,10 @@ impl Node {
         dispatch!(self, node => node.reader.check_read_capacity(arrival))
     }
 
-    /// Returns whether the node is caught up and within the default staleness bound.
+    /// Returns whether the node is caught up and within the default staleness bound, and every
+    /// shard has a ready copy.
     pub fn is_ready(&self) -> bool {
-        dispatch!(self, node => node.is_ready())
+        dispatch!(self, node => node.is_ready() && node.list_unavailable_shards().is_empty())
     }
 
     /// Returns the version whose commands, messages and formats the node may use.

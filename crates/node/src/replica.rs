@@ -1,19 +1,19 @@
 //! The log, row store and indexes of one replica.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
-use std::{fs, io};
 
 use tidegate_core::limits::DEFAULT_MAX_STALENESS_MS;
 use tidegate_core::{ClusterIdentity, Result, SessionToken, Timestamp, Watermark};
 use tidegate_index::{EngineOptions, IndexEngine, ReadTarget, ReadView};
 use tidegate_log::{ReplicatedLog, RequiredVersion};
-use tidegate_store::file::sync_directory;
 use tidegate_store::{Store, StoreOptions, StoreWriter};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::NodeConfig;
+use crate::divergence::move_log_and_rows;
 use crate::gate::GateSource;
 use crate::sharded::CoordinatorSource;
 
@@ -78,20 +78,11 @@ fn open_store(config: &NodeConfig) -> io::Result<(Arc<Store>, StoreWriter)> {
     let options = StoreOptions {
         checkpoint_interval_bytes: default_interval_bytes.min(config.log_retention_bytes / 2),
     };
-    let has_peers = config.seed_urls.iter().any(|url| *url != config.member.url);
     match Store::open(&rows_directory, options) {
-        Err(error) if error.is_corruption() && has_peers => {
+        Err(error) if error.is_corruption() && config.has_peer_seeds() => {
             let quarantine = config.data_directory.join(format!("corrupt-{:08x}", rand::random::<u32>()));
             tracing::error!(%error, ?quarantine, "the row store is corrupt; moving it aside and rejoining");
-            fs::create_dir(&quarantine)?;
-            // The rows go last, so a crash in between leads here again.
-            let log_directory = config.build_log_config().directory;
-            if log_directory.exists() {
-                fs::rename(log_directory, quarantine.join("log"))?;
-                sync_directory(&quarantine)?;
-                sync_directory(&config.data_directory)?;
-            }
-            fs::rename(&rows_directory, quarantine.join("rows"))?;
+            move_log_and_rows(config, &quarantine)?;
             Store::open(&rows_directory, options)
         }
         result => result,

@@ -17,6 +17,14 @@ impl LogNode {
         self.replica.is_ready()
     }
 
+    pub(crate) fn list_unavailable_shards(&self) -> Vec<u32> {
+        self.sharding
+            .topology
+            .get_map()
+            .map
+            .list_unavailable_shards()
+    }
+
     pub(crate) fn get_state(&self) -> NodeState {
         let leader_id = self.replica.log.get_leader().map(format_node_id);
         let watermark = self.replica.engine.get_watermark();
@@ -55,11 +63,12 @@ impl LogNode {
         } else {
             NodeRole::Combined
         };
+        let unavailable_shards = self.list_unavailable_shards();
         StatusResponse {
             node_id: self.reader.node_id.clone(),
             leader_id: log_status.leader.map(format_node_id),
             is_voter: log_status.is_voter,
-            is_ready,
+            is_ready: is_ready && unavailable_shards.is_empty(),
             applied_timestamp: self.replica.store.get_applied_timestamp().0,
             indexes: indexes.collect(),
             zone: self.member.zone.clone(),
@@ -74,6 +83,8 @@ impl LogNode {
             cluster_version: log.get_cluster_version().to_number(),
             index_nodes: self.sharding.list_index_nodes(),
             shards: Vec::new(),
+            checksum: Some(self.get_checksum_status()),
+            unavailable_shards,
         }
     }
 }

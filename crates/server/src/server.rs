@@ -20,6 +20,7 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_IO_THREAD_COUNT: usize = 16;
 
 /// Settings of a [`Server`].
+#[derive(Clone)]
 pub struct ServerConfig {
     /// Settings of the node. Its cluster secret and forwarding key come from `credentials`.
     pub node: NodeConfig,

@@ -273,6 +273,7 @@ fn main() -> anyhow::Result<()> {
         shard,
     };
     let config = HostedShardConfig {
+        quarantine_directory: directory.path().join("diverged"),
         key: create_key(0),
         directory: directory.path().join("copy"),
         engine_options: EngineOptions {

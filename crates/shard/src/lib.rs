@@ -12,7 +12,9 @@ mod probing;
 mod publisher;
 mod topology;
 
-pub use hosted::{ChangeSource, HostedShard, HostedShardConfig, HostedShardStatus};
+pub use hosted::{
+    ChangeSource, CopyVerification, HostedShard, HostedShardConfig, HostedShardStatus,
+};
 pub use layout::{Layout, LayoutId, ShardKey};
 pub use map::{
     CopyState, IndexNode, LayoutSummary, MAX_COPY_COUNT, MAX_SHARD_COUNT, PlacementPolicy,

@@ -176,6 +176,21 @@ impl ShardMap {
         groups
     }
 
+    /// Returns the shards of the active layout that have no ready copy on a running node.
+    pub fn list_unavailable_shards(&self) -> Vec<u32> {
+        let is_usable = |&(node_index, state): &(usize, CopyState)| {
+            state != CopyState::Building && !self.nodes[node_index].is_down
+        };
+        let shards = (0..).zip(
+            self.active
+                .iter()
+                .flat_map(|layout| self.group_copies(layout)),
+        );
+        (shards.filter(|(_, copies)| !copies.iter().any(is_usable)))
+            .map(|(shard, _)| shard)
+            .collect()
+    }
+
     /// Returns the stored representation.
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_stdvec(self).expect("every sequence in a map has a known length")

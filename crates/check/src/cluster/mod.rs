@@ -166,6 +166,12 @@ impl LocalCluster {
     pub fn check_logs(&self) -> Result<()> {
         for node in &self.nodes {
             let log = node.read_log();
+            if let Some(line) = log.lines().find(|line| line.contains("checksum mismatch")) {
+                bail!(
+                    "node {} found rows that differ:\n{line}",
+                    node.description.id
+                );
+            }
             let lines = log.lines().skip_while(|line| !line.contains("panicked at"));
             let message = Vec::from_iter(lines.take(2)).join("\n");
             ensure!(

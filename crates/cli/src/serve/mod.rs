@@ -12,7 +12,7 @@ use anyhow::{Context, bail, ensure};
 use clap::Args;
 use tidegate_client::ConnectionOptions;
 use tidegate_log::{LogConfig, Member};
-use tidegate_node::{NodeConfig, NodeRole};
+use tidegate_node::{NodeConfig, NodeRole, quarantine_divergent_files};
 use tidegate_server::{Server, ServerConfig};
 use tracing_subscriber::EnvFilter;
 
@@ -109,16 +109,25 @@ pub async fn run(args: ServeArgs) -> anyhow::Result<()> {
         member.replica
     );
     let mut signals = StopSignals::install()?;
-    let server = tokio::select! {
-        server = Server::start(listener, config) => server?,
-        () = signals.receive() => return Ok(()),
-    };
-    tracing::info!(node_id, url = member.url, zone = member.zone, "listening");
-    signals.receive().await;
-    tracing::info!("shutting down");
-    tokio::select! {
-        () = server.shutdown() => Ok(()),
-        () = signals.receive() => bail!("a second signal interrupted the shutdown"),
+    loop {
+        let server = tokio::select! {
+            server = Server::start(listener.try_clone()?, config.clone()) => server?,
+            () = signals.receive() => return Ok(()),
+        };
+        tracing::info!(node_id, url = member.url, zone = member.zone, "listening");
+        let is_rebuilding = tokio::select! {
+            () = server.get_node().wait_until_rebuild_is_due() => true,
+            () = signals.receive() => false,
+        };
+        tracing::info!("shutting down");
+        tokio::select! {
+            () = server.shutdown() => {}
+            () = signals.receive() => bail!("a signal interrupted the shutdown"),
+        }
+        if !is_rebuilding {
+            return Ok(());
+        }
+        quarantine_divergent_files(&config.node).context("cannot move the divergent files")?;
     }
 }
 

@@ -2,6 +2,7 @@
 //! guarantees that the random workload cannot reach. Each runs real processes.
 
 mod deletes;
+mod divergence;
 mod fixture;
 mod freshness;
 mod guards;

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use serde_json::json;
 use tidegate_check::cluster::ClusterOptions;
 use tidegate_check::faults::disk::empty_directory;
 use tidegate_check::rows::{Key, Metric, Version, format_id, generate_vector};
 use tidegate_check::transport::Method;
+use tidegate_check::wait::wait_until;
 
 use crate::fixture::*;
 
@@ -113,4 +114,56 @@ async fn copies_forget_the_rows_and_the_layout_that_a_forced_recovery_loses() ->
     fixture.cluster.start_resharding(settings).await?;
     fixture.cluster.wait_until_settled().await?;
     assert_searches_return(&fixture, &expected, &latest.token).await
+}
+
+/// Waits until the status of `client` names the `expected` unavailable shards, and checks that its
+/// probe and metrics agree.
+async fn check_unavailable_shards(client: &Client, expected: serde_json::Value) -> Result<()> {
+    let shard_count = expected.as_array().map_or(0, Vec::len);
+    wait_until("the node to report the unavailable shards", async || {
+        let status = client.0.get_status().await?;
+        ensure!(
+            status["unavailable_shards"] == expected && status["is_ready"] == (shard_count == 0),
+            "{status}"
+        );
+        Ok(())
+    })
+    .await?;
+    let (probe_status, ready_gauge) = if shard_count == 0 {
+        (200, 1.0)
+    } else {
+        (503, 0.0)
+    };
+    assert_eq!(client.0.get_text("/readyz").await?.0, probe_status);
+    assert_eq!(client.get_metric("tidegate_ready").await?, ready_gauge);
+    assert_eq!(
+        client.get_metric("tidegate_unavailable_shards").await?,
+        shard_count as f64
+    );
+    Ok(())
+}
+
+#[tokio::test]
+async fn no_node_is_ready_while_a_shard_has_no_copy() -> Result<()> {
+    let mut fixture =
+        Fixture::start_with(&ClusterOptions::new(BINARY, 1).with_shards(2, 1)).await?;
+    let (log_node, index_node) = (fixture.clients[0].clone(), fixture.clients[1].clone());
+    assert_eq!(log_node.get_metric("tidegate_voter").await?, 1.0);
+    assert!(
+        !index_node
+            .0
+            .get_text("/metrics")
+            .await?
+            .1
+            .contains("tidegate_voter")
+    );
+
+    fixture.cluster.kill_nodes(&[1, 2]).await?;
+    check_unavailable_shards(&log_node, json!([0, 1])).await?;
+
+    fixture.recover().await?;
+    for client in &fixture.clients {
+        check_unavailable_shards(client, json!([])).await?;
+    }
+    Ok(())
 }

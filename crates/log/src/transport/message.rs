@@ -13,6 +13,7 @@ use tidegate_core::{BuildVersion, ClusterVersion, Error, Timestamp};
 
 use super::PeerError;
 use crate::batch::CommandBatch;
+use crate::checksums::ChecksumReport;
 use crate::config::{Member, ReplicaId};
 use crate::gossip::GossipItem;
 use crate::raft_types::{
@@ -106,6 +107,8 @@ pub(crate) enum Request {
     },
     FetchCheckpointOffer,
     FetchChunk(ChunkRequest),
+    /// Needs cluster version 2.
+    FetchChecksums,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -137,6 +140,7 @@ pub(crate) enum Response {
         epoch: u32,
         results: CommandResults,
     },
+    Checksums(ChecksumReport),
 }
 
 impl Response {

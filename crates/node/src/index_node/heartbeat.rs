@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 
 use tidegate_core::{Error, ErrorCode, Result, Timestamp};
 use tidegate_log::host::read_boot_time;
-use tidegate_proto::{Confirmation, HeartbeatRequest};
+use tidegate_proto::{Confirmation, ExpectedChecksum, HeartbeatRequest};
+use tidegate_shard::ShardKey;
 
 use super::IndexNode;
 use super::cluster::ClusterView;
@@ -110,7 +111,22 @@ impl IndexNode {
         let answer =
             answer.map_err(|_| Error::unavailable(format!("no answer in {timeout:?}")))??;
         let confirmation = answer.confirmation;
+        let expected_checksums = answer.expected_checksums.clone();
         self.cluster.record_answer(answer, sent_at)?;
+        for ExpectedChecksum {
+            layout,
+            shard,
+            checksum,
+        } in expected_checksums
+        {
+            if let Some((copy, checksum)) = self
+                .hosting
+                .find_copy(ShardKey { layout, shard })
+                .zip(checksum)
+            {
+                copy.shard.verify_checksum(checksum);
+            }
+        }
         Ok(confirmation)
     }
 }

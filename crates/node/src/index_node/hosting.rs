@@ -21,6 +21,7 @@ use super::IndexNode;
 use super::cluster::ClusterView;
 use crate::NodeConfig;
 use crate::counters::Counter;
+use crate::divergence::DIVERGED_PREFIX;
 use crate::monitor::MIN_BACKLOG_ROWS;
 use crate::sharded::create_route_builder;
 
@@ -177,6 +178,8 @@ impl Hosting {
         let config = HostedShardConfig {
             key,
             directory: self.directory.join(format_directory_name(key)),
+            quarantine_directory: (self.directory)
+                .with_file_name(format!("{DIVERGED_PREFIX}{}", format_directory_name(key))),
             engine_options: self.engine_options.clone(),
         };
         let shard = HostedShard::start(config, self.cluster.clone());

@@ -4,13 +4,14 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tidegate_core::limits::DEFAULT_MAX_STALENESS_MS;
-use tidegate_log::format_node_id;
+use tidegate_log::{ChecksumState, format_node_id};
 use tidegate_proto::{
-    BuildVersion, CopyReport, IndexNodeReport, IndexNodeStatus, LogNode, MemberStatus, NodeRole,
-    NodeState, ShardStatus, StatusResponse,
+    BuildVersion, ChecksumStatus, CopyReport, IndexNodeReport, IndexNodeStatus, LogNode,
+    MemberStatus, NodeRole, NodeState, ShardStatus, StatusResponse,
 };
 
 use super::{IndexNode, memory};
+use crate::divergence::build_checksum_status;
 use crate::sharded::PartServer;
 use crate::status::{build_index_status, describe_indexing, format_cluster_id};
 
@@ -52,10 +53,38 @@ impl IndexNode {
         lag.as_millis().try_into().unwrap_or(u32::MAX)
     }
 
+    pub(crate) fn list_unavailable_shards(&self) -> Vec<u32> {
+        self.cluster
+            .membership
+            .borrow()
+            .map
+            .list_unavailable_shards()
+    }
+
+    fn get_checksum_status(&self) -> ChecksumStatus {
+        let assignments = self.hosting.assignments.load();
+        let copies: Vec<_> = (assignments.iter())
+            .map(|entry| entry.copy.shard.get_verification())
+            .collect();
+        let is_divergent = copies.iter().any(|copy| copy.is_divergent);
+        let problem = "a copy of a shard differs from the log, and waits for its rebuild";
+        build_checksum_status(
+            if is_divergent {
+                ChecksumState::Divergent
+            } else {
+                ChecksumState::Consistent
+            },
+            is_divergent.then(|| problem.into()),
+            (copies.iter().map(|copy| copy.verified_timestamp).min()).unwrap_or_default(),
+            copies.iter().filter_map(|copy| copy.divergence_time).max(),
+        )
+    }
+
     pub(super) fn build_report(&self) -> IndexNodeReport {
         let assignments = self.hosting.assignments.load();
         let copies = assignments.iter().map(|entry| {
             let status = entry.copy.shard.get_status();
+            let (epoch, checksums) = entry.copy.shard.list_checksums();
             CopyReport {
                 layout: entry.copy.key.layout,
                 shard: entry.copy.key.shard,
@@ -64,6 +93,8 @@ impl IndexNode {
                 row_count: status.row_count,
                 is_behind: entry.copy.is_behind.load(Ordering::Relaxed),
                 search_count: entry.copy.search_count.get(),
+                checksums,
+                epoch,
             }
         });
         let member = &self.config.member;
@@ -128,12 +159,13 @@ impl IndexNode {
                 watermark: copy.watermark,
                 row_count: copy.row_count,
             });
+        let unavailable_shards = self.list_unavailable_shards();
         StatusResponse {
             role: NodeRole::Index.into(),
             build: Some(BuildVersion::get_current()),
             cluster_version: self.get_cluster_version().to_number(),
             is_voter: false,
-            is_ready: state.is_ready,
+            is_ready: state.is_ready && unavailable_shards.is_empty(),
             applied_timestamp: self.hosting.get_newest_watermark().to_u64(),
             watermark: state.watermark,
             indexes: indexes.collect(),
@@ -146,6 +178,8 @@ impl IndexNode {
             index_inserted_rows: engines.iter().map(|(_, engine)| engine.inserted_rows).sum(),
             index_nodes: index_nodes.collect(),
             shards: shards.collect(),
+            checksum: Some(self.get_checksum_status()),
+            unavailable_shards,
             node_id: state.node_id,
             leader_id: state.leader_id,
         }

@@ -43,14 +43,15 @@ async fn check_health() -> Json<Success> {
     SUCCESS
 }
 
-/// Check that the node is caught up and serves reads.
+/// Check that the node is caught up and serves reads, searches over shards included.
 #[utoipa::path(get, path = "/readyz", tag = "monitoring", security(()),
     responses((status = OK, description = "The node serves reads", body = Success)))]
 async fn check_readiness(State(service): State<Arc<Service>>) -> HttpResult<Json<Success>> {
     if service.is_ready() {
         return Ok(SUCCESS);
     }
-    let message = "the node is catching up, cut off or shutting down; see /v1/status";
+    let message = "the node is catching up, cut off or shutting down, or a shard has no ready \
+                   copy; see /v1/status";
     Err(Error::new(ErrorCode::NotReady, message)
         .with_watermark(Watermark(Timestamp(service.node.get_state().watermark)))
         .with_retry_after_ms(READINESS_RETRY_AFTER_MS)

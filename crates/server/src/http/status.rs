@@ -51,6 +51,11 @@ pub struct NodeStatus {
     /// The copies of shards on the answering node.
     #[serde(default)]
     pub shards: Vec<ShardStatus>,
+    /// The shards that have no ready copy. While there are any, searches fail and no node is ready.
+    #[serde(default)]
+    pub unavailable_shards: Vec<u32>,
+    /// Whether the node's rows equal those of the other nodes.
+    pub checksum: Option<ChecksumStatus>,
     /// The answering node's binary.
     pub build: Option<BuildVersion>,
     /// Selects the features and formats in use. It rises once every node supports a higher one.
@@ -78,6 +83,20 @@ impl From<proto::BuildVersion> for BuildVersion {
             max_cluster_version: build.max_cluster_version,
         }
     }
+}
+
+/// The result of comparing the node's rows with those of other nodes.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct ChecksumStatus {
+    /// `consistent`; `disputed` if rows differ and it is unknown which are right; or `divergent` if
+    /// the node's own rows are wrong.
+    pub state: String,
+    /// Describes any state but `consistent`.
+    pub problem: Option<String>,
+    /// The newest timestamp at which the node's rows were proven right, or 0.
+    pub verified_timestamp: Timestamp,
+    /// The time since the node last discarded divergent rows. Null if it has not.
+    pub rebuild_age_ms: Option<u64>,
 }
 
 /// An index node, as the answering node last heard of it.
@@ -180,6 +199,8 @@ impl From<proto::StatusResponse> for NodeStatus {
             role: role.to_owned(),
             index_nodes: convert_all(status.index_nodes),
             shards: convert_all(status.shards),
+            unavailable_shards: status.unavailable_shards,
+            checksum: status.checksum.map(ChecksumStatus::from),
             node_id: status.node_id,
             zone: status.zone,
             cluster_id: status.cluster_id,
@@ -194,6 +215,17 @@ impl From<proto::StatusResponse> for NodeStatus {
             members: convert_all(status.members),
             build: status.build.map(Into::into),
             cluster_version: status.cluster_version,
+        }
+    }
+}
+
+impl From<proto::ChecksumStatus> for ChecksumStatus {
+    fn from(checksum: proto::ChecksumStatus) -> Self {
+        Self {
+            state: checksum.state,
+            problem: checksum.problem,
+            verified_timestamp: Timestamp(checksum.verified_timestamp),
+            rebuild_age_ms: checksum.rebuild_age_ms,
         }
     }
 }

@@ -1,5 +1,6 @@
 //! Prometheus metrics. Everything but the request metrics is sampled when it is scraped.
 
+mod health;
 mod requests;
 
 use std::sync::atomic::AtomicU64;
@@ -28,6 +29,8 @@ pub(crate) fn encode_metrics(service: &Service) -> String {
     register_node_gauges(&mut registry, service, &status);
     register_gate_metrics(&mut registry, service.node.get_metrics());
     register_index_gauges(&mut registry, &status);
+    health::register_checksum_gauges(&mut registry, &status);
+    health::register_role_gauges(&mut registry, &status);
     register_versions(&mut registry, &status);
     if let Ok(log) = service.node.get_log() {
         register_log_gauges(&mut registry, &log.get_status());
@@ -48,11 +51,6 @@ fn register_node_gauges(registry: &mut Registry, service: &Service, status: &Sta
             "ready",
             "1 if the node serves reads",
             service.is_ready().into(),
-        ),
-        (
-            "voter",
-            "1 if the node counts toward elections and commits",
-            status.is_voter.into(),
         ),
         ("leader", "1 if the node is the leader", is_leader.into()),
         (

@@ -207,10 +207,12 @@ async fn alert_rules_use_only_exported_metrics() {
     let metrics = response.text().await.unwrap();
     let rules = include_str!("../../../../deploy/alerts.yml");
     let words = rules.split(|character: char| !character.is_alphanumeric() && character != '_');
-    // Series without samples are absent until the first error or the first sampled search.
+    // Series without samples are absent until the first error, sampled search, rebuild or shard.
     let lazy_names = [
         "tidegate_request_errors_total",
         "tidegate_index_sampled_recall",
+        "tidegate_checksum_rebuild_age_seconds",
+        "tidegate_unavailable_shards",
     ];
     for name in words.filter(|word| word.starts_with("tidegate_") && !lazy_names.contains(word)) {
         assert!(metrics.contains(name), "{name}");

@@ -8,6 +8,7 @@
 //! A view at W holds exactly the shard's rows at W, with the log's commit timestamps. The copy
 //! refuses every W for which it cannot prove that.
 
+mod checksums;
 mod difference;
 mod puller;
 mod reader;
@@ -26,6 +27,7 @@ use tidegate_index::{EngineOptions, EngineStatus, ReadTarget, ReadView, ViewRefu
 use tidegate_proto::{PullChangesRequest, PullChangesResponse};
 use tokio::sync::watch;
 
+pub use self::checksums::CopyVerification;
 use self::reader::ShardReader;
 use crate::ShardKey;
 
@@ -50,6 +52,8 @@ pub struct HostedShardConfig {
     pub key: ShardKey,
     /// Belongs to this copy alone, which may delete it.
     pub directory: PathBuf,
+    /// Is replaced by the copy's rows if they have a wrong checksum. It must be on the same file system.
+    pub quarantine_directory: PathBuf,
     /// A `history_duration` of zero selects 1 s.
     pub engine_options: EngineOptions,
 }
@@ -79,6 +83,7 @@ struct Shared {
     reader: ArcSwapOption<ShardReader>,
     /// Its lock also orders the changes of `reader`.
     indexing_delay: Mutex<Duration>,
+    verification: Mutex<CopyVerification>,
 }
 
 impl Shared {
@@ -114,6 +119,7 @@ impl HostedShard {
             config,
             reader: ArcSwapOption::empty(),
             indexing_delay: Mutex::default(),
+            verification: Mutex::default(),
         });
         let (directive_sender, receiver) = watch::channel(Directive::Run);
         tokio::spawn(puller::run(Arc::clone(&shared), source, receiver));

@@ -8,6 +8,7 @@ use tidegate_proto::PullChangesResponse;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
+use super::checksums::quarantine_rows;
 use super::sources::Sources;
 use super::writer::{ShardWriter, remove_directory};
 use super::{ChangeSource, Directive, Shared};
@@ -20,6 +21,8 @@ const MAX_INLINE_BYTES: usize = 128 << 10;
 const PULL_INTERVAL: Duration = Duration::from_millis(20);
 /// The delay between attempts when even an empty copy cannot be opened or filled.
 const RESTART_DELAY: Duration = Duration::from_secs(1);
+/// A fault that recurs must not keep a log node sending snapshots.
+const MIN_REBUILD_INTERVAL: Duration = Duration::from_secs(600);
 
 /// Runs until `directives` says otherwise or closes.
 pub(super) async fn run(
@@ -29,10 +32,22 @@ pub(super) async fn run(
 ) {
     let mut sources = Sources::new(source);
     let mut restart_delay = Duration::ZERO;
+    let mut rebuild_time = Instant::now();
     loop {
         let result = follow_log(&shared, &mut sources, &mut directives).await;
         if let Err(error) = &result {
             tracing::warn!(key = ?shared.config.key, error, "discarding a copy of a shard");
+        }
+        if shared.verification.lock().is_divergent {
+            let config = shared.config.clone();
+            let quarantine =
+                move || quarantine_rows(&config.directory, &config.quarantine_directory);
+            if let Err(error) = run_blocking(quarantine).await {
+                tracing::error!(key = ?shared.config.key, %error, "could not keep the divergent rows");
+            }
+            sources.prefer_next_source();
+            restart_delay = rebuild_time.saturating_duration_since(Instant::now());
+            rebuild_time = Instant::now() + restart_delay + MIN_REBUILD_INTERVAL;
         }
         let is_stopping = result.is_ok()
             || tokio::time::timeout(restart_delay, wait_for_stop(&mut directives))
@@ -48,6 +63,7 @@ pub(super) async fn run(
             return;
         }
         restart_delay = RESTART_DELAY;
+        shared.verification.lock().is_divergent = false;
     }
 }
 
@@ -70,6 +86,10 @@ async fn follow_log(
         let pull_result = tokio::select! {
             biased;
             () = wait_for_stop(directives) => break Ok(()),
+            () = writer.reader.divergence.notified() => {
+                shared.verification.lock().is_divergent = true;
+                break Err(Error::unavailable("its checksum is wrong"));
+            }
             result = sources.pull_changes(writer.create_request()) => result,
         };
         if pull_result

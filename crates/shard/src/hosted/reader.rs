@@ -7,7 +7,7 @@ use arc_swap::ArcSwap;
 use serde::{Deserialize, Serialize};
 use tidegate_core::{ClusterIdentity, Timestamp, Watermark};
 use tidegate_index::{IndexEngine, ReadTarget, ReadView, ViewRefusal};
-use tidegate_store::{Store, TableView};
+use tidegate_store::{ChecksumHistory, Store, TableView};
 use tokio::sync::Notify;
 
 use super::HostedShardStatus;
@@ -36,6 +36,9 @@ pub(super) struct ShardReader {
     pub has_caught_up: AtomicBool,
     /// Is notified when a read asks for a timestamp that the store has not reached.
     pub demand: Notify,
+    pub checksums: ChecksumHistory,
+    /// Is notified when one of `checksums` is proven wrong.
+    pub divergence: Notify,
 }
 
 impl ShardReader {

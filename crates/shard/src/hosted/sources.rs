@@ -27,6 +27,7 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(3);
 pub(super) struct Sources {
     source: Arc<dyn ChangeSource>,
     index: usize,
+    preferred_index: usize,
     /// The timeouts since the last response that the copy could apply.
     timeout_count: u32,
     /// The delay before the next request.
@@ -42,6 +43,7 @@ impl Sources {
         Self {
             source,
             index: 0,
+            preferred_index: 0,
             timeout_count: 0,
             backoff: Duration::ZERO,
             probe: JoinSet::new(),
@@ -57,7 +59,7 @@ impl Sources {
         if !self.backoff.is_zero() {
             sleep(self.backoff.mul_f64(rand::random_range(0.5..1.0))).await;
         }
-        if request.cursor == 0 && self.index != 0 {
+        if request.cursor == 0 && self.index != self.preferred_index {
             self.probe_preferred_source(request);
         }
         let min_duration = match request.cursor {
@@ -92,8 +94,14 @@ impl Sources {
         result
     }
 
+    /// Prefers another log node from now on, because this one may have sent wrong rows.
+    pub fn prefer_next_source(&mut self) {
+        self.preferred_index += 1;
+        self.index = self.preferred_index;
+    }
+
     fn fail_over(&mut self) {
-        if self.index == 0 {
+        if self.index == self.preferred_index {
             self.probe_time = Instant::now() + PROBE_INTERVAL;
         }
         self.index += 1;
@@ -101,15 +109,15 @@ impl Sources {
 
     fn probe_preferred_source(&mut self, request: PullChangesRequest) {
         if let Some(Ok(true)) = self.probe.try_join_next() {
-            self.index = 0;
+            self.index = self.preferred_index;
         } else if Instant::now() >= self.probe_time {
             self.probe_time = Instant::now() + PROBE_INTERVAL;
-            let source = Arc::clone(&self.source);
+            let (source, index) = (Arc::clone(&self.source), self.preferred_index);
             self.probe.spawn(async move {
                 let is_current = |result: Result<PullChangesResponse>| {
                     result.is_ok_and(|response| !response.is_lagging && response.snapshot.is_none())
                 };
-                let pull = source.pull_changes(0, request).map(is_current);
+                let pull = source.pull_changes(index, request).map(is_current);
                 timeout(MIN_TIMEOUT, pull).await.unwrap_or(false)
             });
         }

@@ -11,7 +11,9 @@ use bytes::Bytes;
 use tidegate_core::{ClusterIdentity, Result, Timestamp};
 use tidegate_index::IndexEngine;
 use tidegate_proto::{PullChangesRequest, PullChangesResponse};
-use tidegate_store::{ResolvedChange, Store, StoreError, StoreOptions, StoreWriter};
+use tidegate_store::{
+    ChecksumSample, ResolvedChange, Store, StoreError, StoreOptions, StoreWriter,
+};
 
 use super::HostedShardConfig;
 use super::difference::{list_catalog_changes, list_deletes};
@@ -78,6 +80,8 @@ impl ShardWriter {
             provenance: ArcSwap::from_pointee(provenance),
             has_caught_up: false.into(),
             demand: Default::default(),
+            checksums: Default::default(),
+            divergence: Default::default(),
         };
         Ok(Self {
             reader: Arc::new(reader),
@@ -144,7 +148,7 @@ impl ShardWriter {
         };
         self.update_provenance(identity, snapshot_timestamp);
         let ends_snapshot = snapshot_timestamp == Some(timestamp);
-        self.apply_pending(timestamp, ends_snapshot)?;
+        self.apply_pending(timestamp, snapshot_timestamp)?;
         if ends_snapshot || self.store.is_checkpoint_due() {
             self.store
                 .start_checkpoint(self.encode_provenance(), report_checkpoint);
@@ -175,7 +179,12 @@ impl ShardWriter {
         }
     }
 
-    fn apply_pending(&mut self, timestamp: Timestamp, ends_snapshot: bool) -> Result<()> {
+    fn apply_pending(
+        &mut self,
+        timestamp: Timestamp,
+        snapshot_timestamp: Option<Timestamp>,
+    ) -> Result<()> {
+        let ends_snapshot = snapshot_timestamp == Some(timestamp);
         let batch = std::mem::take(&mut self.pending);
         let applied = self.reader.store.get_applied_timestamp();
         let is_snapshot_edge = ends_snapshot || batch.collections.is_some();
@@ -203,6 +212,18 @@ impl ShardWriter {
             })?;
         }
         let size_bytes = batch.changes.iter().map(Bytes::len).sum();
+        // During a snapshot the copy is incomplete, so it has no checksum to compare.
+        if snapshot_timestamp.is_none()
+            && let Some(agreed) = ChecksumSample::find_timestamp(applied, timestamp)
+        {
+            let earlier: Vec<_> = changes
+                .extract_if(.., |change| change.timestamp <= agreed)
+                .collect();
+            if agreed > applied {
+                self.store.apply_resolved(agreed, &earlier, 0)?;
+            }
+            self.reader.checksums.record_sample(agreed, &self.store);
+        }
         self.store.apply_resolved(timestamp, &changes, size_bytes)
     }
 

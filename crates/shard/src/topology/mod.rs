@@ -2,6 +2,7 @@
 //! heartbeats, exchanges reports with the leader, and runs the planner while it leads.
 
 mod admin;
+mod checksums;
 mod driver;
 mod reports;
 mod state;
@@ -22,6 +23,7 @@ use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 
 pub use self::admin::Overview;
+use self::checksums::ShardChecksums;
 use self::reports::Reports;
 pub use self::state::MapState;
 use crate::Layout;
@@ -42,6 +44,7 @@ struct Shared {
     store: Arc<Store>,
     state: watch::Sender<Arc<MapState>>,
     reports: Mutex<Reports>,
+    checksums: Mutex<ShardChecksums>,
     report_received: Notify,
     planner_status: Mutex<PlannerStatus>,
 }
@@ -71,6 +74,7 @@ impl Topology {
             store,
             state: watch::Sender::new(Arc::new(state.unwrap_or_default())),
             reports: Mutex::default(),
+            checksums: Mutex::default(),
             report_received: Notify::new(),
             planner_status: Mutex::default(),
         });
@@ -78,6 +82,7 @@ impl Topology {
         tasks.spawn(state::follow_map(Arc::clone(&shared), metadata_changes));
         tasks.spawn(send_reports(Arc::clone(&shared), exchange));
         tasks.spawn(upgrade::raise_cluster_version(Arc::clone(&shared)));
+        tasks.spawn(checksums::run_audits(Arc::clone(&shared)));
         tasks.spawn(driver::run(Arc::clone(&shared)));
         Self {
             shared,
@@ -112,9 +117,11 @@ impl Topology {
             let message = "the log node has not joined a cluster yet";
             return Err(Error::new(ErrorCode::NotReady, message));
         };
+        let mut expected_checksums = Vec::new();
         if let Some(report) = request.report {
             self.check_node_version(report.get_build().max_cluster_version)?;
             reports::validate_report(&report, &self.get_map().map)?;
+            expected_checksums = self.shared.checksums.lock().list_expected(&report);
             self.shared
                 .reports
                 .lock()
@@ -153,6 +160,7 @@ impl Topology {
                 state.encoded_map.to_vec()
             },
             log_nodes: self.shared.list_log_nodes(),
+            expected_checksums,
             leader_replica: log.get_leader(),
             applied_timestamp: store.get_applied_timestamp().0,
             cluster_version: log.get_cluster_version().to_number(),

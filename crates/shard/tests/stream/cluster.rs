@@ -313,6 +313,7 @@ impl Cluster {
         let config = HostedShardConfig {
             key,
             directory: self.get_copy_directory(key),
+            quarantine_directory: self.get_copy_directory(key).with_extension("diverged"),
             engine_options: EngineOptions {
                 thread_count: 1,
                 exact_scan_bytes: 0,

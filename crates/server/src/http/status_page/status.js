@@ -45,19 +45,22 @@ async function fetchResource(path) {
   return response;
 }
 
-function classifyMember(member) {
+function classifyMember(member, status) {
+  // Log nodes report only to each other.
+  if (status.role === "index") return ["unknown", "no report"];
   if (member.report_age_ms === null || member.report_age_ms > UNREACHABLE_AGE_MS) {
     return ["failure", "unreachable"];
   }
   if (!member.is_voter) return ["warning", "recovering"];
   if (!member.is_ready) return ["warning", "not ready"];
+  if (status.unavailable_shards.length) return ["warning", "cannot search"];
   return member.lag_ms > LAGGING_MS ? ["warning", "lagging"] : ["ready", "ready"];
 }
 
-function createReplicaCard(member, leaderId) {
-  const [severity, state] = classifyMember(member);
+function createReplicaCard(member, status) {
+  const [severity, state] = classifyMember(member, status);
   const name = createElement("strong", "", member.node_id);
-  if (member.node_id === leaderId) name.append(createElement("span", "leader", "leader"));
+  if (member.node_id === status.leader_id) name.append(createElement("span", "leader", "leader"));
   const load = `lag ${formatDuration(member.lag_ms)} · ${formatCount(member.reads_per_second)} reads/s`;
   return createElement(
     "div",
@@ -65,15 +68,27 @@ function createReplicaCard(member, leaderId) {
     name,
     createElement("span", "state", state),
     createElement("small", "", member.url),
-    createElement("small", "", severity === "failure" ? "" : load),
+    createElement("small", "", ["failure", "unknown"].includes(severity) ? "" : load),
+  );
+}
+
+function createIndexNodeCard(node) {
+  return createElement(
+    "div",
+    `replica ${node.is_ready ? "ready" : "failure"}`,
+    createElement("strong", "", node.node_id),
+    createElement("span", "state", node.is_ready ? "ready" : "not serving"),
+    createElement("small", "", node.url),
+    createElement("small", "", `index node of r${node.replica}`),
   );
 }
 
 function renderReplicas(status) {
-  const zones = [...new Set(status.members.map((member) => member.zone))].sort();
+  const zones = [...new Set([...status.members, ...status.index_nodes].map((node) => node.zone))].sort();
   const createColumn = (zone) => {
     const members = status.members.filter((member) => member.zone === zone);
-    const cards = members.map((member) => createReplicaCard(member, status.leader_id));
+    const cards = members.map((member) => createReplicaCard(member, status));
+    cards.push(...status.index_nodes.filter((node) => node.zone === zone).map(createIndexNodeCard));
     return createElement("div", "", createElement("h3", "", `Zone ${zone}`), ...cards);
   };
   getElement("zones").replaceChildren(...zones.map(createColumn));
@@ -162,11 +177,25 @@ function renderTraffic(metricsText) {
 }
 
 function renderSummary(status) {
-  const readyCount = status.members.filter((member) => classifyMember(member)[0] === "ready").length;
+  const formatReadyCount = (nodes, name, isReady) =>
+    nodes.length ? `${nodes.filter(isReady).length} of ${nodes.length} ${name} ready · ` : "";
+  const members = status.role === "index" ? [] : status.members;
   getElement("summary").textContent =
-    `${status.node_id} · ${readyCount} of ${status.members.length} replicas ready · ` +
+    `${status.node_id} · ` +
+    formatReadyCount(members, "replicas", (member) => classifyMember(member, status)[0] === "ready") +
+    formatReadyCount(status.index_nodes, "index nodes", (node) => node.is_ready) +
     `leader ${status.leader_id ?? "unknown"} · cluster ${status.cluster_id ?? "not founded"}`;
   for (const element of document.querySelectorAll(".node-id")) element.textContent = status.node_id;
+}
+
+function describeProblems(status) {
+  const shards = status.unavailable_shards;
+  const problems = [
+    shards.length && `Searches fail, because these shards have no ready copy: ${shards.join(", ")}.`,
+    status.checksum.problem && `Checksum mismatch: ${status.checksum.problem}.`,
+    status.recovery_cause && `${status.node_id} does not vote: ${status.recovery_cause}.`,
+  ];
+  return problems.filter(Boolean).join(" ");
 }
 
 function showAlert(message) {
@@ -183,7 +212,7 @@ async function refreshPage() {
     renderCatchUp(status.catch_up);
     renderReplicas(status);
     renderIndexes(status);
-    showAlert(status.recovery_cause && `${status.node_id} does not vote: ${status.recovery_cause}`);
+    showAlert(describeProblems(status));
     content.hidden = false;
     content.classList.remove("stale");
   } catch (error) {
