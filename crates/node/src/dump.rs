@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidegate_core::command::restore::is_staging_name;
 use tidegate_core::validation::validate_collection_name;
 use tidegate_core::{CollectionId, Error, Result, Watermark};
 use tidegate_index::ReadTarget;
@@ -63,7 +64,11 @@ impl LogNode {
         let snapshot = self.replica.store.pin_latest();
         let get_id = |table: TableView<'_>| table.get_collection().id;
         let collections = match name {
-            None => snapshot.list_tables().map(get_id).collect(),
+            None => snapshot
+                .list_tables()
+                .filter(|table| !is_staging_name(&table.get_collection().name))
+                .map(get_id)
+                .collect(),
             Some(name) => vec![snapshot.find_table(name).map(get_id).ok_or_else(|| {
                 Error::collection_not_found(name)
                     .with_watermark(Watermark(snapshot.get_timestamp()))

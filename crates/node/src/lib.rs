@@ -24,6 +24,7 @@ mod reads;
 mod replay;
 mod replica;
 mod response_memory;
+mod restore;
 mod sharded;
 mod status;
 mod writes;

@@ -74,6 +74,9 @@ impl LogNode {
         .await??;
         tokio::spawn(monitor::run(Arc::downgrade(&node)));
         tokio::spawn(purge::run_periodically(Arc::downgrade(&node), &task_config));
+        tokio::spawn(crate::restore::delete_abandoned_collections(
+            Arc::downgrade(&node),
+        ));
         tokio::spawn(sharded::follow_map(Arc::downgrade(&node)));
         Ok(node)
     }
@@ -94,6 +97,7 @@ impl LogNode {
             Body::Write(request) => self.execute_write(request).await,
             Body::CreateCollection(request) => self.execute_write(request).await,
             Body::DeleteCollection(request) => self.execute_write(request).await,
+            Body::CommitRestore(request) => self.execute_write(request).await,
             Body::RebuildIndex(request) => self.execute_write(request).await,
             Body::Status(_) => response::Body::Status(self.get_status()),
             Body::ScoreRows(request) => {

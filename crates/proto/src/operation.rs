@@ -113,4 +113,5 @@ implement_read_operation!(ListCollections: ListCollectionsRequest => ListCollect
 implement_write_operation!(Write: WriteRequest);
 implement_write_operation!(CreateCollection: CreateCollectionRequest);
 implement_write_operation!(DeleteCollection: DeleteCollectionRequest);
+implement_write_operation!(CommitRestore: CommitRestoreRequest);
 implement_write_operation!(RebuildIndex: RebuildIndexRequest);

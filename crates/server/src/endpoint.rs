@@ -88,6 +88,7 @@ define_operations! {
     Write(WriteRequest) requires Write;
     CreateCollection(CreateCollectionRequest) requires Write;
     DeleteCollection(DeleteCollectionRequest) requires Write;
+    CommitRestore(CommitRestoreRequest) requires Write;
     RebuildIndex(RebuildIndexRequest) requires Admin;
     ShardSearch(ShardSearchRequest) requires Admin;
     ScoreRows(ScoreRowsRequest) requires Admin;

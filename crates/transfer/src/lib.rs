@@ -13,9 +13,11 @@ mod generated_ids;
 mod import;
 mod output;
 mod progress;
+mod restore;
 mod staging;
 mod upload;
 
-pub use backup::{BackupArgs, RestoreArgs, run_backup, run_restore};
+pub use backup::{BackupArgs, run_backup};
 pub use export::{ExportArgs, run_export};
 pub use import::{ImportArgs, run_import};
+pub use restore::{RestoreArgs, run_restore};

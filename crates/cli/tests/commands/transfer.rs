@@ -1,5 +1,6 @@
 //! `import`, `export`, `backup` and `restore` against running nodes.
 
+mod restore;
 mod round_trip;
 
 use std::collections::BTreeSet;

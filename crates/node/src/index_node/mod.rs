@@ -131,6 +131,7 @@ impl IndexNode {
             Body::PurgeNode(request) => {
                 wrap_result::<PurgeNodeRequest>(answer_purge(self, request).await)
             }
+            Body::CommitRestore(request) => self.pass_write(request).await,
             Body::RebuildIndex(request) => self.pass_write(request).await,
             _ => response::Body::Error(refuse_role(&self.reader.node_id, "a log node").into()),
         }

@@ -1,5 +1,6 @@
 //! Reads of the catalog.
 
+use tidegate_core::command::restore::is_staging_name;
 use tidegate_core::validation::validate_collection_name;
 use tidegate_core::{Result, RowKey};
 use tidegate_index::{CollectionInfo, ReadTarget, ReadView};
@@ -61,6 +62,7 @@ impl LocalRead for ListCollectionsRequest {
         let mut collections: Vec<_> = view
             .list_collections()
             .into_iter()
+            .filter(|info| !is_staging_name(info.name))
             .map(build_collection)
             .collect();
         collections.sort_unstable_by(|left, right| left.name.cmp(&right.name));

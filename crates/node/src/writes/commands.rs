@@ -12,8 +12,8 @@ use tidegate_core::command::{
 };
 use tidegate_core::limits::{MAX_DIMENSION, MAX_IDS_PER_REQUEST, MAX_OWN_ROWS};
 use tidegate_core::validation::{
-    normalize_attributes, quote, validate_collection_name, validate_id, validate_range,
-    validate_vector,
+    normalize_attributes, normalize_attributes_to_depth, quote, validate_collection_name,
+    validate_id, validate_range, validate_vector,
 };
 use tidegate_core::{CollectionSettings, Command, Error, Result, RowKey, Timestamp};
 use tidegate_filter::Filter;
@@ -81,9 +81,10 @@ impl LogWrite for WriteRequest {
             SmallVec::with_capacity(self.upserts.len());
         for (index, upsert) in self.upserts.iter().enumerate() {
             validate_vector(format_args!("upserts[{index}].vector"), &upsert.vector)?;
-            attributes.push(normalize_attributes(
+            attributes.push(normalize_attributes_to_depth(
                 format_args!("upserts[{index}].attributes"),
                 &upsert.attributes,
+                crate::restore::get_max_attributes_depth(&self.collection),
             )?);
         }
         for (index, update) in self.updates.iter().enumerate() {
