@@ -16,6 +16,9 @@ use crate::LogNode;
 /// The pause after a step that was blocked.
 const BLOCKED_STEP_INTERVAL: Duration = Duration::from_millis(10);
 
+/// A longer filter takes its turn before the first step, in which every replica starts to parse it.
+const MAX_SHORT_FILTER_BYTES: usize = 64 << 10;
+
 /// If an abort does not reach the log within this time, the parts stay until their lease ends.
 const ABORT_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -205,10 +208,9 @@ impl<'a> StagedWrite<'a> {
         let mut budget = MAX_UNCOUNTED_COST;
         let mut scan_guard = None;
         loop {
-            if budget == MAX_COMMAND_COST
-                && changes.base.delete_filter.is_some()
-                && scan_guard.is_none()
-            {
+            let is_long_scan = changes.get_filter_bytes() > MAX_SHORT_FILTER_BYTES
+                || (budget == MAX_COMMAND_COST && changes.base.delete_filter.is_some());
+            if is_long_scan && scan_guard.is_none() {
                 let lock = self.node.write_admission.long_scans.lock(self.collection);
                 scan_guard = Some(wait_for_admission(self.write.deadline, lock).await?);
             }
