@@ -146,6 +146,21 @@ async fn keeps_promises_through_crashes_and_pauses() -> Result<()> {
 }
 
 #[tokio::test]
+async fn keeps_promises_through_heavy_writes() -> Result<()> {
+    check_faults(
+        3,
+        30,
+        &[Fault::HeavyWrites, Fault::HeavyWrites, Fault::Kill],
+    )
+    .await
+}
+
+#[tokio::test]
+async fn keeps_promises_through_heavy_writes_over_shards() -> Result<()> {
+    check_sharded_faults(31, &[Fault::HeavyWrites]).await
+}
+
+#[tokio::test]
 async fn keeps_promises_through_partitions() -> Result<()> {
     let faults = [
         Fault::Partition,

@@ -66,6 +66,8 @@ pub enum Fault {
     Reshard,
     /// An index node is added and another removed
     IndexNodeChange,
+    /// The victims get large upserts, updates and deletes by filter for another collection
+    HeavyWrites,
 }
 
 impl Fault {
@@ -116,6 +118,7 @@ impl Runner {
         let delay_ms = 1u32 << self.rng.random_range(3..12);
         match fault {
             Fault::Kill => self.cluster.kill_nodes(victims).await,
+            Fault::HeavyWrites => self.start_heavy_writes(victims),
             Fault::FullRestart => self.cluster.kill_nodes(&all_nodes).await,
             Fault::Terminate => {
                 for &index in victims {

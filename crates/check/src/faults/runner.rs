@@ -15,6 +15,7 @@ use anyhow::{Context, Result, ensure};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
+use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::inject::Fault;
@@ -42,6 +43,8 @@ pub(super) struct Runner {
     pub workload: Workload,
     pub power_loss: Option<PowerLossSimulator>,
     pub rng: StdRng,
+    /// Each returns its number of acknowledged writes.
+    pub heavy_writers: JoinSet<Result<usize>>,
     schedule: Schedule,
     start: Instant,
     events: Vec<String>,
@@ -97,6 +100,7 @@ pub async fn run_upgrade(
         workload: Workload::start(workload_options, cluster.list_endpoints()).await?,
         cluster,
         power_loss,
+        heavy_writers: JoinSet::new(),
         schedule,
         start: Instant::now(),
         events: Vec::new(),
@@ -151,6 +155,7 @@ impl Runner {
             round_count += 1;
         }
         self.wait_for_recovery().await?;
+        self.wait_for_heavy_writes().await?;
         if self.cluster.is_sharded() {
             self.wait_until_settled().await?;
         }
