@@ -43,8 +43,9 @@ use crate::pins::{Holder, Pin, PinRegistry, Protection};
 /// checkpoint files, so the kernel decides how many of them are resident.
 const MAX_INLINE_DIMENSION: usize = 256;
 
-/// A table with more slots is freed on its own thread, so that no reader or writer pauses.
-const MAX_SLOTS_FREED_INLINE: usize = 1 << 16;
+/// A table with more slots is freed on its own thread, so that no reader or writer pauses. A slot
+/// can hold 80 KiB.
+const MAX_SLOTS_FREED_INLINE: usize = 256;
 
 /// Returns whether vectors of `dimension` are served from checkpoint files.
 pub fn has_external_vectors(dimension: usize) -> bool {
