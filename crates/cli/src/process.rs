@@ -38,6 +38,22 @@ impl StopSignals {
     }
 }
 
+/// Runs before `main`, because the standard library allocates before it calls that.
+#[cfg(target_os = "linux")]
+#[expect(unsafe_code, reason = "the section holds only function pointers")]
+#[unsafe(link_section = ".init_array")]
+#[used]
+static CONFIGURE_ALLOCATOR: extern "C" fn() = configure_allocator;
+
+/// Keeps the allocator from reserving unused address space if an rlimit counts it.
+#[cfg(target_os = "linux")]
+extern "C" fn configure_allocator() {
+    let is_limited = |resource| getrlimit(resource).current.is_some();
+    if is_limited(Resource::Data) || is_limited(Resource::As) {
+        tidegate_kernels::use_small_arenas();
+    }
+}
+
 /// Raises the soft limit on open files, often 1,024, to the hard limit.
 pub fn raise_open_file_limit() {
     let mut limit = getrlimit(Resource::Nofile);

@@ -184,6 +184,28 @@ impl<'a> Upsert<'a> {
     }
 }
 
+impl Operation<'_> {
+    /// Returns whether the operation can make the rows or the indexes larger.
+    pub fn may_grow_data(&self) -> bool {
+        let adds_rows = |base: &ConditionalWrite<'_>| {
+            !(base.write.upserts.is_empty() && base.updates.is_empty())
+        };
+        match self {
+            Self::CreateCollection(_) | Self::SetIndexKind(_) => true,
+            Self::Write(write) => !write.upserts.is_empty(),
+            Self::ConditionalWrite(write) => adds_rows(write),
+            Self::ChangeRows { changes, .. } => adds_rows(&changes.base),
+            Self::Staged(command) => match command.action {
+                staged::StagedAction::AddPart { part, .. } => {
+                    RowChanges::decode_part(part).is_ok_and(|changes| adds_rows(&changes.base))
+                }
+                _ => false,
+            },
+            Self::DropCollection | Self::SetMetadata(_) | Self::CommitRestore(_) => false,
+        }
+    }
+}
+
 impl<'a> Command<'a> {
     /// Returns the log representation.
     pub fn encode(&self) -> Vec<u8> {

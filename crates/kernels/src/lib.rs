@@ -35,7 +35,7 @@ pub use int8::{QuantizedQuery, QuantizedRows};
 pub use matrix::Matrix;
 pub use memory::{
     AlignedBuffer, AtomicLine, CACHE_LINE_BYTES, CachedMiMalloc, HybridAllocator, SegmentedArray,
-    prefetch, prefetch_address, prefetch_pages,
+    prefetch, prefetch_address, prefetch_pages, release_free_memory, use_small_arenas,
 };
 pub use residual::{Centroid, Residual, ScoreFormula};
 pub use rotation::Rotation;

@@ -81,6 +81,9 @@ pub(crate) async fn run_catch_up(context: &Arc<Context>, consensus: &Consensus) 
     let mut targets = consensus.catch_up_target.subscribe();
     // The leader repeats its request until this node has caught up.
     while targets.changed().await.is_ok() {
+        if context.gossip.get_local_report().is_space_exhausted {
+            continue;
+        }
         let leader = targets
             .borrow()
             .map(|target| target.vote.leader_id.voted_for);

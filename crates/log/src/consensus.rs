@@ -213,6 +213,9 @@ impl Consensus {
         let entry_ids = request.entries.iter().map(|entry| entry.log_id);
         let log_ids = request.prev_log_id.into_iter().chain(entry_ids);
         self.check_history(context, request.vote, log_ids)?;
+        if crate::space::lacks_space(context, &request) {
+            return Err(RequestError::Recovering);
+        }
         let has_entries = !request.entries.is_empty();
         let decision = self.rejoin.lock().check_append(request.vote.leader_id.term);
         let result = match decision {

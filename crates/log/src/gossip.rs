@@ -13,6 +13,7 @@ use tokio::sync::watch;
 
 use crate::config::ReplicaId;
 use crate::host::read_boot_time;
+use crate::space::Resource;
 use crate::status::{NodeReport, PeerReport};
 use crate::view::ClusterView;
 
@@ -25,7 +26,7 @@ pub(crate) struct GossipItem {
     replica: ReplicaId,
     is_voter: bool,
     next_index: Option<u64>,
-    report: NodeReport,
+    pub(crate) report: NodeReport,
     age: Duration,
 }
 
@@ -44,6 +45,8 @@ pub(crate) struct Gossip {
     view: watch::Receiver<ClusterView>,
     reports: Mutex<BTreeMap<ReplicaId, StoredReport>>,
     are_most_indexes_behind: AtomicBool,
+    /// Whether the voters without a space alarm would be a quorum but for those with one.
+    is_space_low: AtomicBool,
 }
 
 impl Gossip {
@@ -53,11 +56,14 @@ impl Gossip {
             view,
             reports: Mutex::new(BTreeMap::from([(replica, StoredReport::default())])),
             are_most_indexes_behind: AtomicBool::new(false),
+            is_space_low: AtomicBool::new(false),
         }
     }
 
     pub(crate) fn set_local_report(&self, report: NodeReport) {
         self.reports.lock().entry(self.replica).or_default().report = report;
+        let is_space_low = self.find_space_alarm().is_some() && !self.has_quorum_with_space();
+        self.is_space_low.store(is_space_low, Ordering::Relaxed);
         self.update_overload();
     }
 
@@ -77,13 +83,16 @@ impl Gossip {
             .next_index = next_index;
     }
 
-    /// Returns the first entry that any other live member lacks.
+    /// Returns the first entry that any other live member lacks and has space for.
     pub(crate) fn find_first_needed_index(&self) -> Option<u64> {
         let items = self.collect_items(|replica| replica != self.replica);
         let view = self.view.borrow();
         (items.iter())
             .filter(|item| {
                 item.age < MAX_LIVE_REPORT_AGE && view.get_member(item.replica).is_some()
+            })
+            .filter(|item| {
+                item.report.space_alarm.is_none() || self.get_local_report().space_alarm.is_some()
             })
             .filter_map(|item| item.next_index)
             .min()
@@ -92,6 +101,37 @@ impl Gossip {
     /// Returns whether more than half of the members are up and report a lagging index.
     pub(crate) fn are_most_indexes_behind(&self) -> bool {
         self.are_most_indexes_behind.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn get_local_report(&self) -> NodeReport {
+        self.reports.lock()[&self.replica].report
+    }
+
+    /// Returns the live voters, each with its space alarm.
+    fn list_space_alarms(&self) -> Vec<(ReplicaId, Option<Resource>)> {
+        let items = self.collect_items(|_| true).into_iter();
+        let view = self.view.borrow();
+        items
+            .filter(|item| item.age < MAX_LIVE_REPORT_AGE && view.is_voter(item.replica))
+            .map(|item| (item.replica, item.report.space_alarm))
+            .collect()
+    }
+
+    pub(crate) fn has_quorum_with_space(&self) -> bool {
+        let alarms = self.list_space_alarms();
+        let count = alarms.iter().filter(|(_, alarm)| alarm.is_none()).count();
+        count > self.view.borrow().membership.voter_ids().count() / 2
+    }
+
+    fn find_space_alarm(&self) -> Option<(ReplicaId, Resource)> {
+        let mut alarms = self.list_space_alarms().into_iter();
+        alarms.find_map(|(replica, alarm)| Some((replica, alarm?)))
+    }
+
+    /// Returns the alarm of a voter, if the voters without one are no quorum.
+    pub(crate) fn find_blocking_space_alarm(&self) -> Option<(ReplicaId, Resource)> {
+        let is_space_low = self.is_space_low.load(Ordering::Relaxed);
+        is_space_low.then(|| self.find_space_alarm())?
     }
 
     pub(crate) fn get_peer_reports(&self) -> Vec<PeerReport> {

@@ -222,6 +222,12 @@ impl ReplicatedLog {
         self.context.gossip.set_local_report(report);
     }
 
+    /// Returns a voter's space alarm if the voters without one are no quorum. Commands that
+    /// [may grow the data](crate::may_grow_data) must then not be proposed.
+    pub fn find_blocking_space_alarm(&self) -> Option<(ReplicaId, crate::Resource)> {
+        self.context.gossip.find_blocking_space_alarm()
+    }
+
     /// Returns the newest report of each other member that has sent one.
     pub fn get_peer_reports(&self) -> Vec<PeerReport> {
         self.context.gossip.get_peer_reports()

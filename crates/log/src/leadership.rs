@@ -1,4 +1,4 @@
-//! Hands leadership to another replica: at shutdown, and when this leader is slow to commit or apply.
+//! Hands leadership to another replica: at shutdown, and when this leader is slow or low on space.
 
 use std::time::Duration;
 
@@ -18,8 +18,8 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// The excess of failed over passed checks at which a leader resigns.
 const MAX_LAPSE_COUNT: u32 = 6;
 
-/// Transfers leadership, if this node leads, to the live voter with the longest log. Voters that
-/// have applied more than this node come first.
+/// Transfers leadership, if this node leads, to the live voter with the longest log. Voters with
+/// no space alarm come first, and then those that have applied more than this node.
 pub(crate) async fn hand_over(context: &Context, consensus: &Consensus) {
     let Some(matched) = consensus
         .raft
@@ -33,7 +33,11 @@ pub(crate) async fn hand_over(context: &Context, consensus: &Consensus) {
     let applied = context.store.get_applied_timestamp();
     let rank = |peer: &PeerReport| {
         let is_ahead = peer.report.watermark.0 > applied;
-        (is_ahead, matched.get(&peer.member.replica).copied())
+        (
+            peer.report.space_alarm.is_none(),
+            is_ahead,
+            matched.get(&peer.member.replica).copied(),
+        )
     };
     let successor = (iter_candidates(context).max_by_key(rank)).map(|peer| peer.member.replica);
     if let Some(successor) = successor
@@ -71,6 +75,7 @@ pub(crate) async fn resign_when_slow(context: &Context, consensus: &Consensus) {
         let acknowledged_at = consensus.raft.metrics().borrow_watched().last_quorum_acked;
         // Only a leader has that time.
         lapse_count = match acknowledged_at {
+            Some(_) if crate::space::should_resign(context) => MAX_LAPSE_COUNT,
             Some(time) if is_apply_slow || time.elapsed() > LEADER_LEASE => lapse_count + 1,
             _ => lapse_count.saturating_sub(1),
         };

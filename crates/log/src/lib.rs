@@ -47,6 +47,7 @@ mod required_version;
 mod retention;
 mod runtime;
 mod service;
+mod space;
 mod state_machine;
 mod status;
 mod transfer;
@@ -63,6 +64,7 @@ pub use handle::ReplicatedLog;
 pub use identity::{EpochStart, Identity};
 pub use purge::is_older_than;
 pub use required_version::{LOCK_NAME, RequiredVersion};
+pub use space::{Resource, may_grow_data};
 pub use status::{LogStatus, NodeReport, PeerReport, RecoveryCause, TransferProgress};
 pub use transport::PEER_PREAMBLE;
 

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidegate_core::Watermark;
 
 use crate::config::{Member, ReplicaId, format_node_id};
+use crate::space::Resource;
 
 /// What a node tells its peers about its indexes and load.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +23,12 @@ pub struct NodeReport {
     pub lag_ms: u32,
     /// The node's load, in a unit that the server defines.
     pub load: u32,
+    /// The resource that is too low for more data. It follows the envelope of a message.
+    #[serde(skip)]
+    pub space_alarm: Option<Resource>,
+    /// Whether the node refuses entries that grow the data. Peers do not receive it.
+    #[serde(skip)]
+    pub is_space_exhausted: bool,
 }
 
 /// The newest report from another member.

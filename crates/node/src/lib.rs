@@ -26,6 +26,7 @@ mod replica;
 mod response_memory;
 mod restore;
 mod sharded;
+mod space;
 mod status;
 mod writes;
 
@@ -38,4 +39,5 @@ pub use index_node::IndexNode;
 pub use log_node::LogNode;
 pub use node::{Node, NodeFaults, wrap_result};
 pub use response_memory::ResponseCharge;
+pub use space::{SpaceFaults, SpaceStatus};
 pub use writes::PreparedWrite;

@@ -26,6 +26,7 @@ use crate::reads::{LocalRead, SearchRead};
 use crate::replay::ReplayProgress;
 use crate::replica::Replica;
 use crate::sharded::{self, LinkSettings, PartServer, Sharding};
+use crate::space::{self, DiskUsage, Space};
 use crate::writes::{LogWrite, MAX_THROTTLED_WRITES, WriteAdmission};
 use crate::{NodeConfig, NodeFaults, monitor};
 
@@ -36,6 +37,7 @@ pub struct LogNode {
     pub(crate) replica: Replica,
     pub(crate) reader: Reader<Replica>,
     pub(crate) sharding: Sharding,
+    pub(crate) space: Space,
     pub(crate) throttled_writes: Limiter,
     pub(crate) write_admission: WriteAdmission,
     /// The collections whose writes wait while the indexes are behind. Empty stands for all.
@@ -46,7 +48,11 @@ pub struct LogNode {
 }
 
 impl LogNode {
-    pub(crate) async fn start(config: NodeConfig) -> io::Result<Arc<Self>> {
+    pub(crate) async fn start(mut config: NodeConfig) -> io::Result<Arc<Self>> {
+        let disk = DiskUsage::measure(&config.data_directory);
+        config.log_retention_bytes = config.log_retention_bytes.min(disk.total_bytes / 8);
+        // A start writes files too. The monitor repeats a failed attempt.
+        let _ = disk.update_reserve(&config.data_directory);
         let task_config = config.clone();
         let node = tokio::task::spawn_blocking(move || {
             let replica = Replica::start(&config)?;
@@ -66,6 +72,7 @@ impl LogNode {
                 dump_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_DUMPS)),
                 rebuild_policy: RebuildPolicy::load(&config),
                 replay: Mutex::default(),
+                space: Space::default(),
                 member: config.member,
                 data_directory: config.data_directory,
                 replica,
@@ -77,6 +84,7 @@ impl LogNode {
         tokio::spawn(crate::restore::delete_abandoned_collections(
             Arc::downgrade(&node),
         ));
+        tokio::spawn(space::run_monitor(Arc::downgrade(&node)));
         tokio::spawn(sharded::follow_map(Arc::downgrade(&node)));
         Ok(node)
     }
@@ -134,6 +142,7 @@ impl LogNode {
 
     pub(crate) fn set_faults(&self, faults: NodeFaults) {
         (self.replica.engine).set_indexing_delay(faults.indexing_delay);
+        *self.space.faults.lock() = faults.space;
         self.replica.log.set_faults(faults.log);
     }
 

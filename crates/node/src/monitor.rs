@@ -43,7 +43,10 @@ pub(crate) async fn run(node: Weak<LogNode>) {
         replica
             .engine
             .set_paused(replay.is_some_and(ReplayProgress::is_long));
+        let space = node.get_space_status();
         replica.log.set_local_report(NodeReport {
+            space_alarm: space.alarm.map(|(resource, _)| resource),
+            is_space_exhausted: space.is_exhausted,
             watermark,
             is_ready,
             is_index_behind: node.sharding.is_any_shard_behind()

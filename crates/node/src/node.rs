@@ -28,6 +28,8 @@ pub struct NodeFaults {
     pub blocked_index_nodes: Vec<String>,
     /// Holds every index's watermark back.
     pub indexing_delay: Duration,
+    /// An index node ignores them.
+    pub space: crate::SpaceFaults,
 }
 
 impl NodeFaults {

@@ -10,4 +10,5 @@ mod liveness;
 mod purge;
 mod restarts;
 mod shards;
+mod space;
 mod vectors;

@@ -3,12 +3,14 @@
 mod aligned_buffer;
 mod allocator;
 mod atomic_line;
+mod release;
 mod segmented_array;
 mod thread_cache;
 
 pub use aligned_buffer::AlignedBuffer;
 pub use allocator::HybridAllocator;
 pub use atomic_line::AtomicLine;
+pub use release::{release_free_memory, use_small_arenas};
 pub use segmented_array::SegmentedArray;
 pub use thread_cache::CachedMiMalloc;
 

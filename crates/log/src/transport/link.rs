@@ -154,7 +154,10 @@ impl Link {
             let mut next = Some(first);
             while let Some((id, body)) = next.take() {
                 let version = check_peer_build(&self.context, &self.peer_build)?;
-                encode_frame(&mut buffer, &(self.wrap(id, body), version.to_number()))?;
+                let envelope = self.wrap(id, body);
+                let alarms =
+                    Vec::from_iter(envelope.gossip.iter().map(|item| item.report.space_alarm));
+                encode_frame(&mut buffer, &(envelope, version.to_number(), alarms))?;
                 if buffer.len() < WRITE_BUFFER_BYTES / 2 {
                     next = queue.try_recv().ok();
                 }
@@ -174,13 +177,18 @@ impl Link {
             && envelope.cluster_id == self.context.identity.get_cluster_id()
     }
 
-    /// Decodes an envelope and adopts the sender's required version, which follows it. Release 0.1
-    /// sends no version, and ignores the bytes after an envelope.
+    /// Decodes an envelope and adopts the sender's required version, which follows it with the space
+    /// alarm of each gossip item. Release 0.1 sends neither, and ignores the bytes after an envelope.
     fn decode_envelope<T: DeserializeOwned>(&self, frame: &[u8]) -> io::Result<Envelope<T>> {
         check_peer_build(&self.context, &self.peer_build)?;
-        let (envelope, rest) = postcard::take_from_bytes(frame).map_err(io::Error::other)?;
+        let (mut envelope, rest): (Envelope<T>, _) =
+            postcard::take_from_bytes(frame).map_err(io::Error::other)?;
         if !rest.is_empty() && self.is_from_own_cluster(&envelope) {
-            let number = postcard::from_bytes(rest).map_err(io::Error::other)?;
+            let (number, alarms): (_, Vec<_>) =
+                postcard::from_bytes(rest).map_err(io::Error::other)?;
+            for (item, alarm) in envelope.gossip.iter_mut().zip(alarms) {
+                item.report.space_alarm = alarm;
+            }
             let version = ClusterVersion::from_number(number)
                 .unwrap_or_else(|error| exit_on_uninterpretable_entry(error));
             self.context.required_version.raise(version)?;

@@ -7,7 +7,6 @@ mod cluster;
 mod heartbeat;
 mod hosting;
 mod load;
-mod memory;
 mod status;
 
 use std::io;

@@ -10,9 +10,10 @@ use tidegate_proto::{
     MemberStatus, NodeRole, NodeState, ShardStatus, StatusResponse,
 };
 
-use super::{IndexNode, memory};
+use super::IndexNode;
 use crate::divergence::build_checksum_status;
 use crate::sharded::PartServer;
+use crate::space::measure_memory;
 use crate::status::{build_index_status, describe_indexing, format_cluster_id};
 
 /// Shard requests queue in sockets, where the node cannot count them. So that clients spare it, each
@@ -98,6 +99,10 @@ impl IndexNode {
             }
         });
         let member = &self.config.member;
+        let memory = measure_memory()
+            .into_iter()
+            .min_by_key(|usage| usage.limit_bytes)
+            .unwrap_or_default();
         IndexNodeReport {
             node_id: self.reader.node_id.clone(),
             url: member.url.clone(),
@@ -106,8 +111,8 @@ impl IndexNode {
             is_ready: self.is_ready(),
             copies: copies.collect(),
             reads_per_second: self.reader.get_reads_per_second(),
-            memory_limit_bytes: *memory::LIMIT_BYTES,
-            memory_used_bytes: memory::measure_used_bytes(),
+            memory_limit_bytes: memory.limit_bytes,
+            memory_used_bytes: memory.used_bytes,
             build: Some(BuildVersion::get_current()),
         }
     }

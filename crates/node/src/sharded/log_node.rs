@@ -24,6 +24,7 @@ use crate::sharded::{
     LinkSettings, PartServer, build_refusal, create_route_builder, get_part_identity,
     get_part_target,
 };
+use crate::space::MEMORY_ALARM_RATIO;
 
 /// Changes of the log's membership reach the routes within this time.
 const MEMBERSHIP_CHECK_INTERVAL: Duration = Duration::from_secs(5);
@@ -108,6 +109,28 @@ impl Sharding {
                 Some((state == CopyState::Serving, report.is_behind))
             });
             are_most_copies_behind(&reports.collect::<Vec<_>>())
+        })
+    }
+
+    /// Returns an index node that is low on memory, if that holds for most copies of one of its shards.
+    pub(crate) fn find_index_node_without_memory(&self) -> Option<String> {
+        self.topology.get_map().map.active.as_ref()?;
+        let overview = self.topology.get_overview();
+        let map = &overview.state.map;
+        let is_low = |node_id: &&String| {
+            overview.find_live_node(node_id).is_some_and(|node| {
+                let (used_bytes, limit_bytes) = (
+                    node.report.memory_used_bytes,
+                    node.report.memory_limit_bytes,
+                );
+                limit_bytes > 0 && used_bytes as f64 >= MEMORY_ALARM_RATIO * limit_bytes as f64
+            })
+        };
+        let mut shards = map.group_copies(map.active.as_ref()?).into_iter();
+        shards.find_map(|copies| {
+            let node_ids = copies.iter().map(|&(index, _)| &map.nodes[index].id);
+            let low_ids = Vec::from_iter(node_ids.filter(is_low));
+            (2 * low_ids.len() > copies.len()).then(|| low_ids[0].clone())
         })
     }
 

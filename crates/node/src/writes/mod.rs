@@ -88,6 +88,7 @@ impl LogNode {
 
     /// Commits a write, and takes its token. It returns after a quorum has flushed it to disk.
     pub async fn commit_prepared(&self, write: &mut PreparedWrite) -> Result<WriteResponse> {
+        self.check_space(&write.command)?;
         let outcome = if write.may_be_costly {
             // Boxed, so that the future of a single-row write stays small.
             Box::pin(self.commit_rows(write)).await?

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidegate_core::Result;
 use tidegate_log::{LogFaults, ReplicaId, parse_node_id};
-use tidegate_node::NodeFaults;
+use tidegate_node::{NodeFaults, SpaceFaults};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 
@@ -96,6 +96,10 @@ struct Faults {
     /// Makes writes to the disk fail.
     #[serde(default)]
     is_disk_full: bool,
+    /// A limit on a log node's memory, which only the node itself observes.
+    memory_limit_bytes: Option<u64>,
+    /// Replaces the free disk space that a log node measures.
+    available_disk_bytes: Option<u64>,
 }
 
 fn parse_node_ids(node_ids: Vec<String>) -> Result<BTreeSet<ReplicaId>> {
@@ -200,6 +204,10 @@ async fn set_faults(mut call: Call) -> HttpResult<Json<Success>> {
     call.service.node.set_faults(NodeFaults {
         log,
         blocked_index_nodes,
+        space: SpaceFaults {
+            memory_limit_bytes: faults.memory_limit_bytes,
+            available_disk_bytes: faults.available_disk_bytes,
+        },
         indexing_delay: convert_delay(faults.index_delay_ms),
     });
     Ok(SUCCESS)

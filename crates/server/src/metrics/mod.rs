@@ -32,6 +32,9 @@ pub(crate) fn encode_metrics(service: &Service) -> String {
     health::register_checksum_gauges(&mut registry, &status);
     health::register_role_gauges(&mut registry, &status);
     register_versions(&mut registry, &status);
+    if let Ok(node) = service.node.get_log_node() {
+        register_space_gauges(&mut registry, &node.get_space_status());
+    }
     if let Ok(log) = service.node.get_log() {
         register_log_gauges(&mut registry, &log.get_status());
     }
@@ -96,6 +99,21 @@ fn register_versions(registry: &mut Registry, status: &StatusResponse) {
         "max_cluster_version",
         "The highest cluster version that the node's binary supports",
         ConstGauge::new(ClusterVersion::CURRENT.to_number()),
+    );
+}
+
+fn register_space_gauges(registry: &mut Registry, status: &tidegate_node::SpaceStatus) {
+    let mut register =
+        |name, help, value: f64| registry.register(name, help, ConstGauge::new(value));
+    let help = "1 if the node's memory or disk space is too low for more data";
+    register("space_alarm", help, status.alarm.is_some().into());
+    let help = "The used part of the tightest memory limit";
+    register("memory_used_ratio", help, status.memory_used_ratio);
+    let help = "Free space for the data directory";
+    register(
+        "disk_available_bytes",
+        help,
+        status.available_disk_bytes as f64,
     );
 }
 

@@ -125,6 +125,7 @@ struct Shared {
     stored_sizes: ArcSwap<StoredSizes>,
     /// Makes a checkpoint due, however little was written.
     is_requested: AtomicBool,
+    scarce_disk_bytes: Mutex<Option<u64>>,
     /// The timestamp of the last batch that expired a row or dropped a collection.
     last_expiry_timestamp: AtomicU64,
     /// Whether many vectors on the heap wait for a checkpoint that is due.
@@ -146,6 +147,7 @@ impl Shared {
             directory,
             saved_state,
         } = &mut *self.storage.lock();
+        saved_state.scarce_disk_bytes = *self.scarce_disk_bytes.lock();
         finish_erasure(&directory.path)?;
         let result =
             saved_state
@@ -224,6 +226,7 @@ impl Checkpointer {
             shared: Arc::new(Shared {
                 stored_sizes: ArcSwap::from_pointee(StoredSizes::measure(&saved_state.segments)),
                 is_requested: AtomicBool::new(false),
+                scarce_disk_bytes: Mutex::new(None),
                 last_expiry_timestamp: AtomicU64::new(0),
                 has_backlog: AtomicBool::new(false),
                 storage: Mutex::new(Storage {

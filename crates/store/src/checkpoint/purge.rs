@@ -51,6 +51,14 @@ impl Store {
         }
     }
 
+    /// Declares the free space of the disk while that is scarce. Checkpoints then compact as much as
+    /// fits into it.
+    pub fn set_scarce_disk_bytes(&self, free_bytes: Option<u64>) {
+        if let Some(shared) = self.storage.0.upgrade() {
+            *shared.scarce_disk_bytes.lock() = free_bytes;
+        }
+    }
+
     /// Removes from the files every row version that expired at or before `timestamp`. It blocks.
     ///
     /// The writer must write a checkpoint when one is due.

@@ -18,6 +18,9 @@ use crate::{Snapshot, StoreError};
 /// Compaction keeps the size of all segments within this multiple of their live rows.
 const MAX_SPACE_AMPLIFICATION: f64 = 1.7;
 
+/// The same while disk space is scarce.
+const SCARCE_SPACE_AMPLIFICATION: f64 = 1.05;
+
 /// A segment with fewer live bytes is always rewritten, which bounds the number of files.
 const MIN_LIVE_BYTES: u64 = 1 << 20;
 
@@ -34,6 +37,8 @@ pub(super) struct SavedState {
     pub unsaved_requests: Vec<RequestChunk>,
     /// Whether the last checkpoint left compaction to the next one.
     pub is_compaction_pending: bool,
+    /// The free space of the disk, if that is scarce.
+    pub scarce_disk_bytes: Option<u64>,
 }
 
 impl SavedState {
@@ -184,7 +189,15 @@ impl SavedState {
                 .iter()
                 .map(|(live_bytes, _)| live_bytes)
                 .sum::<u64>();
-        let max_total_bytes = (total_live_bytes as f64 * MAX_SPACE_AMPLIFICATION) as u64;
+        // The old segments are removed only after the new ones have been written.
+        let (amplification, mut free_bytes) = match self.scarce_disk_bytes {
+            Some(bytes) => (
+                SCARCE_SPACE_AMPLIFICATION,
+                (bytes - bytes / 8).saturating_sub(new_bytes),
+            ),
+            None => (MAX_SPACE_AMPLIFICATION, u64::MAX),
+        };
+        let max_total_bytes = (total_live_bytes as f64 * amplification) as u64;
         let mut total_bytes = new_bytes
             + segments
                 .iter()
@@ -193,14 +206,17 @@ impl SavedState {
         let mut budget_bytes = BASE_COMPACTION_BYTES + 2 * new_bytes;
         let mut retained_count = segments.len();
         self.is_compaction_pending = false;
+        let mut has_released_bytes = false;
         for (live_bytes, segment) in segments.iter().rev() {
             let is_needed = *live_bytes < MIN_LIVE_BYTES || total_bytes > max_total_bytes;
-            if !is_needed || (budget_bytes == 0 && *live_bytes > 0) {
-                self.is_compaction_pending = is_needed;
+            if !is_needed || (budget_bytes == 0 && *live_bytes > 0) || *live_bytes > free_bytes {
+                self.is_compaction_pending = is_needed && has_released_bytes;
                 break;
             }
             budget_bytes = budget_bytes.saturating_sub(*live_bytes);
             total_bytes -= segment.file.summary.size_bytes - live_bytes;
+            free_bytes -= live_bytes;
+            has_released_bytes |= segment.file.summary.size_bytes - live_bytes >= MIN_LIVE_BYTES;
             retained_count -= 1;
         }
         self.segments = segments.into_iter().map(|(_, segment)| segment).collect();

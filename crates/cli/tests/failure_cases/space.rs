@@ -1,0 +1,133 @@
+//! Nodes that are low on memory or disk space.
+
+use anyhow::{Result, ensure};
+use serde_json::{Value, json};
+use tidegate_check::cluster::ClusterOptions;
+use tidegate_check::rows::Key;
+use tidegate_check::transport::{Method, Reply};
+use tidegate_check::wait::wait_until;
+
+use crate::fixture::*;
+
+/// Returns each resource's name in errors, and a fault that exhausts it.
+fn list_faults() -> [(&'static str, Value); 2] {
+    [
+        ("memory", json!({"memory_limit_bytes": 1})),
+        ("disk space", json!({"available_disk_bytes": 0})),
+    ]
+}
+
+async fn wait_for_refusal(client: &Client, resource: &str) -> Result<()> {
+    wait_until("a refusal that names the resource", async || {
+        let reply = (client.call(Method::POST, "/write", build_upserts([(0, 0)]))).await?;
+        let is_named = format!("{reply:?}").contains(&format!("is low on {resource}"));
+        ensure!(
+            reply.get_error_code() == Some("OVERLOADED") && is_named,
+            "{reply:?}"
+        );
+        Ok(())
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_majority_without_space_accepts_only_reads_and_deletes() -> Result<()> {
+    let mut fixture = Fixture::start(3).await?;
+    for (resource, fault) in list_faults() {
+        let token = fixture.clients[0].load_rows(0..100).await?.token;
+        for client in &fixture.clients {
+            client.get_rows(0..1, &token).await?;
+        }
+        for node in &mut fixture.cluster.nodes[1..] {
+            node.inject_faults(fault.clone()).await?;
+        }
+        for (key, client) in (1..).zip(&fixture.clients) {
+            wait_for_refusal(client, resource).await?;
+            let token = client.delete_rows([key]).await?.token;
+            (fixture.clients[0].assert_absent(key..key + 1, &token)).await?;
+        }
+        fixture.recover().await?;
+    }
+    fixture.clients[0].load_rows(0..100).await.map(drop)
+}
+
+#[tokio::test]
+async fn a_leader_without_space_takes_no_more_rows_and_stops_no_write() -> Result<()> {
+    for (_, fault) in list_faults() {
+        let mut fixture = Fixture::start(3).await?;
+        let (small, other) = fixture.find_roles().await?;
+        fixture.cluster.nodes[small].inject_faults(fault).await?;
+        wait_until("another leader", async || {
+            ensure!(fixture.cluster.wait_for_leader().await? != small);
+            Ok(())
+        })
+        .await?;
+        let token = fixture.clients[small].load_rows(0..100).await?.token;
+        assert_eq!(
+            fixture.clients[other].get_rows(0..100, &token).await?.len(),
+            100
+        );
+        let body = json!({"ids": format_ids([0]), "token": token, "on_lag": "wait"});
+        let reply = fixture.clients[small]
+            .call(Method::POST, "/get", body)
+            .await?;
+        assert_eq!(reply.get_error_code(), Some("NOT_READY"));
+
+        fixture.recover().await?;
+        assert_eq!(
+            fixture.clients[small].get_rows(0..100, &token).await?.len(),
+            100
+        );
+    }
+    Ok(())
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_node_that_is_filled_under_an_rlimit_restarts_and_recovers_by_a_delete() -> Result<()> {
+    let mut options = ClusterOptions::new(BINARY, 1);
+    options.arguments.push("--threads=2".to_owned());
+    let mut fixture = Fixture::start_with(&options).await?;
+    // Just above the size of the allocator's default arena.
+    let prefix = ["sh", "-c", r#"ulimit -d 1120000 && exec "$@""#, "sh"];
+    (fixture.cluster.nodes[0].description.command).splice(..0, prefix.map(str::to_owned));
+    fixture.restart_cluster().await?;
+    let client = fixture.clients[0].clone();
+    let mut row_count: Key = 0;
+    loop {
+        let mut body = build_upserts((row_count..row_count + 100).map(|key| (key, key)));
+        for upsert in body["upserts"].as_array_mut().into_iter().flatten() {
+            upsert["attributes"] = json!({"text": "x".repeat(8000)});
+        }
+        match client.call(Method::POST, "/write", body).await? {
+            Reply::Success(_) => row_count += 100,
+            Reply::Error(error) if error.to_string().contains("RLIMIT_DATA") => break,
+            Reply::Error(_) => {}
+        }
+    }
+    assert!(row_count >= 10_000, "only {row_count} rows were accepted");
+
+    fixture.restart_cluster().await?;
+    let token = client.delete_rows([0]).await?.token;
+    assert_eq!(
+        client
+            .get_rows(row_count - 100..row_count, &token)
+            .await?
+            .len(),
+        100
+    );
+    let full_ratio = client.get_metric("tidegate_memory_used_ratio").await?;
+    for keys in Vec::from_iter(0..row_count).chunks(5000) {
+        client.delete_rows(keys.iter().copied()).await?;
+    }
+    wait_until("the memory to be released", async || {
+        let ratio = client.get_metric("tidegate_memory_used_ratio").await?;
+        ensure!(
+            ratio < full_ratio - 0.1,
+            "{ratio} of the limit is used, and {full_ratio} was"
+        );
+        Ok(())
+    })
+    .await?;
+    client.load_rows(0..1000).await.map(drop)
+}

@@ -1,0 +1,31 @@
+//! Controls what the allocators keep of the operating system's memory.
+
+use std::ffi::{c_int, c_long};
+
+unsafe extern "C" {
+    fn mi_collect(force: bool);
+    fn mi_option_set(option: c_int, value: c_long);
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    fn malloc_trim(pad: usize) -> c_int;
+}
+
+/// `mi_option_arena_reserve` of `mimalloc.h`.
+const ARENA_RESERVE_OPTION: c_int = 23;
+const SMALL_ARENA_KIB: c_long = 32 << 10;
+
+/// Returns the allocators' free pages to the operating system. An idle process otherwise keeps them.
+pub fn release_free_memory() {
+    // SAFETY: both functions are thread-safe, and release only memory that is not allocated.
+    unsafe {
+        mi_collect(true);
+        #[cfg(all(target_os = "linux", target_env = "gnu"))]
+        malloc_trim(0);
+    }
+}
+
+/// Makes mimalloc reserve address space in steps from 32 MiB instead of 1 GiB. It must be called
+/// before the first allocation.
+pub fn use_small_arenas() {
+    // SAFETY: the call stores one integer, and any arena size is valid.
+    unsafe { mi_option_set(ARENA_RESERVE_OPTION, SMALL_ARENA_KIB) }
+}

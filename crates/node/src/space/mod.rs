@@ -1,0 +1,222 @@
+//! Watches a log node's memory and disk: raises the space alarm, and frees what it can.
+//!
+//! See `journal/space-alarm.md`.
+
+mod disk;
+mod memory;
+
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tidegate_core::{Error, Result};
+use tidegate_log::{Resource, format_node_id, may_grow_data};
+use tokio::task::{JoinHandle, spawn_blocking};
+
+pub(crate) use self::disk::DiskUsage;
+pub(crate) use self::memory::{MemoryUsage, measure_memory};
+use crate::LogNode;
+
+const INTERVAL: Duration = Duration::from_millis(100);
+const RELEASE_INTERVAL: Duration = Duration::from_secs(1);
+/// Indexes and readers let go of deleted rows within about this time.
+const RELEASE_DURATION: Duration = Duration::from_secs(30);
+/// The rest of the memory is for reads, deletes, writes in flight and a restart.
+pub(crate) const MEMORY_ALARM_RATIO: f64 = 0.8;
+/// The ratio while new rows can reuse the memory of rows that were deleted under the alarm.
+const MEMORY_REUSE_RATIO: f64 = 0.85;
+const MEMORY_EXHAUSTED_RATIO: f64 = 0.9;
+const RETRY_AFTER_MS: u32 = 1000;
+
+/// Injected limits.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SpaceFaults {
+    /// A further limit on the resident memory. Nothing enforces it but the node.
+    pub memory_limit_bytes: Option<u64>,
+    /// Replaces the measured free space.
+    pub available_disk_bytes: Option<u64>,
+}
+
+/// The last measurement of a node's memory and disk.
+#[derive(Clone, Debug, Default)]
+pub struct SpaceStatus {
+    /// The used part of the tightest memory limit.
+    pub memory_used_ratio: f64,
+    /// The free space for the data directory.
+    pub available_disk_bytes: u64,
+    /// The resource that is too low for more data, and a description of its use.
+    pub alarm: Option<(Resource, String)>,
+    /// Whether the node takes no more data from its peers either.
+    pub is_exhausted: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Space {
+    pub faults: Mutex<SpaceFaults>,
+    status: Mutex<SpaceStatus>,
+}
+
+impl LogNode {
+    /// Returns the last measurement of the node's memory and disk.
+    pub fn get_space_status(&self) -> SpaceStatus {
+        self.space.status.lock().clone()
+    }
+
+    /// Returns `OVERLOADED` if the encoded `command` may grow the data, and no quorum has space for that.
+    pub(crate) fn check_space(&self, command: &[u8]) -> Result<()> {
+        let alarm = self.replica.log.find_blocking_space_alarm();
+        let Some((replica, resource)) = alarm.filter(|_| may_grow_data(command)) else {
+            return Ok(());
+        };
+        let cause = self.get_space_status().alarm.map_or_else(
+            || format!("node {} is low on {resource}", format_node_id(replica)),
+            |(_, description)| description,
+        );
+        let message = format!("{cause}; only reads and deletes are accepted");
+        Err(Error::overloaded(message, RETRY_AFTER_MS))
+    }
+}
+
+#[derive(Default)]
+struct Monitor {
+    row_count: usize,
+    /// The most rows since the last large delete.
+    peak_row_count: usize,
+    /// The rows when the memory last rose above [`MEMORY_ALARM_RATIO`].
+    alarm_row_count: Option<usize>,
+    released_at: Option<Instant>,
+    deleted_at: Option<Instant>,
+    log_purge: Option<JoinHandle<std::io::Result<()>>>,
+    was_disk_low: bool,
+}
+
+/// Runs until the node is dropped.
+pub(crate) async fn run_monitor(node: Weak<LogNode>) {
+    let mut monitor = Monitor::default();
+    while let Some(node) = node.upgrade() {
+        let step = spawn_blocking(move || {
+            monitor.run_step(&node);
+            monitor
+        });
+        let Ok(next) = step.await else { return };
+        monitor = next;
+        tokio::time::sleep(INTERVAL).await;
+    }
+}
+
+fn count_rows(node: &LogNode) -> usize {
+    let snapshot = node.replica.store.pin_latest();
+    let tables = snapshot.list_tables();
+    tables.map(|table| table.get_row_count()).sum()
+}
+
+impl Monitor {
+    fn run_step(&mut self, node: &Arc<LogNode>) {
+        let faults = *node.space.faults.lock();
+        let mut disk = DiskUsage::measure(&node.data_directory);
+        disk.available_bytes = faults.available_disk_bytes.unwrap_or(disk.available_bytes);
+        if let Err(error) = disk.update_reserve(&node.data_directory) {
+            tracing::debug!(%error, "cannot update the disk reserve");
+        }
+        let usages = measure_memory();
+        let injected =
+            (usages.first().zip(faults.memory_limit_bytes)).map(|(machine, limit_bytes)| {
+                MemoryUsage {
+                    limit_name: "injected",
+                    limit_bytes,
+                    used_bytes: machine.used_bytes,
+                    other_bytes: 0,
+                }
+            });
+        let memory = (usages.into_iter().chain(injected))
+            .max_by(|first, second| first.get_used_ratio().total_cmp(&second.get_used_ratio()))
+            .unwrap_or_default();
+
+        let status = SpaceStatus {
+            memory_used_ratio: memory.get_used_ratio(),
+            available_disk_bytes: disk.available_bytes,
+            alarm: self.find_alarm(node, memory, disk),
+            is_exhausted: memory.get_used_ratio() >= MEMORY_EXHAUSTED_RATIO
+                || disk.available_bytes < disk.get_required_bytes() / 2,
+        };
+        let previous = std::mem::replace(&mut *node.space.status.lock(), status.clone());
+        match (previous.alarm, status.alarm) {
+            (None, Some((_, cause))) => tracing::warn!(cause, "the space alarm is raised"),
+            (Some(_), None) => tracing::info!("the space alarm has ended"),
+            _ => {}
+        }
+        if (self.released_at).is_none_or(|time| time.elapsed() >= RELEASE_INTERVAL) {
+            let previous_row_count = std::mem::replace(&mut self.row_count, count_rows(node));
+            self.release_memory();
+            self.release_disk_space(node, disk, self.row_count < previous_row_count);
+            self.released_at = Some(Instant::now());
+        }
+    }
+
+    fn find_alarm(
+        &mut self,
+        node: &LogNode,
+        memory: MemoryUsage,
+        disk: DiskUsage,
+    ) -> Option<(Resource, String)> {
+        let (ratio, node_id) = (memory.get_used_ratio(), &node.reader.node_id);
+        self.alarm_row_count.take_if(|_| ratio < MEMORY_ALARM_RATIO);
+        let is_memory_low = ratio >= MEMORY_ALARM_RATIO && {
+            let row_count = count_rows(node);
+            row_count >= *self.alarm_row_count.get_or_insert(row_count)
+                || ratio >= MEMORY_REUSE_RATIO
+        };
+        let (resource, usage) = if is_memory_low {
+            let (used_mib, usable_mib) = (memory.used_bytes >> 20, memory.get_usable_bytes() >> 20);
+            let name = memory.limit_name;
+            let usage = format!(
+                "it needs {used_mib} of the {usable_mib} MiB that the {name} limit leaves it"
+            );
+            (Resource::Memory, usage)
+        } else if disk.available_bytes < disk.get_required_bytes() {
+            let (free_mib, required_mib) =
+                (disk.available_bytes >> 20, disk.get_required_bytes() >> 20);
+            (
+                Resource::Disk,
+                format!("{free_mib} MiB are free, and {required_mib} MiB are required"),
+            )
+        } else {
+            let node_id = node.sharding.find_index_node_without_memory()?;
+            return Some((Resource::Memory, format!("node {node_id} is low on memory")));
+        };
+        Some((
+            resource,
+            format!("node {node_id} is low on {resource}: {usage}"),
+        ))
+    }
+
+    fn release_memory(&mut self) {
+        self.peak_row_count = self.peak_row_count.max(self.row_count);
+        if self.row_count < self.peak_row_count - self.peak_row_count / 8 {
+            (self.peak_row_count, self.deleted_at) = (self.row_count, Some(Instant::now()));
+        }
+        if self.alarm_row_count.is_some()
+            || (self.deleted_at).is_some_and(|time| time.elapsed() < RELEASE_DURATION)
+        {
+            tidegate_kernels::release_free_memory();
+        }
+    }
+
+    /// Gives up the retained log and the slack of compaction, before the alarm is needed.
+    fn release_disk_space(&mut self, node: &LogNode, disk: DiskUsage, has_deleted_rows: bool) {
+        let (store, log) = (&node.replica.store, node.replica.log.clone());
+        let is_low = disk.available_bytes < 2 * disk.get_required_bytes();
+        store.set_scarce_disk_bytes(is_low.then_some(disk.available_bytes));
+        let was_low = std::mem::replace(&mut self.was_disk_low, is_low);
+        if is_low && (has_deleted_rows || !was_low) {
+            store.request_checkpoint();
+        }
+        if is_low
+            && log.get_status().log_bytes > disk.available_bytes.max(disk.get_reserve_bytes()) / 4
+            && self.log_purge.as_ref().is_none_or(JoinHandle::is_finished)
+        {
+            let purge = async move { log.purge_files(Duration::ZERO).await };
+            self.log_purge = Some(tokio::spawn(purge));
+        }
+    }
+}
