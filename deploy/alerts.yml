@@ -51,6 +51,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has not caught up."
 
+      - alert: TidegateSpaceAlarm
+        expr: tidegate_space_alarm == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} is low on memory or disk space."
+
       - alert: TidegateWatermarkLag
         expr: tidegate_watermark_lag_seconds > 1
         for: 2m

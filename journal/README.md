@@ -61,6 +61,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Search latency while the leader changes](failover-latency.md)
 - [Overload: keeping the queue where it can be seen](overload.md)
 - [Removing deleted data from the disks](purge.md)
+- [Running out of memory or disk space](space-alarm.md)
 - [The time that a restart takes](restart.md)
 - [The CPU cost of a request](request-cost.md)
 - [Bounding what a request can cost](request-limits.md)
