@@ -209,6 +209,14 @@ async fn keeps_promises_through_lost_and_old_disks() -> Result<()> {
 }
 
 #[tokio::test]
+async fn keeps_promises_through_space_limits_and_purges() -> Result<()> {
+    let mut cluster = ClusterOptions::new(BINARY, 3);
+    (cluster.arguments).push("--deleted-data-retention-s=3".to_owned());
+    let faults = [Fault::MemoryLimit, Fault::DiskLimit, Fault::FullRestart];
+    check_cluster(cluster, 31, &faults.repeat(2)).await
+}
+
+#[tokio::test]
 async fn keeps_promises_through_corrupt_files() -> Result<()> {
     check_faults(3, 6, &[Fault::TornFile, Fault::BitFlip, Fault::MissingFile]).await
 }

@@ -42,6 +42,10 @@ pub enum Fault {
     LargeClockJump,
     /// The victims cannot write to their disks
     DiskFull,
+    /// The victims measure no free disk space
+    DiskLimit,
+    /// The victims are above their memory limit
+    MemoryLimit,
     /// SIGKILL, and the data directory is emptied
     EmptyDirectory,
     /// SIGKILL, and the data directory is replaced by an older copy
@@ -170,6 +174,14 @@ impl Runner {
             Fault::RestartWithZoneDown => self.restart_with_zone_down().await,
             Fault::DiskFull => {
                 self.set_faults(victims, json!({"is_disk_full": true}))
+                    .await
+            }
+            Fault::DiskLimit => {
+                self.set_faults(victims, json!({"available_disk_bytes": 0}))
+                    .await
+            }
+            Fault::MemoryLimit => {
+                self.set_faults(victims, json!({"memory_limit_bytes": 1}))
                     .await
             }
             Fault::EmptyDirectory | Fault::RollBackDirectory => {
