@@ -127,8 +127,10 @@ fn check_cluster(
             }
         }
     }
-    // An empty commit tests the API key and the cluster version.
-    cluster.write(CommitRestoreRequest::default())?;
+    // An empty commit changes nothing.
+    cluster
+        .write(CommitRestoreRequest::default())
+        .context("a restore needs a write key, and a leader with cluster version 2")?;
     Ok(())
 }
 
