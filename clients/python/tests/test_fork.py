@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from conftest import DIMENSION, RunningCluster
 
-from tidegate import Client, Session
+from tidegate import Client, Session, _token
 
 CHILD_COUNT = 32
 TIMEOUT_MS = 60_000
@@ -62,3 +62,12 @@ def test_a_child_replaces_the_inherited_client(
     child.join(TIMEOUT_MS / 1000)
     assert child.exitcode == 0
     assert session.count(collection, consistency="strong", timeout_ms=TIMEOUT_MS).count == 1
+
+
+def test_a_child_merges_tokens_after_a_fork_during_a_merge(session: Session) -> None:
+    context = multiprocessing.get_context("fork")
+    child = context.Process(target=session.merge_token, args=[None], daemon=True)
+    with _token._merge_lock:
+        child.start()
+    child.join(TIMEOUT_MS / 1000)
+    assert child.exitcode == 0

@@ -1,6 +1,7 @@
 """Session tokens. The format and the merge rule are those of crates/core/src/token.rs."""
 
 import base64
+import os
 import struct
 import threading
 import zlib
@@ -91,16 +92,28 @@ def get_token_timestamp(token: str) -> int:
     return _decode_token(token).timestamp if token else 0
 
 
+_merge_lock = threading.Lock()
+
+
+def _replace_merge_lock() -> None:
+    """Give a forked child a lock that no thread of its parent holds."""
+    global _merge_lock
+    _merge_lock = threading.Lock()
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_replace_merge_lock)
+
+
 class TokenCell:
     """Holds a session token that concurrent requests update. Its timestamp never decreases."""
 
     def __init__(self) -> None:
         self.token = ""
-        self._lock = threading.Lock()
 
     def merge_token(self, token: str | None, *, covered_token: str | None = None) -> None:
         """Make the held token cover `token`, which is known to cover `covered_token`."""
-        with self._lock:
+        with _merge_lock:
             if token:
                 is_covered = self.token == covered_token
                 self.token = token if is_covered else merge_tokens(self.token, token)
