@@ -60,6 +60,9 @@ Stopping on every filter that fails to parse was rejected. The old conditional w
 version 1, but a new node validates it by those of version 2, so any difference between the two would let one request stop
 every replica at every restart. Only the commands of version 2 stop a node for their filter.
 
+At first the log decoded a proposal only below the current version, to save a decode on each write. An existing
+test that proposes arbitrary bytes then stopped its cluster, so the log now decodes every proposal.
+
 ## Rows to shards
 
 A layout now ends with the version of its assignment function. Random rows are a weak test of that function,

@@ -42,12 +42,10 @@ async fn fetch_build(context: &Arc<Context>, member: &Member) -> Result<Arc<Buil
     })
 }
 
-/// Refuses `command` if it needs a cluster version above the required one.
+/// Refuses `command` if it is malformed or needs a cluster version above the required one. In the
+/// log, it would stop the replicas.
 pub(crate) fn check_command_version(context: &Context, command: &[u8]) -> Result<()> {
     let version = context.required_version.get();
-    if version == ClusterVersion::CURRENT {
-        return Ok(());
-    }
     let required = Command::decode(command)?.operation.get_required_version();
     version.check_feature(required, "the request")
 }
