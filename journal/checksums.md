@@ -40,6 +40,9 @@ A log entry that asks for a checksum would need a new command, and shard copies 
 each second needs no message: a store samples itself before its first change after that, and ticks supply such a change
 when idle. A copy's batches end wherever its log node cut them, so it splits the one batch a second that spans the timestamp.
 
+The first version took the leader's proposed timestamp as that of the next change. After clocks are set back, commit
+timestamps lead the proposals, so it would have taken no sample until the clock caught up. The store now predicts the timestamp.
+
 Log nodes poll each other instead of trusting a verdict of the leader, which can be the wrong one. Discarding a disk is safe
 only while a majority keeps theirs, so only admitted voters count. One round is not enough: two nodes that are wrong at
 different timestamps could each count the other. A node therefore stops answering first, and then asks again.

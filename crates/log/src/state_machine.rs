@@ -9,7 +9,7 @@ use openraft::storage::{ApplyResponder, EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder, alias};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidegate_store::{Checkpoint, ChecksumSample, Store, StoreWriter};
+use tidegate_store::{Checkpoint, Store, StoreWriter};
 
 use crate::TIMING_TARGET;
 use crate::apply_policy::ApplyPolicy;
@@ -198,8 +198,7 @@ impl Applier {
         }
         match entry.payload {
             EntryPayload::Normal(Proposal::Commands { timestamp, batch }) => {
-                let applied = self.context.store.get_applied_timestamp();
-                if let Some(agreed) = ChecksumSample::find_timestamp(applied, timestamp) {
+                if let Some(agreed) = writer.find_checksum_timestamp(timestamp) {
                     self.context.checksums.history.record_sample(agreed, writer);
                 }
                 let commands: Vec<&[u8]> = batch.iter().collect();

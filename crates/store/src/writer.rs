@@ -129,6 +129,13 @@ impl StoreWriter {
         }
     }
 
+    /// Returns the agreed timestamp, if any, between the applied state and a batch `proposed` next.
+    pub fn find_checksum_timestamp(&self, proposed: Timestamp) -> Option<Timestamp> {
+        let applied = self.state.timestamp;
+        let next = self.state.requests.predict_batch_start(proposed, applied);
+        crate::ChecksumSample::find_timestamp(applied, next)
+    }
+
     /// Raises the applied timestamp to `proposed`, like an empty batch.
     pub fn apply_tick(&mut self, proposed: Timestamp) {
         self.apply_batch(proposed, &[] as &[&[u8]]);

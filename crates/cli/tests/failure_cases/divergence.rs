@@ -171,6 +171,22 @@ async fn replicas_without_a_majority_raise_an_alarm_and_keep_their_files() -> Re
     Ok(())
 }
 
+#[tokio::test]
+async fn comparisons_continue_while_commit_timestamps_lead_the_clock() -> Result<()> {
+    let mut fixture =
+        Fixture::start_with(&ClusterOptions::new(BINARY, 1).with_shards(2, 1)).await?;
+    fixture.cluster.nodes[0]
+        .inject_faults(json!({"clock_offset_ms": 3_600_000}))
+        .await?;
+    let write = build_upserts([(0, 0)]);
+    fixture.clients[0]
+        .call_until_success(Method::POST, "/write", write)
+        .await?;
+    fixture.recover().await?;
+    assert!(fixture.verify_all_nodes().await?.1.is_empty());
+    Ok(())
+}
+
 /// The altered rows are outside the workload's collections, so every promise must hold for those.
 #[tokio::test]
 async fn rebuilds_of_both_roles_keep_the_promises_under_load() -> Result<()> {

@@ -307,6 +307,15 @@ impl DeduplicationWindow {
         }
     }
 
+    /// Returns what [`start_batch`](Self::start_batch) would, without its effects.
+    #[inline]
+    pub fn predict_batch_start(&self, proposed: Timestamp, applied: Timestamp) -> Timestamp {
+        let clock = self.expiry.as_ref().map(|expiry| expiry.clock);
+        clock.map_or(proposed, |mut clock| {
+            clock.record_proposal(proposed, applied)
+        })
+    }
+
     #[inline]
     fn read_clock(&self, timestamp: Timestamp) -> Timestamp {
         (self.expiry.as_ref()).map_or(timestamp, |expiry| {
