@@ -23,6 +23,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 ## Rows
 
 - [The row store](row-store.md)
+- [Checksums of replicas and shard copies](checksums.md)
 - [The memory of a whole node](memory.md)
 - [Checkpoints, and vectors on disk](checkpoints.md)
 - [Import, export, backup and restore](import-export.md)
