@@ -6,6 +6,8 @@ pub const MAX_DIMENSION: usize = 4096;
 pub const MAX_K: usize = 1000;
 /// Longest row id, in bytes.
 pub const MAX_ID_BYTES: usize = 512;
+/// Most collections in a cluster.
+pub const MAX_COLLECTIONS: usize = 10_000;
 /// Longest collection name, in bytes.
 pub const MAX_COLLECTION_NAME_BYTES: usize = 255;
 /// Largest attributes object of one row, in bytes of compact JSON.

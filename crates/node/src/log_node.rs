@@ -51,8 +51,6 @@ impl LogNode {
     pub(crate) async fn start(mut config: NodeConfig) -> io::Result<Arc<Self>> {
         let disk = DiskUsage::measure(&config.data_directory);
         config.log_retention_bytes = config.log_retention_bytes.min(disk.total_bytes / 8);
-        // A start writes files too. The monitor repeats a failed attempt.
-        let _ = disk.update_reserve(&config.data_directory);
         let task_config = config.clone();
         let node = tokio::task::spawn_blocking(move || {
             let replica = Replica::start(&config)?;
@@ -103,7 +101,12 @@ impl LogNode {
             Body::GetCollection(request) => self.execute_read(request).await,
             Body::ListCollections(request) => self.execute_read(request).await,
             Body::Write(request) => self.execute_write(request).await,
-            Body::CreateCollection(request) => self.execute_write(request).await,
+            Body::CreateCollection(request) => {
+                match self.replica.check_collection_count(&request.collection) {
+                    Ok(()) => self.execute_write(request).await,
+                    Err(error) => response::Body::Error(error.into()),
+                }
+            }
             Body::DeleteCollection(request) => self.execute_write(request).await,
             Body::CommitRestore(request) => self.execute_write(request).await,
             Body::RebuildIndex(request) => self.execute_write(request).await,

@@ -4,7 +4,9 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidegate_core::limits::DEFAULT_MAX_STALENESS_MS;
+use tidegate_core::command::restore::is_staging_name;
+use tidegate_core::limits::{DEFAULT_MAX_STALENESS_MS, MAX_COLLECTIONS};
+use tidegate_core::validation::validate_range;
 use tidegate_core::{ClusterIdentity, Result, SessionToken, Timestamp, Watermark};
 use tidegate_index::{EngineOptions, IndexEngine, ReadTarget, ReadView};
 use tidegate_log::{ReplicatedLog, RequiredVersion};
@@ -16,6 +18,7 @@ use crate::NodeConfig;
 use crate::divergence::move_log_and_rows;
 use crate::gate::GateSource;
 use crate::sharded::CoordinatorSource;
+use crate::space::DiskUsage;
 
 /// Lag is measured against a confirmation of at most this age, which includes the newest one.
 const CONFIRMATION_AGE: Duration = Duration::from_millis(700);
@@ -34,6 +37,8 @@ impl Replica {
         let directory = &config.data_directory;
         // Before the store is opened: the files of a later version could look corrupt.
         let required_version = RequiredVersion::open(directory)?;
+        // A start writes files too. The monitor repeats a failed attempt.
+        let _ = DiskUsage::measure(directory).update_reserve(directory);
         let (store, writer) = open_store(config)?;
         let options = EngineOptions {
             thread_count: config.thread_count,
@@ -47,6 +52,21 @@ impl Replica {
         let log =
             ReplicatedLog::start_with_version(config.build_log_config(), writer, required_version)?;
         Ok(Self { log, store, engine })
+    }
+
+    /// Refuses to create the collection `name` beyond the limit. Concurrent creations can exceed it.
+    pub(crate) fn check_collection_count(&self, name: &str) -> Result<()> {
+        let snapshot = self.store.pin_latest();
+        // Every backup must be restorable, also beside the collections that it replaces.
+        if is_staging_name(name) || snapshot.find_table(name).is_some() {
+            return Ok(());
+        }
+        validate_range(
+            "number of collections",
+            snapshot.count_tables() + 1,
+            1,
+            MAX_COLLECTIONS,
+        )
     }
 
     /// Returns whether the gate would admit a read that has no token and default options.

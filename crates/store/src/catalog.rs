@@ -57,7 +57,7 @@ impl Catalog {
     }
 
     /// Returns the entries in name order.
-    pub fn iter(&self) -> impl Iterator<Item = &CatalogEntry> {
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = &CatalogEntry> {
         self.by_name.values()
     }
 }

@@ -41,6 +41,11 @@ impl Snapshot {
             .map(|entry| self.create_view(entry))
     }
 
+    /// Returns the number of collections.
+    pub fn count_tables(&self) -> usize {
+        self.0.get_catalog().iter().len()
+    }
+
     /// Returns the collections in name order.
     pub fn list_tables(&self) -> impl Iterator<Item = TableView<'_>> {
         self.0

@@ -146,7 +146,7 @@ pub struct IndexStatus {
     pub backlog_rows: u64,
     /// The memory that the index uses.
     pub memory_bytes: u64,
-    /// Recall@10 of sampled searches against exact ones. Null until the index has been sampled.
+    /// The lowest sampled recall of top-10, large-k and filtered searches. Null until the index has been sampled.
     pub sampled_recall: Option<f32>,
 }
 

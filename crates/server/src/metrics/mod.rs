@@ -228,7 +228,7 @@ fn register_index_gauges(registry: &mut Registry, status: &StatusResponse) {
     });
     register(
         "index_sampled_recall",
-        "Recall@10 of sampled searches against exact ones",
+        "The lowest sampled recall of top-10, large-k and filtered searches",
         &|index| index.sampled_recall.map(f64::from),
     );
     registry.register(

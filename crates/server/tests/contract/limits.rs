@@ -188,3 +188,21 @@ async fn overlong_string_is_refused_without_being_parsed() {
         node.post(SEARCH, body).await.expect_invalid(&[&expected]);
     }
 }
+
+#[tokio::test]
+async fn collection_count_is_limited() {
+    use futures::StreamExt;
+    let node = TestNode::start().await;
+    let create_collection = async |number: usize| {
+        let settings = json!({"dimension": 2, "metric": "l2", "timeout_ms": 60_000});
+        (node.send(Method::PUT, &format!("/v1/collections/{number}"), settings)).await
+    };
+    // The node starts with one collection.
+    let creations = futures::stream::iter(1..10_000).map(&create_collection);
+    let replies = creations.buffer_unordered(24);
+    replies
+        .for_each(async |reply| drop(reply.expect_success()))
+        .await;
+    (create_collection(10_000).await).expect_invalid(&["collections", "10000", "10001"]);
+    create_collection(1).await.expect_success();
+}
