@@ -12,7 +12,7 @@ use tidegate_store::{Snapshot, TableView};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::LogNode;
-use crate::gate::{Admission, Demand};
+use crate::gate::{GateOutcome, ReadRequirements};
 use crate::reads::copy_row;
 
 /// Each dump keeps the row versions of its snapshot in memory.
@@ -37,9 +37,9 @@ pub struct Dump {
 impl LogNode {
     /// Starts a dump once this node satisfies the request's read options.
     pub async fn start_dump(&self, request: DumpRequest) -> Result<Dump> {
-        let mut demand = Demand::parse(&request.options.unwrap_or_default())?;
-        if demand.on_lag == OnLag::Auto {
-            demand.on_lag = OnLag::Wait;
+        let mut requirements = ReadRequirements::parse(&request.options.unwrap_or_default())?;
+        if requirements.on_lag == OnLag::Auto {
+            requirements.on_lag = OnLag::Wait;
         }
         let name = Some(request.collection.as_str()).filter(|name| !name.is_empty());
         name.map(validate_collection_name).transpose()?;
@@ -53,10 +53,10 @@ impl LogNode {
                 Error::overloaded(message, RETRY_AFTER_MS)
             })?;
         let forward = |_: Duration| async { Err(Error::unavailable("a dump is never forwarded")) };
-        let _: Admission<_, ()> = self
+        let _: GateOutcome<_, ()> = self
             .reader
             .gate
-            .admit(&demand, ReadTarget::Catalog, forward)
+            .admit(&requirements, ReadTarget::Catalog, forward)
             .await?;
 
         // A view would keep every later expired version too. The row store is at least as new, and

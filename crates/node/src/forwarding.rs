@@ -58,18 +58,18 @@ impl Forwarder {
         let options = request.get_options_mut();
         options.is_forwarded = true;
         options.timeout_ms = Some(timeout.as_millis() as u32);
-        let answer = tokio::time::timeout(timeout, self.pass_read(request)).await;
+        let answer = tokio::time::timeout(timeout, self.proxy_read(request)).await;
         answer.map_err(|_| Error::unavailable("no replica answered the forwarded read"))?
     }
 
     /// Returns a log node's answer to `request`, whose options it leaves unchanged.
-    pub(crate) async fn pass_read<R: ReadOperation>(&self, request: R) -> Result<R::Response> {
+    pub(crate) async fn proxy_read<R: ReadOperation>(&self, request: R) -> Result<R::Response> {
         let answer = self.get_client()?.read(request, &Route::Any).await;
         answer.map_err(hide_credential_error)
     }
 
     /// Has a log node commit `request`.
-    pub(crate) async fn pass_write<W: WriteOperation>(&self, request: W) -> Result<WriteResponse> {
+    pub(crate) async fn proxy_write<W: WriteOperation>(&self, request: W) -> Result<WriteResponse> {
         let answer = self.get_client()?.write(request, &Route::Any).await;
         answer.map_err(hide_credential_error)
     }

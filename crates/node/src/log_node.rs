@@ -12,7 +12,7 @@ use tidegate_proto::{
     GetLayoutRequest, HeartbeatRequest, PullChangesRequest, PurgeNodeRequest, ScoreRowsRequest,
     SearchRequest, SearchResponse, request, response,
 };
-use tidegate_shard::coordinator::Part;
+use tidegate_shard::coordinator::SubqueryTarget;
 use tokio::sync::Semaphore;
 
 use crate::counters::Limiter;
@@ -25,7 +25,7 @@ use crate::reader::Reader;
 use crate::reads::{LocalRead, SearchRead};
 use crate::replay::ReplayProgress;
 use crate::replica::Replica;
-use crate::sharded::{self, LinkSettings, PartServer, Sharding};
+use crate::sharded::{self, LinkSettings, Sharding, SubqueryServer};
 use crate::space::{self, DiskUsage, Space};
 use crate::writes::{LogWrite, MAX_THROTTLED_WRITES, WriteAdmission};
 use crate::{NodeConfig, NodeFaults, monitor};
@@ -112,7 +112,8 @@ impl LogNode {
             Body::RebuildIndex(request) => self.execute_write(request).await,
             Body::Status(_) => response::Body::Status(self.get_status()),
             Body::ScoreRows(request) => {
-                let result = self.answer_part(Part::OwnRows, request.query.unwrap_or_default());
+                let result = self
+                    .answer_subquery(SubqueryTarget::OwnRows, request.query.unwrap_or_default());
                 wrap_result::<ScoreRowsRequest>(result.await)
             }
             // Boxed, so that the future of a search stays small.

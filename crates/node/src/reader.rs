@@ -39,8 +39,8 @@ pub(crate) struct Reader<S> {
     pub(crate) links: Arc<LinkSettings>,
     pub(crate) coordinated_searches: Limiter,
     pub(crate) throttle: Throttle,
-    /// Parts of other nodes' searches that wait for their watermark.
-    pub(crate) waiting_parts: Limiter,
+    /// Subqueries of other nodes' searches that wait for their watermark.
+    pub(crate) waiting_subqueries: Limiter,
     executor: Executor,
     shed_reads: Counter,
     reads_per_second: AtomicU32,
@@ -80,7 +80,7 @@ impl<S: GateSource> Reader<S> {
                 config.thread_count * COORDINATED_SEARCHES_PER_THREAD,
             ),
             throttle: Throttle::new(config.thread_count * THROTTLE_PERMITS_PER_THREAD),
-            waiting_parts: Limiter::new(WAIT_QUEUE_CAPACITY),
+            waiting_subqueries: Limiter::new(WAIT_QUEUE_CAPACITY),
             executor: Executor::start(config.thread_count)?,
             shed_reads: Counter::default(),
             reads_per_second: AtomicU32::new(0),

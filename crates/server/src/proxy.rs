@@ -22,7 +22,7 @@ pub(crate) fn needs_log_node(path: &str) -> bool {
 
 /// Returns a log node's response to `request`. The error is `OUTCOME_UNKNOWN` only if a change may
 /// have reached the log node.
-pub(crate) async fn pass_request(node: &IndexNode, request: Request) -> Result<Response> {
+pub(crate) async fn proxy_request(node: &IndexNode, request: Request) -> Result<Response> {
     let (url, options) = node.find_log_node();
     let channel = connect_channel(&url, options).await?;
     let (parts, body) = request.into_parts();

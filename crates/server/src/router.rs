@@ -55,7 +55,7 @@ impl Router {
                 let (service, node) = (self.service.clone(), node.clone());
                 let pass = async move {
                     service.authenticate(request.headers())?;
-                    proxy::pass_request(&node, request).await
+                    proxy::proxy_request(&node, request).await
                 };
                 let convert_error = move |error| create_error_response(error, is_grpc);
                 pass.unwrap_or_else(convert_error).boxed()

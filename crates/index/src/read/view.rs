@@ -60,7 +60,7 @@ pub struct SearchQuery<'a> {
     pub score_threshold: Option<f32>,
     /// Whether the caller has `k` hits within `score_threshold` from other shards. The search then
     /// does not look for worse rows to complete its own `k`.
-    pub has_hits_elsewhere: bool,
+    pub has_score_bound: bool,
     /// Whether another shard is nearer to the query. Most of the `k` nearest rows here may then be
     /// distant, hard to find and of no use to the caller. So the query does not calibrate the effort.
     pub is_secondary: bool,
@@ -210,7 +210,7 @@ impl ReadView {
             filter,
             excluded_slot,
         });
-        if let Some(score) = query.score_threshold.filter(|_| query.has_hits_elsewhere) {
+        if let Some(score) = query.score_threshold.filter(|_| query.has_score_bound) {
             hits.set_distance_bound(get_distance_above(metric, score));
         } else if let Some(indexes) = self
             .indexes

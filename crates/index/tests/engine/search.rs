@@ -75,7 +75,7 @@ fn exact_search_equals_a_float64_scan_and_honors_the_score_threshold() {
         assert_eq!(limited, hits[..5]);
         let bounded = SearchQuery {
             score_threshold: Some(hits[4].score),
-            has_hits_elsewhere: true,
+            has_score_bound: true,
             ..query
         };
         assert!(view.search(&bounded).unwrap().eq(limited));

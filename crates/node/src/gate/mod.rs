@@ -9,7 +9,7 @@
 //! unchanged in simulations.
 
 pub mod decision;
-mod demand;
+mod requirements;
 #[cfg(test)]
 mod tests;
 
@@ -22,13 +22,13 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use self::decision::{Decision, LaggingRead, SHORT_WAIT, decide};
-pub use self::demand::Demand;
+pub use self::requirements::ReadRequirements;
 use crate::counters::{Counter, Limiter, NodeMetrics};
 
 /// The most reads that wait for the watermark at once.
 pub const WAIT_QUEUE_CAPACITY: usize = 4096;
 /// After a short wait has expired, the node counts as lagging for this long.
-const LAG_MEMORY: Duration = Duration::from_millis(500);
+const LAG_STATE_TTL: Duration = Duration::from_millis(500);
 /// How often a long wait tests the watermark. Waking a full queue at every commit would cost more
 /// CPU than indexing does.
 const LONG_WAIT_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -82,7 +82,7 @@ pub trait GateSource: Sync {
 
 /// A read's way through the gate.
 #[derive(Debug, PartialEq, Eq)]
-pub enum Admission<View, Response> {
+pub enum GateOutcome<View, Response> {
     /// Answer from this view, which is at this watermark.
     Local(View, Watermark),
     /// Another replica has answered.
@@ -91,7 +91,7 @@ pub enum Admission<View, Response> {
 
 /// Why the local indexes cannot answer a read now.
 #[derive(Clone, Copy, Debug)]
-enum Obstacle {
+enum NotReadyReason {
     /// The replica has not reached the token's cluster or epoch.
     UnknownToken,
     /// No quorum has confirmed a commit timestamp recently enough.
@@ -128,7 +128,7 @@ impl<S: GateSource> Gate<S> {
         }
     }
 
-    /// Returns a view that satisfies `demand`, or another replica's answer.
+    /// Returns a view that satisfies `requirements`, or another replica's answer.
     ///
     /// `forward` is called at most once, with the time that the attempt may take. If it fails with
     /// a retryable error, the read waits here.
@@ -138,16 +138,16 @@ impl<S: GateSource> Gate<S> {
     /// `NOT_READY`, `INVALID_TOKEN`, or the final error of the forwarded read.
     pub async fn admit<Response, Forwarded: Future<Output = Result<Response>>>(
         &self,
-        demand: &Demand,
+        requirements: &ReadRequirements,
         target: S::Target<'_>,
         forward: impl FnOnce(Duration) -> Forwarded,
-    ) -> Result<Admission<S::View, Response>> {
-        if let Ok((view, watermark)) = self.try_open_view(demand, target, None)? {
+    ) -> Result<GateOutcome<S::View, Response>> {
+        if let Ok((view, watermark)) = self.try_open_view(requirements, target, None)? {
             self.served.increment();
-            return Ok(Admission::Local(view, watermark));
+            return Ok(GateOutcome::Local(view, watermark));
         }
         // Boxed, so that the future of a read that does not lag stays small.
-        Box::pin(self.admit_lagging(demand, target, forward)).await
+        Box::pin(self.admit_lagging(requirements, target, forward)).await
     }
 
     pub(crate) fn get_source(&self) -> &S {
@@ -166,36 +166,38 @@ impl<S: GateSource> Gate<S> {
         }
     }
 
-    /// Opens a view if `demand` is met. `confirmed` is a commit timestamp that a quorum confirmed
+    /// Opens a view if `requirements` are met. `confirmed` is a commit timestamp that a quorum confirmed
     /// after the read arrived.
     fn try_open_view(
         &self,
-        demand: &Demand,
+        requirements: &ReadRequirements,
         target: S::Target<'_>,
         confirmed: Option<Timestamp>,
-    ) -> Result<Result<(S::View, Watermark), Obstacle>> {
+    ) -> Result<Result<(S::View, Watermark), NotReadyReason>> {
         let mut required = Timestamp::ZERO;
-        if let Some(token) = &demand.token {
+        if let Some(token) = &requirements.token {
             match self.source.check_token(token) {
                 Ok(()) => required = token.get_timestamp(),
                 Err(error) if error.code == ErrorCode::NotReady => {
-                    return Ok(Err(Obstacle::UnknownToken));
+                    return Ok(Err(NotReadyReason::UnknownToken));
                 }
                 Err(error) => return Err(error),
             }
         }
         let floor = match confirmed {
-            None if !demand.is_strong => self.source.get_freshness_floor(demand.max_staleness),
+            None if !requirements.is_strong => {
+                self.source.get_freshness_floor(requirements.max_staleness)
+            }
             _ => confirmed,
         };
         let Some(floor) = floor else {
-            return Ok(Err(Obstacle::Unconfirmed));
+            return Ok(Err(NotReadyReason::Unconfirmed));
         };
         required = required.max(floor);
         let (view, watermark) = match self.source.open_view(target, required) {
             Ok(opened) => opened,
             Err(watermark) => {
-                return Ok(Err(Obstacle::Behind {
+                return Ok(Err(NotReadyReason::Behind {
                     watermark,
                     required,
                 }));
@@ -206,7 +208,7 @@ impl<S: GateSource> Gate<S> {
             "view at {watermark} was opened for {required}"
         );
         // An epoch that invalidates the token may have begun since the first check.
-        if let Some(token) = &demand.token {
+        if let Some(token) = &requirements.token {
             self.source.check_token(token)?;
         }
         Ok(Ok((view, watermark)))
@@ -214,45 +216,45 @@ impl<S: GateSource> Gate<S> {
 
     async fn admit_lagging<Response, Forwarded: Future<Output = Result<Response>>>(
         &self,
-        demand: &Demand,
+        requirements: &ReadRequirements,
         target: S::Target<'_>,
         forward: impl FnOnce(Duration) -> Forwarded,
-    ) -> Result<Admission<S::View, Response>> {
+    ) -> Result<GateOutcome<S::View, Response>> {
         let mut forward = Some(forward);
         let mut watermarks = self.source.subscribe_watermarks();
         let mut permit = None;
         let mut confirmed = None;
         let mut has_tried_confirming = false;
-        let mut started_at = demand.arrived_at;
+        let mut started_at = requirements.arrived_at;
         loop {
             watermarks.mark_unchanged();
-            let obstacle = match self.try_open_view(demand, target, confirmed)? {
+            let reason = match self.try_open_view(requirements, target, confirmed)? {
                 Ok((view, watermark)) => {
                     self.waited.increment();
-                    return Ok(Admission::Local(view, watermark));
+                    return Ok(GateOutcome::Local(view, watermark));
                 }
-                Err(obstacle) => obstacle,
+                Err(reason) => reason,
             };
             permit = permit.or_else(|| self.wait_queue.try_acquire());
-            let is_unconfirmed = matches!(obstacle, Obstacle::Unconfirmed);
+            let is_unconfirmed = matches!(reason, NotReadyReason::Unconfirmed);
             if is_unconfirmed && permit.is_some() && !has_tried_confirming {
                 has_tried_confirming = true;
-                if let Some(deadline) = self.get_first_confirmation_deadline(demand) {
+                if let Some(deadline) = self.get_first_confirmation_deadline(requirements) {
                     confirmed = self.source.confirm_commit_timestamp(deadline).await.ok();
                     // The round trip to the leader is not lag, so the short wait starts after it.
-                    started_at = Instant::now().min(demand.get_deadline());
+                    started_at = Instant::now().min(requirements.get_deadline());
                     continue;
                 }
             }
 
             let now = Instant::now();
             let read = LaggingRead {
-                on_lag: demand.on_lag,
-                is_forwarded: demand.is_forwarded,
+                on_lag: requirements.on_lag,
+                is_forwarded: requirements.is_forwarded,
                 has_tried_forwarding: forward.is_none(),
                 elapsed: now - started_at,
-                timeout: demand.get_deadline() - started_at,
-                expected_wait: self.estimate_wait(obstacle, now - started_at, now),
+                timeout: requirements.get_deadline() - started_at,
+                expected_wait: self.estimate_wait(reason, now - started_at, now),
                 can_queue: permit.is_some(),
             };
             match decide(&read) {
@@ -273,41 +275,41 @@ impl<S: GateSource> Gate<S> {
                     permit = None;
                     let forward = forward.take().expect("a read is forwarded at most once");
                     // Half of the time is kept for a local wait, in case no replica answers.
-                    match forward((demand.get_deadline() - now) / 2).await {
+                    match forward((requirements.get_deadline() - now) / 2).await {
                         Err(error) if error.code.is_retryable() => {}
                         answer => {
                             self.forwarded.increment();
-                            return answer.map(Admission::Forwarded);
+                            return answer.map(GateOutcome::Forwarded);
                         }
                     }
                 }
                 Decision::Refuse => {
                     self.refused.increment();
-                    return Err(self.build_refusal(demand, obstacle));
+                    return Err(self.build_refusal(requirements, reason));
                 }
             }
         }
     }
 
     /// Returns until when an unconfirmed read asks the leader before it is treated as lagging.
-    fn get_first_confirmation_deadline(&self, demand: &Demand) -> Option<Instant> {
-        if demand.on_lag == OnLag::Fail {
+    fn get_first_confirmation_deadline(&self, requirements: &ReadRequirements) -> Option<Instant> {
+        if requirements.on_lag == OnLag::Fail {
             // The confirmation is part of a strong read; for a session read it would be a wait.
-            return demand.is_strong.then(|| demand.get_deadline());
+            return requirements.is_strong.then(|| requirements.get_deadline());
         }
         self.source.get_freshness_floor(RECENT_CONFIRMATION)?;
-        Some(demand.arrived_at + CONFIRMATION_WAIT.min(demand.timeout / 2))
+        Some(requirements.arrived_at + CONFIRMATION_WAIT.min(requirements.timeout / 2))
     }
 
-    /// Estimates the time until `obstacle` is gone, for a read that has waited for `elapsed`.
+    /// Estimates the time until `reason` is gone, for a read that has waited for `elapsed`.
     ///
     /// The distance between two timestamps predicts the wait only on a lagging node. On an idle
     /// one, the watermark is as old as the last tick although the next entry is about to arrive.
-    fn estimate_wait(&self, obstacle: Obstacle, elapsed: Duration, now: Instant) -> Duration {
-        let Obstacle::Behind {
+    fn estimate_wait(&self, reason: NotReadyReason, elapsed: Duration, now: Instant) -> Duration {
+        let NotReadyReason::Behind {
             watermark,
             required,
-        } = obstacle
+        } = reason
         else {
             return Duration::MAX;
         };
@@ -320,7 +322,7 @@ impl<S: GateSource> Gate<S> {
             *expired_at = Some(now);
         }
         match *expired_at {
-            Some(expired_at) if now - expired_at < LAG_MEMORY => {
+            Some(expired_at) if now - expired_at < LAG_STATE_TTL => {
                 required.saturating_duration_since(watermark.0)
             }
             _ => Duration::ZERO,
@@ -343,21 +345,21 @@ impl<S: GateSource> Gate<S> {
         }
     }
 
-    fn build_refusal(&self, demand: &Demand, obstacle: Obstacle) -> Error {
+    fn build_refusal(&self, requirements: &ReadRequirements, reason: NotReadyReason) -> Error {
         let mut watermark = self.source.get_watermark();
         let mut retry_after = MAX_RETRY_AFTER / 4;
-        let cause = match obstacle {
-            Obstacle::UnknownToken => {
+        let cause = match reason {
+            NotReadyReason::UnknownToken => {
                 "this node has not reached the token's cluster or epoch".to_owned()
             }
-            Obstacle::Unconfirmed if demand.is_strong => {
+            NotReadyReason::Unconfirmed if requirements.is_strong => {
                 "no quorum confirmed the commit position for a strong read".to_owned()
             }
-            Obstacle::Unconfirmed => format!(
+            NotReadyReason::Unconfirmed => format!(
                 "no quorum has confirmed this node's state within max_staleness_ms {}",
-                demand.max_staleness.as_millis()
+                requirements.max_staleness.as_millis()
             ),
-            Obstacle::Behind {
+            NotReadyReason::Behind {
                 watermark: target_watermark,
                 required,
             } => {
@@ -373,7 +375,7 @@ impl<S: GateSource> Gate<S> {
             .mul_f64(0.5 + self.source.draw_jitter());
         Error::new(
             ErrorCode::NotReady,
-            format!("{cause} (timeout_ms {})", demand.timeout.as_millis()),
+            format!("{cause} (timeout_ms {})", requirements.timeout.as_millis()),
         )
         .with_watermark(watermark)
         .with_retry_after_ms(retry_after.as_millis() as u32)

@@ -119,14 +119,14 @@ async fn admit(
     gate: &Gate<FakeReplica>,
     options: &ReadOptions,
     peer_answer: Result<()>,
-) -> (Result<Admission<(), ()>>, u128) {
-    let demand = Demand::parse(options).unwrap();
-    let outcome = gate.admit(&demand, (), |_| ready(peer_answer)).await;
-    (outcome, demand.arrived_at.elapsed().as_millis())
+) -> (Result<GateOutcome<(), ()>>, u128) {
+    let requirements = ReadRequirements::parse(options).unwrap();
+    let outcome = gate.admit(&requirements, (), |_| ready(peer_answer)).await;
+    (outcome, requirements.arrived_at.elapsed().as_millis())
 }
 
-fn build_local(millis: u64) -> Result<Admission<(), ()>> {
-    Ok(Admission::Local((), to_watermark(millis)))
+fn build_local(millis: u64) -> Result<GateOutcome<(), ()>> {
+    Ok(GateOutcome::Local((), to_watermark(millis)))
 }
 
 #[tokio::test(start_paused = true)]
@@ -154,11 +154,11 @@ async fn lagging_node_forwards_after_one_short_wait_and_then_at_once() {
     let options = build_options(3000, OnLag::Auto);
     assert_eq!(
         admit(&gate, &options, Ok(())).await,
-        (Ok(Admission::Forwarded(())), 10)
+        (Ok(GateOutcome::Forwarded(())), 10)
     );
     assert_eq!(
         admit(&gate, &options, Ok(())).await,
-        (Ok(Admission::Forwarded(())), 0)
+        (Ok(GateOutcome::Forwarded(())), 0)
     );
 }
 
@@ -220,7 +220,7 @@ async fn state_below_the_freshness_floor_is_not_served_without_a_token() {
     let (gate, replica) = create_gate();
     replica.0.0.lock().floor = Some(1001);
     let (outcome, _) = admit(&gate, &ReadOptions::default(), Ok(())).await;
-    assert_eq!(outcome, Ok(Admission::Forwarded(())));
+    assert_eq!(outcome, Ok(GateOutcome::Forwarded(())));
 }
 
 #[tokio::test(start_paused = true)]
@@ -233,7 +233,7 @@ async fn isolated_node_serves_not_even_a_covered_token() {
     let options = build_options(500, OnLag::Auto);
     assert_eq!(
         admit(&gate, &options, Ok(())).await,
-        (Ok(Admission::Forwarded(())), 0)
+        (Ok(GateOutcome::Forwarded(())), 0)
     );
     let (outcome, elapsed_ms) = admit(&gate, &options, Err(Error::unavailable("no peer"))).await;
     assert_eq!(

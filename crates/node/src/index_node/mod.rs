@@ -20,17 +20,19 @@ use tidegate_proto::{
     SearchRequest, ShardSearchRequest, WriteOperation, request, response,
 };
 use tidegate_shard::ShardKey;
-use tidegate_shard::coordinator::Part;
+use tidegate_shard::coordinator::SubqueryTarget;
 use tokio_util::sync::CancellationToken;
 
 use self::cluster::{ClusterView, SearchSource};
 use self::hosting::Hosting;
 use crate::forwarding::{Forwarder, hide_credential_error};
-use crate::gate::Demand;
+use crate::gate::ReadRequirements;
 use crate::node::{refuse_role, wrap_result};
 use crate::purge::{self, Purge, answer_purge};
 use crate::reader::Reader;
-use crate::sharded::{LinkSettings, PartServer, build_refusal, get_part_identity, get_part_target};
+use crate::sharded::{
+    LinkSettings, SubqueryServer, build_refusal, get_part_identity, get_part_target,
+};
 use crate::{NodeConfig, NodeFaults};
 
 /// An index node. Its methods may be called from any tokio runtime.
@@ -103,49 +105,49 @@ impl IndexNode {
                 wrap_result::<BatchSearchRequest>(Box::pin(self.reader.coordinate(request)).await)
             }
             Body::ShardSearch(request) => {
-                let part = Part::Shard(ShardKey {
+                let target = SubqueryTarget::Shard(ShardKey {
                     layout: request.layout,
                     shard: request.shard,
                 });
-                let result = self.answer_part(part, request.query.unwrap_or_default());
+                let result = self.answer_subquery(target, request.query.unwrap_or_default());
                 wrap_result::<ShardSearchRequest>(result.await)
             }
             Body::Status(_) => response::Body::Status(self.get_status()),
-            request => Box::pin(self.pass_request(request)).await,
+            request => Box::pin(self.proxy_request(request)).await,
         }
     }
 
-    async fn pass_request(&self, request: request::Body) -> response::Body {
+    async fn proxy_request(&self, request: request::Body) -> response::Body {
         use request::Body;
         match request {
-            Body::BatchSearch(request) => self.pass_read(request).await,
-            Body::Count(request) => self.pass_read(request).await,
-            Body::Scan(request) => self.pass_read(request).await,
-            Body::Get(request) => self.pass_read(request).await,
-            Body::GetCollection(request) => self.pass_read(request).await,
-            Body::ListCollections(request) => self.pass_read(request).await,
-            Body::Write(request) => self.pass_write(request).await,
-            Body::CreateCollection(request) => self.pass_write(request).await,
-            Body::DeleteCollection(request) => self.pass_write(request).await,
+            Body::BatchSearch(request) => self.proxy_read(request).await,
+            Body::Count(request) => self.proxy_read(request).await,
+            Body::Scan(request) => self.proxy_read(request).await,
+            Body::Get(request) => self.proxy_read(request).await,
+            Body::GetCollection(request) => self.proxy_read(request).await,
+            Body::ListCollections(request) => self.proxy_read(request).await,
+            Body::Write(request) => self.proxy_write(request).await,
+            Body::CreateCollection(request) => self.proxy_write(request).await,
+            Body::DeleteCollection(request) => self.proxy_write(request).await,
             Body::PurgeNode(request) => {
                 wrap_result::<PurgeNodeRequest>(answer_purge(self, request).await)
             }
-            Body::CommitRestore(request) => self.pass_write(request).await,
-            Body::RebuildIndex(request) => self.pass_write(request).await,
+            Body::CommitRestore(request) => self.proxy_write(request).await,
+            Body::RebuildIndex(request) => self.proxy_write(request).await,
             _ => response::Body::Error(refuse_role(&self.reader.node_id, "a log node").into()),
         }
     }
 
     /// Asking a log node for rows is like asking a shard, so it does not count as forwarding.
-    async fn pass_read<R: ReadOperation>(&self, mut request: R) -> response::Body {
+    async fn proxy_read<R: ReadOperation>(&self, mut request: R) -> response::Body {
         let read = async {
-            let demand = Demand::parse(request.get_options_mut())?;
-            let may_retry = demand.on_lag != OnLag::Fail;
+            let requirements = ReadRequirements::parse(request.get_options_mut())?;
+            let may_retry = requirements.on_lag != OnLag::Fail;
             let mut response = if may_retry {
-                self.reader.forwarder.pass_read(request).await?
+                self.reader.forwarder.proxy_read(request).await?
             } else {
                 let response = self.cluster.get_current_log_node().send(request);
-                let response = tokio::time::timeout_at(demand.get_deadline(), response).await;
+                let response = tokio::time::timeout_at(requirements.get_deadline(), response).await;
                 response
                     .map_err(|_| Error::unavailable("the log node did not answer"))?
                     .map_err(hide_credential_error)?
@@ -164,12 +166,12 @@ impl IndexNode {
         }))
     }
 
-    async fn pass_write<W: WriteOperation>(&self, mut request: W) -> response::Body {
+    async fn proxy_write<W: WriteOperation>(&self, mut request: W) -> response::Body {
         let request_id = &mut request.get_options_mut().request_id;
         if request_id.is_empty() {
             *request_id = self.cluster.create_request_id().to_string();
         }
-        wrap_result::<W>(self.reader.forwarder.pass_write(request).await)
+        wrap_result::<W>(self.reader.forwarder.proxy_write(request).await)
     }
 
     pub(crate) fn set_faults(&self, faults: NodeFaults) {
@@ -198,25 +200,29 @@ impl Purge for IndexNode {
     }
 }
 
-impl PartServer for IndexNode {
-    async fn answer_part(&self, part: Part, query: PartialQuery) -> Result<PartialResult> {
-        let Part::Shard(key) = part else {
+impl SubqueryServer for IndexNode {
+    async fn answer_subquery(
+        &self,
+        target: SubqueryTarget,
+        query: PartialQuery,
+    ) -> Result<PartialResult> {
+        let SubqueryTarget::Shard(key) = target else {
             return Err(refuse_role(&self.reader.node_id, "a log node"));
         };
         let copy = self
             .hosting
             .find_copy(key)
             .ok_or_else(|| build_refusal("it does not host the shard", Watermark::default()))?;
-        let (shard, target) = (&copy.shard, get_part_target(part, &query));
+        let (shard, indexes) = (&copy.shard, get_part_target(target, &query));
         let view = self.reader.open_part_view(
             &query,
-            |timestamp| shard.open_view_at(target, get_part_identity(&query), timestamp),
+            |timestamp| shard.open_view_at(indexes, get_part_identity(&query), timestamp),
             || shard.get_watermark(),
             || shard.subscribe_watermarks(),
         );
         let view = view.await?;
         copy.search_count.increment();
-        self.reader.execute_part(part, query, view).await
+        self.reader.execute_part(target, query, view).await
     }
 
     fn get_serving_watermark(&self) -> Watermark {

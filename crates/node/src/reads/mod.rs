@@ -16,7 +16,7 @@ use tidegate_proto::{ReadOperation, ReadReceipt};
 pub(crate) use self::rows::copy_row;
 pub(crate) use self::search::{SearchRead, collect_hits, select_target};
 use crate::executor::ReadSchedule;
-use crate::gate::{Admission, Demand};
+use crate::gate::{GateOutcome, ReadRequirements};
 use crate::reader::Reader;
 use crate::{LogNode, ResponseCharge};
 
@@ -74,9 +74,11 @@ pub(crate) fn parse_filter(json: &str) -> Result<Option<Filter>> {
     (!json.is_empty()).then(|| Filter::parse(json)).transpose()
 }
 
-/// Returns the keys of the rows that the token of `demand` names.
-pub(crate) fn collect_own_rows(demand: &Demand) -> SmallVec<[RowKey; MAX_OWN_ROWS]> {
-    (demand.token.iter())
+/// Returns the keys of the rows that the token of `requirements` names.
+pub(crate) fn collect_own_rows(
+    requirements: &ReadRequirements,
+) -> SmallVec<[RowKey; MAX_OWN_ROWS]> {
+    (requirements.token.iter())
         .flat_map(SessionToken::iter_own_rows)
         .collect()
 }
@@ -85,22 +87,22 @@ impl LogNode {
     /// Answers a read from the local indexes or, if they lag, through another replica.
     pub(crate) async fn read<R: LocalRead>(&self, mut request: R) -> Result<R::Response> {
         let reader = &self.reader;
-        let demand = Demand::parse(request.get_options_mut())?;
+        let requirements = ReadRequirements::parse(request.get_options_mut())?;
         let parsed = request.parse()?;
         let forward = |timeout| reader.forwarder.forward(request.clone(), timeout);
         let admission = reader
             .gate
-            .admit(&demand, request.get_target(&parsed), forward);
+            .admit(&requirements, request.get_target(&parsed), forward);
         let (view, watermark) = match admission.await? {
-            Admission::Local(view, watermark) => (view, watermark),
-            Admission::Forwarded(response) => return admit_response(response),
+            GateOutcome::Local(view, watermark) => (view, watermark),
+            GateOutcome::Forwarded(response) => return admit_response(response),
         };
 
-        let own_rows = collect_own_rows(&demand);
+        let own_rows = collect_own_rows(&requirements);
         let schedule = ReadSchedule {
             is_expensive: request.is_expensive(&parsed, &view),
-            deadline: demand.get_deadline().into_std(),
-            is_deadline_strict: demand.is_deadline_strict,
+            deadline: requirements.get_deadline().into_std(),
+            is_deadline_strict: requirements.is_deadline_strict,
             collection_hash: RowKey::from_id(request.get_target(&parsed).get_collection_name()).0,
         };
         let execute = move || request.execute(&parsed, &view, &own_rows);
@@ -110,7 +112,7 @@ impl LogNode {
             .log
             .get_cluster_identity()
             .ok_or_else(|| build_no_cluster_error(watermark))?;
-        reader.attach_receipt::<R>(result, demand.token, identity, watermark)
+        reader.attach_receipt::<R>(result, requirements.token, identity, watermark)
     }
 }
 

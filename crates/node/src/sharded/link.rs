@@ -13,7 +13,7 @@ use tidegate_core::{Error, Result, Timestamp, Watermark};
 use tidegate_proto::{
     Operation, PartialQuery, PartialResult, ScoreRowsRequest, ShardSearchRequest,
 };
-use tidegate_shard::coordinator::{Link, Location, Part, Report, RouteBuilder};
+use tidegate_shard::coordinator::{Link, Location, Report, RouteBuilder, SubqueryTarget};
 use tokio::time::Instant;
 
 use crate::NodeConfig;
@@ -132,15 +132,19 @@ fn send_request<O: Operation>(
 }
 
 impl Link for RemoteLink {
-    fn call(&self, part: Part, query: PartialQuery) -> BoxFuture<'static, Result<PartialResult>> {
+    fn call(
+        &self,
+        target: SubqueryTarget,
+        query: PartialQuery,
+    ) -> BoxFuture<'static, Result<PartialResult>> {
         let query = Some(query);
-        match part {
-            Part::Shard(key) => self.send(ShardSearchRequest {
+        match target {
+            SubqueryTarget::Shard(key) => self.send(ShardSearchRequest {
                 layout: key.layout,
                 shard: key.shard,
                 query,
             }),
-            Part::OwnRows => self.send(ScoreRowsRequest { query }),
+            SubqueryTarget::OwnRows => self.send(ScoreRowsRequest { query }),
         }
     }
 
@@ -166,12 +170,12 @@ impl Link for RemoteLink {
     }
 }
 
-/// A node as the server of parts of searches.
-pub(crate) trait PartServer: Send + Sync + 'static {
-    /// Answers `part` of `query`, or refuses a part that the node does not have.
-    fn answer_part(
+/// A node as the server of subqueries.
+pub(crate) trait SubqueryServer: Send + Sync + 'static {
+    /// Answers the result of `query` on `target`, or refuses a part that the node does not have.
+    fn answer_subquery(
         &self,
-        part: Part,
+        target: SubqueryTarget,
         query: PartialQuery,
     ) -> impl Future<Output = Result<PartialResult>> + Send;
 
@@ -182,12 +186,16 @@ pub(crate) trait PartServer: Send + Sync + 'static {
 /// Calls the node without encoding.
 struct LocalLink<N>(Weak<N>);
 
-impl<N: PartServer> Link for LocalLink<N> {
-    fn call(&self, part: Part, query: PartialQuery) -> BoxFuture<'static, Result<PartialResult>> {
+impl<N: SubqueryServer> Link for LocalLink<N> {
+    fn call(
+        &self,
+        target: SubqueryTarget,
+        query: PartialQuery,
+    ) -> BoxFuture<'static, Result<PartialResult>> {
         let node = self.0.upgrade();
         Box::pin(async move {
             let node = node.ok_or_else(|| Error::unavailable("the node has stopped"))?;
-            node.answer_part(part, query).await
+            node.answer_subquery(target, query).await
         })
     }
 
@@ -203,7 +211,7 @@ impl<N: PartServer> Link for LocalLink<N> {
 }
 
 /// Returns the builder of the routes of `node`.
-pub(crate) fn create_route_builder<N: PartServer>(
+pub(crate) fn create_route_builder<N: SubqueryServer>(
     node: Weak<N>,
     settings: Arc<LinkSettings>,
 ) -> RouteBuilder {

@@ -12,7 +12,7 @@ use tidegate_log::{ChecksumState, ReplicatedLog, format_node_id};
 use tidegate_proto::{
     IndexNodeStatus, PartialQuery, PartialResult, PullChangesRequest, PullChangesResponse,
 };
-use tidegate_shard::coordinator::{Part, RouteBuilder};
+use tidegate_shard::coordinator::{RouteBuilder, SubqueryTarget};
 use tidegate_shard::{
     CopyState, IndexNode, LogState, MapState, Publisher, PublisherOptions, Topology,
 };
@@ -21,7 +21,7 @@ use crate::LogNode;
 use crate::node::refuse_role;
 use crate::replica::Replica;
 use crate::sharded::{
-    LinkSettings, PartServer, build_refusal, create_route_builder, get_part_identity,
+    LinkSettings, SubqueryServer, build_refusal, create_route_builder, get_part_identity,
     get_part_target,
 };
 use crate::space::MEMORY_ALARM_RATIO;
@@ -230,9 +230,13 @@ impl LogNode {
     }
 }
 
-impl PartServer for LogNode {
-    async fn answer_part(&self, part: Part, query: PartialQuery) -> Result<PartialResult> {
-        if part != Part::OwnRows {
+impl SubqueryServer for LogNode {
+    async fn answer_subquery(
+        &self,
+        target: SubqueryTarget,
+        query: PartialQuery,
+    ) -> Result<PartialResult> {
+        if target != SubqueryTarget::OwnRows {
             return Err(refuse_role(&self.reader.node_id, "an index node"));
         }
         let Replica { log, engine, .. } = &self.replica;
@@ -243,7 +247,7 @@ impl PartServer for LogNode {
         // Before its epoch is applied the rows may be from a lost history, and so they may after
         // a later epoch has begun.
         check_history(get_part_identity(&query))?;
-        let open_view = |timestamp| engine.open_view_at(get_part_target(part, &query), timestamp);
+        let open_view = |timestamp| engine.open_view_at(get_part_target(target, &query), timestamp);
         let view = self.reader.open_part_view(
             &query,
             open_view,
@@ -252,7 +256,7 @@ impl PartServer for LogNode {
         );
         let view = view.await?;
         check_history(get_part_identity(&query))?;
-        self.reader.execute_part(part, query, view).await
+        self.reader.execute_part(target, query, view).await
     }
 
     fn get_serving_watermark(&self) -> Watermark {

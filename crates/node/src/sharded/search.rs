@@ -1,9 +1,9 @@
 //! The path of a search in a sharded cluster: the gate, the coordinator and the receipt.
 
 use tidegate_core::{ClusterIdentity, Result, Timestamp, Watermark, coalescing};
-use tidegate_shard::coordinator::{SearchBatch, is_ordinary};
+use tidegate_shard::coordinator::{SearchBatch, is_single_unfiltered_search};
 
-use crate::gate::{Admission, Demand, GateSource};
+use crate::gate::{GateOutcome, GateSource, ReadRequirements};
 use crate::reader::Reader;
 use crate::reads::{SearchRead, admit_response, build_no_cluster_error, collect_own_rows};
 
@@ -19,43 +19,47 @@ pub(crate) trait CoordinatorSource: GateSource {
 impl<S: CoordinatorSource> Reader<S> {
     /// Answers a request with at least one search from the shards, or through another node.
     pub(crate) async fn coordinate<R: SearchRead>(&self, mut request: R) -> Result<R::Response> {
-        let demand = Demand::parse(request.get_options_mut())?;
+        let requirements = ReadRequirements::parse(request.get_options_mut())?;
         let parsed = request.parse()?;
         let forward = |timeout| self.forwarder.forward(request.clone(), timeout);
-        let admitted = match self.gate.admit(&demand, S::NO_INDEXES, forward).await? {
-            Admission::Local(_, watermark) => watermark,
-            Admission::Forwarded(response) => return admit_response(response),
+        let admitted = match self
+            .gate
+            .admit(&requirements, S::NO_INDEXES, forward)
+            .await?
+        {
+            GateOutcome::Local(_, watermark) => watermark,
+            GateOutcome::Forwarded(response) => return admit_response(response),
         };
         let _permit = (self.coordinated_searches.try_acquire()).ok_or_else(|| self.shed_read())?;
 
         let searches = request.list_searches(&parsed);
-        let throttle_permit = if is_ordinary(&searches) {
-            let acquired = self.throttle.acquire(demand.get_deadline()).await;
+        let throttle_permit = if is_single_unfiltered_search(&searches) {
+            let acquired = self.throttle.acquire(requirements.get_deadline()).await;
             Some(acquired.map_err(|_| self.shed_read())?)
         } else {
             None
         };
 
-        // Every part is answered in this epoch, so the token must be valid in it.
+        // Every subquery is answered in this epoch, so the token must be valid in it.
         let source = self.gate.get_source();
         let identity = source
             .get_cluster_identity()
             .ok_or_else(|| build_no_cluster_error(admitted))?;
-        if let Some(token) = &demand.token {
+        if let Some(token) = &requirements.token {
             source.check_token(token)?;
         }
-        let minimum = find_minimum(source, &demand, admitted);
+        let minimum = find_minimum(source, &requirements, admitted);
         let batch = SearchBatch {
             collection: request.get_collection(),
             searches: &searches,
-            own_rows: &collect_own_rows(&demand),
+            own_rows: &collect_own_rows(&requirements),
             identity,
             minimum,
             newest: source.get_watermark().0,
-            may_wait: demand.on_lag != tidegate_proto::OnLag::Fail,
+            may_wait: requirements.on_lag != tidegate_proto::OnLag::Fail,
             coalescing_interval: coalescing::get_interval(),
-            deadline: demand.get_deadline(),
-            is_deadline_strict: demand.is_deadline_strict,
+            deadline: requirements.get_deadline(),
+            is_deadline_strict: requirements.is_deadline_strict,
         };
         let answer = self.coordinator.search(&batch, throttle_permit).await?;
         assert!(
@@ -66,14 +70,23 @@ impl<S: CoordinatorSource> Reader<S> {
         let result = request
             .build_response(answer.result)
             .and_then(admit_response);
-        self.attach_receipt::<R>(result, demand.token, identity, answer.watermark)
+        self.attach_receipt::<R>(result, requirements.token, identity, answer.watermark)
     }
 }
 
-/// Returns the lowest watermark that satisfies `demand`, given that `admitted` does.
-fn find_minimum(source: &impl GateSource, demand: &Demand, admitted: Watermark) -> Timestamp {
-    let floor = source.get_freshness_floor(demand.max_staleness);
-    let floor = floor.filter(|_| !demand.is_strong).unwrap_or(admitted.0);
-    let token = demand.token.as_ref().map(|token| token.get_timestamp());
+/// Returns the lowest watermark that satisfies `requirements`, given that `admitted` does.
+fn find_minimum(
+    source: &impl GateSource,
+    requirements: &ReadRequirements,
+    admitted: Watermark,
+) -> Timestamp {
+    let floor = source.get_freshness_floor(requirements.max_staleness);
+    let floor = floor
+        .filter(|_| !requirements.is_strong)
+        .unwrap_or(admitted.0);
+    let token = requirements
+        .token
+        .as_ref()
+        .map(|token| token.get_timestamp());
     floor.min(admitted.0).max(token.unwrap_or_default())
 }

@@ -10,8 +10,8 @@ use tidegate_core::{CollectionId, CollectionSettings, Error, Result, Timestamp};
 use tidegate_proto::{Hit, PartialQuery, PartialResult};
 
 use super::merge::MergedHits;
-use super::peer::Part;
-use super::{Coordinator, Routes, Search, SearchBatch, SearchError, is_ordinary};
+use super::peer::SubqueryTarget;
+use super::{Coordinator, Routes, Search, SearchBatch, SearchError, is_single_unfiltered_search};
 use crate::{ProbeQuery, ShardKey};
 
 /// The searches of a batch that run at once request at most about this many hits from each shard.
@@ -110,7 +110,7 @@ impl Attempt<'_> {
         }
         let score_own_rows = async {
             if let Some(own_query) = own_query {
-                let result = self.fetch_part(Part::OwnRows, &own_query, collection);
+                let result = self.fetch_subquery(SubqueryTarget::OwnRows, &own_query, collection);
                 own_hits = Some(result.await?);
             }
             Ok::<_, Error>(())
@@ -128,13 +128,13 @@ impl Attempt<'_> {
                 });
                 let parts = shards.iter().map(|&shard| {
                     let secondary_query = secondary_query.as_ref().filter(|_| is_secondary(&shard));
-                    let part = Part::Shard(ShardKey { layout, shard });
-                    self.fetch_part(part, secondary_query.unwrap_or(&query), collection)
+                    let target = SubqueryTarget::Shard(ShardKey { layout, shard });
+                    self.fetch_subquery(target, secondary_query.unwrap_or(&query), collection)
                 });
                 let results = try_join_all(parts).await?;
                 merged.add_shard_hits(shards.iter().copied().zip(results));
                 if let Some(score) = merged.get_kth_score() {
-                    (query.score_threshold, query.has_hits_elsewhere) = (Some(score), true);
+                    (query.score_threshold, query.has_score_bound) = (Some(score), true);
                 }
                 shards = probe.take_next_round(query.score_threshold);
             }
@@ -169,7 +169,7 @@ impl Attempt<'_> {
             score_threshold: query.score_threshold,
             own_rows: own_rows.iter().map(|key| key.0).collect(),
             is_deadline_strict: batch.is_deadline_strict,
-            is_throttled: is_ordinary(batch.searches),
+            is_throttled: is_single_unfiltered_search(batch.searches),
             ..PartialQuery::default()
         }
     }
@@ -186,7 +186,7 @@ impl Attempt<'_> {
     /// Has a log node validate `query` and fill in its vector. Returns the collection and the hits
     /// among the own rows.
     async fn resolve_query(&self, query: &mut PartialQuery) -> Result<(Collection, Vec<Hit>)> {
-        let result = self.call(Part::OwnRows, query).await?;
+        let result = self.call(SubqueryTarget::OwnRows, query).await?;
         if query.vector.is_empty() {
             query.vector = result.vector;
         }
@@ -206,9 +206,9 @@ impl Attempt<'_> {
     }
 
     /// Returns the hits of `part`, if the name still denotes `collection` at the watermark.
-    async fn fetch_part(
+    async fn fetch_subquery(
         &self,
-        part: Part,
+        target: SubqueryTarget,
         query: &PartialQuery,
         collection: Collection,
     ) -> Result<Vec<Hit>> {
@@ -216,7 +216,7 @@ impl Attempt<'_> {
             hits,
             collection_id,
             ..
-        } = self.call(part, query).await?;
+        } = self.call(target, query).await?;
         if collection_id == collection.id.0.0 {
             return Ok(hits);
         }

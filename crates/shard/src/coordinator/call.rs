@@ -1,4 +1,4 @@
-//! Gets one part of a search from some node that has it.
+//! Gets one subquery from some node that has it.
 //!
 //! | Event | Next step | Uses the budget |
 //! |---|---|---|
@@ -23,12 +23,12 @@ use tidegate_proto::{PartialQuery, PartialResult};
 use tokio::time::{Instant, sleep_until};
 
 use super::attempt::Attempt;
-use super::peer::{Part, Peer};
+use super::peer::{Peer, SubqueryTarget};
 
 /// After this many nodes have refused, the cause is more likely the watermark than the nodes.
 const MAX_REFUSALS: usize = 3;
 const MAX_CONCURRENT_REQUESTS: usize = 3;
-/// A busy coordinator uses this many nodes for a part, apart from those that are down. Each further
+/// A busy coordinator uses this many nodes for a subquery, apart from those that are down. Each further
 /// one would add a stream, whose packets make still more nodes slow.
 const MAX_BUSY_CANDIDATES: usize = 2;
 /// A node that is this far behind counts as down. The others no longer keep its watermark.
@@ -36,7 +36,7 @@ const MAX_LAG: Duration = Duration::from_secs(1);
 /// A node that waits in vain is expected to have refused this much later.
 const REFUSAL_TRANSIT_TIME: Duration = Duration::from_millis(5);
 /// A busy node that works sends frames more often than this.
-const MAX_BUSY_SILENCE: Duration = Duration::from_millis(20);
+const BUSY_RESPONSE_TIMEOUT: Duration = Duration::from_millis(20);
 /// A busy coordinator sends its early hedge at least this long after the request's latest frame.
 const EARLY_HEDGE_MARGIN: Duration = Duration::from_millis(7);
 /// A timer that fires later than this shows that the coordinator itself was stalled.
@@ -44,7 +44,7 @@ const MAX_TIMER_DELAY: Duration = Duration::from_millis(3);
 /// After such a stall, the coordinator reads its sockets for this long before it suspects a node.
 const STALL_RECOVERY_TIME: Duration = Duration::from_millis(5);
 /// After the deadline, a call ends when its nodes have been silent for this long.
-const MAX_FINAL_SILENCE: Duration = Duration::from_millis(100);
+const FINAL_RESPONSE_TIMEOUT: Duration = Duration::from_millis(100);
 
 struct PendingRequest<'a> {
     peer: &'a Peer,
@@ -53,7 +53,7 @@ struct PendingRequest<'a> {
 
 struct Call<'a> {
     attempt: &'a Attempt<'a>,
-    part: Part,
+    target: SubqueryTarget,
     query: &'a PartialQuery,
     candidates: &'a [Arc<Peer>],
     /// This candidate is tried first, and the others in their order.
@@ -67,23 +67,27 @@ struct Call<'a> {
 }
 
 impl Attempt<'_> {
-    /// Returns `part` of `query`. If no node serves it, a retryable error carries the highest
+    /// Returns the result of `query` on `target`. If no node serves it, a retryable error carries the highest
     /// watermark that a refusing node reported.
-    pub async fn call(&self, part: Part, query: &PartialQuery) -> Result<PartialResult> {
+    pub async fn call(
+        &self,
+        target: SubqueryTarget,
+        query: &PartialQuery,
+    ) -> Result<PartialResult> {
         self.routes.connect_fallbacks();
-        let (candidates, first_index) = match part {
-            Part::Shard(key) => {
+        let (candidates, first_index) = match target {
+            SubqueryTarget::Shard(key) => {
                 let route = &self.routes.shards[key.shard as usize];
                 (&route.copies, route.select_first_copy(Instant::now()))
             }
-            Part::OwnRows => (
+            SubqueryTarget::OwnRows => (
                 &self.routes.log_nodes,
                 self.routes.select_first_log_node(Instant::now()),
             ),
         };
         let call = Call {
             attempt: self,
-            part,
+            target,
             query,
             candidates,
             first_index,
@@ -141,7 +145,11 @@ impl<'a> Call<'a> {
                     timer.as_mut().reset(now.max(started_at + check_interval));
                     continue;
                 }
-                None if self.has_expired(started_at, now) || self.is_stuck(pinged_at, now) => break,
+                None if self.has_expired(started_at, now)
+                    || self.are_peers_unresponsive(pinged_at, now) =>
+                {
+                    break;
+                }
                 None => self.handle_delay(pinged_at.replace(now), now),
             }
             timer.as_mut().reset(now + check_interval);
@@ -150,15 +158,15 @@ impl<'a> Call<'a> {
     }
 
     fn is_cheap(&self) -> bool {
-        self.part == Part::OwnRows || self.query.is_throttled
+        self.target == SubqueryTarget::OwnRows || self.query.is_throttled
     }
 
     /// Returns how long a request can wait for its frame.
     fn get_frame_interval(&self) -> Duration {
         let interval = self.attempt.batch.coalescing_interval;
-        match self.part {
-            Part::Shard(_) => interval,
-            Part::OwnRows => interval.max(self.attempt.routes.frame_interval),
+        match self.target {
+            SubqueryTarget::Shard(_) => interval,
+            SubqueryTarget::OwnRows => interval.max(self.attempt.routes.frame_interval),
         }
     }
 
@@ -171,9 +179,9 @@ impl<'a> Call<'a> {
         let mut state = self.attempt.coordinator.state.lock();
         state.budget.record_request();
         state.early_hedge_budget.record_request();
-        match self.part {
-            Part::Shard(_) => state.metrics.shard_requests += 1,
-            Part::OwnRows => state.metrics.row_requests += 1,
+        match self.target {
+            SubqueryTarget::Shard(_) => state.metrics.shard_requests += 1,
+            SubqueryTarget::OwnRows => state.metrics.row_requests += 1,
         }
         (state.hedge_delay.get_delay())
             .max(self.attempt.wait + REFUSAL_TRANSIT_TIME + self.get_frame_interval())
@@ -190,8 +198,8 @@ impl<'a> Call<'a> {
 
     fn send_early_hedge(&mut self, now: Instant) {
         let state = &self.attempt.coordinator.state;
-        let is_affordable = state.lock().early_hedge_budget.try_withdraw(now.into_std());
-        if is_affordable && self.send_request(now) {
+        let has_retry_budget = state.lock().early_hedge_budget.try_withdraw(now.into_std());
+        if has_retry_budget && self.send_request(now) {
             state.lock().metrics.hedges += 1;
         }
     }
@@ -210,7 +218,7 @@ impl<'a> Call<'a> {
         if !first_peer.has_answered_since(started_at) {
             first_peer.suspect();
         }
-        if self.part == Part::OwnRows {
+        if self.target == SubqueryTarget::OwnRows {
             self.attempt.routes.record_slow_log_node(self.tried[0], now);
         }
     }
@@ -256,7 +264,7 @@ impl<'a> Call<'a> {
             ..self.query.clone()
         };
         let peer = &*self.candidates[index];
-        let response = peer.link.call(self.part, query);
+        let response = peer.link.call(self.target, query);
         self.tried.push(index);
         self.pending.push(PendingRequest { peer, response });
         true
@@ -282,10 +290,10 @@ impl<'a> Call<'a> {
         }
         let state = &self.attempt.coordinator.state;
         // The other copies are as busy, and probably no further ahead.
-        let is_pointless =
+        let should_skip_failover =
             self.is_busy() && (is_overloaded || (is_current && !self.attempt.is_retry));
         let has_sent = self.refusal_count < MAX_REFUSALS
-            && !is_pointless
+            && !should_skip_failover
             && (!is_overloaded || state.lock().budget.try_withdraw(now.into_std()))
             && self.send_request(now);
         state.lock().metrics.failovers += u64::from(has_sent);
@@ -296,7 +304,7 @@ impl<'a> Call<'a> {
     fn handle_delay(&mut self, pinged_at: Option<Instant>, now: Instant) {
         // On busy nodes a hedge to another copy opens a stream whose frames add to the load.
         let should_hedge = if self.is_cheap() {
-            !self.is_busy() || self.is_silent_since(now - MAX_BUSY_SILENCE)
+            !self.is_busy() || self.is_silent_since(now - BUSY_RESPONSE_TIMEOUT)
         } else {
             pinged_at.is_some_and(|time| self.is_silent_since(time))
         };
@@ -319,7 +327,7 @@ impl<'a> Call<'a> {
 
     /// Returns whether the call depends on nodes that have ignored a ping. A new attempt avoids
     /// them, and asks again those that refused.
-    fn is_stuck(&self, pinged_at: Option<Instant>, now: Instant) -> bool {
+    fn are_peers_unresponsive(&self, pinged_at: Option<Instant>, now: Instant) -> bool {
         let is_exhausted = self.failure.is_some() && self.select_candidate(now).is_none();
         (is_exhausted || self.pending.len() == MAX_CONCURRENT_REQUESTS)
             && pinged_at.is_some_and(|time| self.is_silent_since(time))
@@ -339,7 +347,7 @@ impl<'a> Call<'a> {
             .lock()
             .hedge_delay
             .get_delay();
-        let silence = MAX_FINAL_SILENCE.max(2 * interval.max(self.attempt.wait));
+        let silence = FINAL_RESPONSE_TIMEOUT.max(2 * interval.max(self.attempt.wait));
         now >= self.attempt.batch.deadline.max(started_at + silence)
             && self.is_silent_since(now - silence)
     }
@@ -353,9 +361,9 @@ impl<'a> Call<'a> {
             ),
             (None, None) => ("the map lists none".to_owned(), Error::unavailable("")),
         };
-        let nodes = match self.part {
-            Part::Shard(key) => format!("copy of shard {}", key.shard),
-            Part::OwnRows => "log node".to_owned(),
+        let nodes = match self.target {
+            SubqueryTarget::Shard(key) => format!("copy of shard {}", key.shard),
+            SubqueryTarget::OwnRows => "log node".to_owned(),
         };
         let watermark = self.attempt.watermark;
         Error {

@@ -9,7 +9,7 @@
 //! | `mod.rs` | Repeats failed attempts |
 //! | `watermark.rs` | Chooses the watermark of an attempt |
 //! | `attempt.rs` | Probes the shards and scores the session's own rows |
-//! | `call.rs` | Gets one part from some node, with hedges and failover |
+//! | `call.rs` | Gets one subquery from some node, with hedges and failover |
 //! | `routes.rs`, `peer.rs` | The order in which copies are tried, and their health |
 //! | `balance.rs` | Leaves a saturated copy |
 //!
@@ -40,7 +40,7 @@ use tidegate_proto::Hit;
 use tokio::time::Instant;
 
 use self::attempt::{Attempt, Collection};
-pub use self::peer::{Link, Part, Report};
+pub use self::peer::{Link, Report, SubqueryTarget};
 pub use self::routes::{Location, RouteBuilder, Routes};
 use self::watermark::WatermarkChooser;
 
@@ -87,13 +87,13 @@ pub struct SearchBatch<'a> {
     pub coalescing_interval: Duration,
     /// No wait lasts beyond this time. A copy that is executing the search may.
     pub deadline: Instant,
-    /// Whether `deadline` also ends the parts that are running.
+    /// Whether `deadline` also ends the subqueries that are running.
     pub is_deadline_strict: bool,
 }
 
 /// Returns whether `searches` is a single search of the usual cost. The caller throttles such
 /// requests, and they are hedged by their usual latency.
-pub fn is_ordinary(searches: &[Search<'_>]) -> bool {
+pub fn is_single_unfiltered_search(searches: &[Search<'_>]) -> bool {
     matches!(searches, [Search { query, .. }]
         if !query.is_exact && query.filter.is_none() && query.k <= MAX_ORDINARY_K)
 }

@@ -1,4 +1,4 @@
-//! A node that answers parts of searches, and what the coordinator's own traffic shows of its health.
+//! A node that answers subqueries, and what the coordinator's own traffic shows of its health.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -15,11 +15,11 @@ use crate::ShardKey;
 /// A suspected node is pinged at most this often, and only while searches would prefer it.
 const PING_INTERVAL: Duration = Duration::from_millis(100);
 /// A node that has ignored pings for this long is down rather than slow.
-const MAX_SILENCE: Duration = Duration::from_millis(500);
+const PING_RESPONSE_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// What a node is asked for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Part {
+pub enum SubqueryTarget {
     /// The hits of one shard, from an index node.
     Shard(ShardKey),
     /// The hits among the query's `own_rows`, from a log node.
@@ -40,7 +40,11 @@ pub struct Report {
 /// The way to one node, which may be this one.
 pub trait Link: Send + Sync {
     /// Makes one attempt to get `part`. The future has no timeout.
-    fn call(&self, part: Part, query: PartialQuery) -> BoxFuture<'static, Result<PartialResult>>;
+    fn call(
+        &self,
+        target: SubqueryTarget,
+        query: PartialQuery,
+    ) -> BoxFuture<'static, Result<PartialResult>>;
 
     /// Asks the node for a new report.
     fn send_ping(&self);
@@ -96,7 +100,8 @@ impl Peer {
     /// Returns whether the node has failed or stayed silent, rather than only been slow.
     pub fn is_down(&self, now: Instant) -> bool {
         let is_ignored = |ping: Ping| {
-            now >= ping.first_sent_at + MAX_SILENCE && !self.has_answered_since(ping.first_sent_at)
+            now >= ping.first_sent_at + PING_RESPONSE_TIMEOUT
+                && !self.has_answered_since(ping.first_sent_at)
         };
         self.is_suspected.load(Ordering::Relaxed)
             && (self.has_failed.load(Ordering::Relaxed)

@@ -14,7 +14,7 @@ const MARGIN: Duration = Duration::from_millis(50);
 /// The margin grows to the lag of a shard whose copies all lag, up to this. Copies keep 1 s.
 const MAX_MARGIN: Duration = Duration::from_millis(800);
 /// How long a larger margin stays in use.
-const MARGIN_MEMORY: Duration = Duration::from_secs(2);
+const MARGIN_TTL: Duration = Duration::from_secs(2);
 
 pub(super) struct WatermarkChooser {
     newest: Timestamp,
@@ -69,7 +69,7 @@ impl WatermarkChooser {
         if reported < refused {
             let margin = self.newest.saturating_duration_since(reported) + MARGIN;
             if margin <= MAX_MARGIN {
-                self.raised_margin = Some((margin, now + MARGIN_MEMORY));
+                self.raised_margin = Some((margin, now + MARGIN_TTL));
             }
             return reported;
         }

@@ -16,7 +16,7 @@ use tidegate_kernels::{
 };
 
 use super::hash_id;
-use crate::probing::{Histogram, Remoteness};
+use crate::probing::{Histogram, ShardDistance};
 
 /// Keeps every distance finite.
 const MAX_PROJECTED_MAGNITUDE: f32 = 1e6;
@@ -105,7 +105,7 @@ pub(super) struct Tables {
 /// How likely each shard is to hold the neighbors of a query.
 pub(crate) struct ShardRanking {
     /// By shard.
-    pub remoteness: SmallVec<[Remoteness; 128]>,
+    pub distances: SmallVec<[ShardDistance; 128]>,
     /// The squared distance at which the query's neighbors are expected.
     pub reference_distance: f32,
 }
@@ -122,7 +122,7 @@ pub struct Neighborhoods {
     pub(super) row_bandwidth: f32,
     /// The same for a query.
     pub(super) query_bandwidth: f32,
-    /// The remoteness of the shards that held the neighbors of such rows.
+    /// The distance of the shards that held the neighbors of such rows.
     pub(crate) prior: Histogram,
     /// A search whose hits are farther than this, in squared distance, is unlike those of the prior.
     pub(crate) max_prior_radius: f32,
@@ -188,8 +188,8 @@ impl Neighborhoods {
             );
             let inverse_total = shard_weights.iter().sum::<f32>().recip();
             ShardRanking {
-                remoteness: (shard_weights.iter())
-                    .map(|weight| Remoteness::from_share(weight * inverse_total))
+                distances: (shard_weights.iter())
+                    .map(|weight| ShardDistance::from_share(weight * inverse_total))
                     .collect(),
                 reference_distance,
             }

@@ -160,7 +160,7 @@ impl Neighborhoods {
         let trials = QUERY_BANDWIDTHS.map(|bandwidth| {
             self.query_bandwidth = bandwidth;
             let rankings: Vec<_> = (queries.values.par_chunks_exact(queries.dimension))
-                .map(|query| self.rank_shards(query, shard_count).remoteness)
+                .map(|query| self.rank_shards(query, shard_count).distances)
                 .collect();
             let mut prior = Histogram::default();
             for (ranking, shards) in rankings.iter().zip(neighbor_shards) {

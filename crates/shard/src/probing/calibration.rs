@@ -27,9 +27,9 @@ const MAX_SAMPLING_INTERVAL: Duration = Duration::from_secs(1);
 
 /// How unlikely a shard is to hold a query's neighbors: the negated logarithm of its weight.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Remoteness(u8);
+pub(crate) struct ShardDistance(u8);
 
-impl Remoteness {
+impl ShardDistance {
     /// At or above that of every shard.
     pub(super) const MAX: Self = Self(u8::MAX);
 
@@ -41,13 +41,13 @@ impl Remoteness {
         Self(steps.min(u8::MAX.into()) as u8)
     }
 
-    /// Returns the remoteness of a shard with a quarter of this one's weight.
+    /// Returns the distance of a shard with a quarter of this one's weight.
     pub(super) fn quarter_weight(self) -> Self {
         Self(self.0.saturating_add(2 * STEPS_PER_HALVING as u8))
     }
 }
 
-/// The hits of sampled searches, by the remoteness of their shards. Each search weighs 1.
+/// The hits of sampled searches, by the distance of their shards. Each search weighs 1.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Histogram {
     weights: Vec<f32>,
@@ -62,20 +62,20 @@ impl Default for Histogram {
 }
 
 impl Histogram {
-    pub(crate) fn add_search(&mut self, hits: impl ExactSizeIterator<Item = Remoteness>) {
+    pub(crate) fn add_search(&mut self, hits: impl ExactSizeIterator<Item = ShardDistance>) {
         let weight = (hits.len() as f32).recip();
         hits.for_each(|hit| self.weights[usize::from(hit.0)] += weight);
     }
 
-    /// Returns the lowest remoteness above which few enough hits lie.
-    pub(crate) fn find_limit(&self) -> Remoteness {
+    /// Returns the lowest distance above which few enough hits lie.
+    pub(crate) fn find_limit(&self) -> ShardDistance {
         // One more search is assumed to miss everything, which makes a small sample cautious.
         let mut allowance = MAX_MISSED_SHARE * (self.count_searches() + 1.0) - 1.0;
         let index = self.weights.iter().rposition(|weight| {
             allowance -= weight;
             allowance < 0.0
         });
-        index.map_or(Remoteness::MAX, |index| Remoteness(index as u8))
+        index.map_or(ShardDistance::MAX, |index| ShardDistance(index as u8))
     }
 
     fn count_searches(&self) -> f32 {
@@ -91,7 +91,7 @@ impl Histogram {
 /// The calibration of one class of searches.
 pub(super) struct Calibration {
     histogram: Histogram,
-    limit: Remoteness,
+    limit: ShardDistance,
     sample_count: f32,
     /// A cumulative sum of the samples' missed shares above the tolerated one.
     excess_misses: f32,
@@ -118,16 +118,16 @@ impl Calibration {
         }
     }
 
-    pub(super) fn get_limit(&self) -> Remoteness {
+    pub(super) fn get_limit(&self) -> ShardDistance {
         self.limit
     }
 
     /// Returns the limit for a search, or `None` if it is a sample and asks every shard.
     pub(super) fn admit_search(
         &mut self,
-        shards: &[Remoteness],
+        shards: &[ShardDistance],
         now: Instant,
-    ) -> Option<Remoteness> {
+    ) -> Option<ShardDistance> {
         let probe_count = shards.iter().filter(|&&shard| shard <= self.limit).count();
         self.mean_probe_count += 0.05 * (probe_count as f32 - self.mean_probe_count);
         if self.sample_count >= MIN_SAMPLE_COUNT
@@ -147,7 +147,7 @@ impl Calibration {
         None
     }
 
-    pub(super) fn record_sample(&mut self, hits: &[Remoteness]) {
+    pub(super) fn record_sample(&mut self, hits: &[ShardDistance]) {
         if hits.is_empty() {
             return;
         }

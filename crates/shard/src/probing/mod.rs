@@ -1,7 +1,7 @@
 //! Decides which shards a search asks.
 //!
 //! The first round asks the likeliest shards. The second asks the others up to a calibrated
-//! remoteness, and their score bound spares them most of the work of returning hits.
+//! distance, and their score bound spares them most of the work of returning hits.
 
 mod calibration;
 
@@ -15,7 +15,7 @@ use tidegate_core::CollectionId;
 use tidegate_filter::Filter;
 
 use self::calibration::Calibration;
-pub(crate) use self::calibration::{Histogram, MAX_MISSED_SHARE, Remoteness};
+pub(crate) use self::calibration::{Histogram, MAX_MISSED_SHARE, ShardDistance};
 use crate::placement::{ShardRanking, compute_norm};
 use crate::{Layout, Neighborhoods, Placement};
 
@@ -117,8 +117,8 @@ struct Selection<'a> {
     k: usize,
     is_filtered: bool,
     query_norm: f32,
-    /// The shards up to this remoteness have been asked.
-    asked_limit: Option<Remoteness>,
+    /// The shards up to this distance have been asked.
+    asked_limit: Option<ShardDistance>,
     is_complete: bool,
     sampled_class: Option<SearchClass>,
 }
@@ -139,11 +139,11 @@ impl Probe<'_> {
             return all_shards.filter(|_| is_first_round).collect();
         };
         let limit = if is_first_round {
-            let nearest = selection.ranking.remoteness.iter().min();
+            let nearest = selection.ranking.distances.iter().min();
             nearest.expect("a layout has a shard").quarter_weight()
         } else {
             selection.is_complete = true;
-            score_bound.map_or(Remoteness::MAX, |score| {
+            score_bound.map_or(ShardDistance::MAX, |score| {
                 selection.choose_limit(self.prober, score)
             })
         };
@@ -167,8 +167,8 @@ impl Probe<'_> {
 
     /// Returns the shard that is nearest to the query, if the placement ranks them.
     pub fn find_primary_shard(&self) -> Option<u32> {
-        let remoteness = &self.selection.as_ref()?.ranking.remoteness;
-        (0..remoteness.len() as u32).min_by_key(|&shard| remoteness[shard as usize])
+        let distances = &self.selection.as_ref()?.ranking.distances;
+        (0..distances.len() as u32).min_by_key(|&shard| distances[shard as usize])
     }
 
     /// Feeds the calibration with the shard of each final hit that a shard returned.
@@ -181,7 +181,7 @@ impl Probe<'_> {
         };
         let hits = hit_shards.into_iter();
         let hits: Vec<_> = hits
-            .map(|shard| selection.ranking.remoteness[shard as usize])
+            .map(|shard| selection.ranking.distances[shard as usize])
             .collect();
         let mut calibrations = self.prober.calibrations.lock();
         if let Some(calibration) = calibrations.get_mut(&(selection.collection, class)) {
@@ -192,17 +192,17 @@ impl Probe<'_> {
 
 impl Selection<'_> {
     /// Returns the shards up to `limit` that have not been asked.
-    fn take_shards(&mut self, limit: Option<Remoteness>) -> ShardList {
+    fn take_shards(&mut self, limit: Option<ShardDistance>) -> ShardList {
         let asked_limit = self.asked_limit;
         self.asked_limit = asked_limit.max(limit);
-        let shards = (0..).zip(&self.ranking.remoteness);
+        let shards = (0..).zip(&self.ranking.distances);
         shards
-            .filter(|&(_, &remoteness)| Some(remoteness) > asked_limit && Some(remoteness) <= limit)
+            .filter(|&(_, &distance)| Some(distance) > asked_limit && Some(distance) <= limit)
             .map(|(shard, _)| shard)
             .collect()
     }
 
-    fn choose_limit(&mut self, prober: &Prober, score_bound: f32) -> Remoteness {
+    fn choose_limit(&mut self, prober: &Prober, score_bound: f32) -> ShardDistance {
         let radius = self
             .neighborhoods
             .convert_score(score_bound, self.query_norm);
@@ -224,8 +224,8 @@ impl Selection<'_> {
         let now = Instant::now();
         let limit = (prober.calibrations.lock().entry((self.collection, class)))
             .or_insert_with(|| Calibration::new(prior, now))
-            .admit_search(&self.ranking.remoteness, now);
+            .admit_search(&self.ranking.distances, now);
         self.sampled_class = limit.is_none().then_some(class);
-        limit.unwrap_or(Remoteness::MAX)
+        limit.unwrap_or(ShardDistance::MAX)
     }
 }

@@ -15,7 +15,7 @@ use tidegate_proto::{Hit, LogNode, PartialQuery, PartialResult};
 use tokio::time::{Instant, sleep};
 
 use crate::coordinator::{
-    Answer, Coordinator, Link, Location, Part, Report, RouteBuilder, Search, SearchBatch,
+    Answer, Coordinator, Link, Location, Report, RouteBuilder, Search, SearchBatch, SubqueryTarget,
 };
 use crate::placement::tests::load_rows;
 use crate::{
@@ -128,20 +128,24 @@ impl State {
         hits
     }
 
-    fn answer_part(&self, part: Part, query: &PartialQuery) -> Result<PartialResult> {
+    fn answer_subquery(
+        &self,
+        target: SubqueryTarget,
+        query: &PartialQuery,
+    ) -> Result<PartialResult> {
         let watermark = Timestamp(query.watermark);
         let stored = self.list_rows(watermark).get(&*query.id).map(|row| row.0);
         let center = (query.vector.first().copied().or(stored))
             .ok_or_else(|| Error::new(ErrorCode::NotFound, "no such row"))?;
-        if matches!(part, Part::Shard(key) if key.layout != self.layout.get_id()) {
+        if matches!(target, SubqueryTarget::Shard(key) if key.layout != self.layout.get_id()) {
             return Err(build_refusal(Timestamp::ZERO));
         }
         let is_candidate = |id: &str, position: f32, score: f32| {
             let is_own = query.own_rows.contains(&RowKey::from_id(id).0);
             let vector = [*self.placed_positions.get(id).unwrap_or(&position)];
-            let is_in_part = match part {
-                Part::OwnRows => is_own,
-                Part::Shard(key) => {
+            let is_in_part = match target {
+                SubqueryTarget::OwnRows => is_own,
+                SubqueryTarget::Shard(key) => {
                     self.layout.assign_row(self.collection, id, || &vector) == key.shard
                         && (is_own || query.exact || !self.hidden_ids.contains(id))
                 }
@@ -179,7 +183,11 @@ impl FakeLink {
         }
     }
 
-    async fn answer_call(self, part: Part, query: PartialQuery) -> Result<PartialResult> {
+    async fn answer_call(
+        self,
+        target: SubqueryTarget,
+        query: PartialQuery,
+    ) -> Result<PartialResult> {
         sleep(ROUND_TRIP).await;
         while self.get_behavior() == Behavior::Paused {
             sleep(ROUND_TRIP).await;
@@ -200,17 +208,21 @@ impl FakeLink {
         if !(floor..=watermark).contains(&Timestamp(query.watermark)) {
             return Err(build_refusal(watermark));
         }
-        self.state.lock().answer_part(part, &query)
+        self.state.lock().answer_subquery(target, &query)
     }
 }
 
 impl Link for FakeLink {
-    fn call(&self, part: Part, query: PartialQuery) -> BoxFuture<'static, Result<PartialResult>> {
+    fn call(
+        &self,
+        target: SubqueryTarget,
+        query: PartialQuery,
+    ) -> BoxFuture<'static, Result<PartialResult>> {
         let mut state = self.state.lock();
         let node = state.get_node(&self.node_id);
         node.call_count += 1;
         node.primary_call_count += usize::from(!query.is_secondary);
-        Box::pin(self.clone().answer_call(part, query))
+        Box::pin(self.clone().answer_call(target, query))
     }
 
     fn send_ping(&self) {

@@ -11,7 +11,7 @@ use futures::future::LocalBoxFuture;
 use parking_lot::Mutex;
 use tidegate_core::{Error, Result, SessionToken, Timestamp, Watermark};
 use tidegate_log::{LogConfig, Member, ReplicaId, ReplicatedLog};
-use tidegate_node::gate::{Admission, Demand, Gate, GateSource};
+use tidegate_node::gate::{Gate, GateOutcome, GateSource, ReadRequirements};
 use tidegate_proto::ReadOptions;
 use tidegate_store::{Snapshot, Store, StoreOptions};
 use tokio::sync::{oneshot, watch};
@@ -118,11 +118,13 @@ impl Node {
             Ok(
                 match self
                     .gate
-                    .admit(&Demand::parse(&options)?, (), forward)
+                    .admit(&ReadRequirements::parse(&options)?, (), forward)
                     .await?
                 {
-                    Admission::Local(snapshot, watermark) => Observation::new(&snapshot, watermark),
-                    Admission::Forwarded(observation) => observation,
+                    GateOutcome::Local(snapshot, watermark) => {
+                        Observation::new(&snapshot, watermark)
+                    }
+                    GateOutcome::Forwarded(observation) => observation,
                 },
             )
         }

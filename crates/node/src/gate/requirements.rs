@@ -10,7 +10,7 @@ use tokio::time::Instant;
 
 /// What a read requires of the state that answers it.
 #[derive(Clone, Debug)]
-pub struct Demand {
+pub struct ReadRequirements {
     pub(crate) token: Option<SessionToken>,
     pub(crate) on_lag: OnLag,
     pub(crate) is_strong: bool,
@@ -22,7 +22,7 @@ pub struct Demand {
     pub(crate) is_deadline_strict: bool,
 }
 
-impl Demand {
+impl ReadRequirements {
     /// Validates the options of a read that arrives now.
     pub fn parse(options: &ReadOptions) -> Result<Self> {
         let refuse = |field: &str, value: i32| {

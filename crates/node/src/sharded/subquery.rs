@@ -1,4 +1,4 @@
-//! Answers one part of a search, at exactly the watermark that its coordinator chose.
+//! Answers one subquery, at exactly the watermark that its coordinator chose.
 
 use std::time::Duration;
 
@@ -8,7 +8,7 @@ use tidegate_core::{ClusterIdentity, Error, ErrorCode, Result, RowKey, Timestamp
 use tidegate_filter::Filter;
 use tidegate_index::{ReadTarget, ReadView, SearchQuery, ViewRefusal};
 use tidegate_proto::{PartialQuery, PartialResult};
-use tidegate_shard::coordinator::Part;
+use tidegate_shard::coordinator::SubqueryTarget;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
@@ -24,8 +24,8 @@ pub(crate) fn get_part_identity(query: &PartialQuery) -> ClusterIdentity {
     }
 }
 
-pub(crate) fn get_part_target(part: Part, query: &PartialQuery) -> ReadTarget<'_> {
-    let needs_no_index = query.exact || part == Part::OwnRows;
+pub(crate) fn get_part_target(target: SubqueryTarget, query: &PartialQuery) -> ReadTarget<'_> {
+    let needs_no_index = query.exact || target == SubqueryTarget::OwnRows;
     select_target(&query.collection, needs_no_index, !query.filter.is_empty())
 }
 
@@ -49,7 +49,7 @@ impl<S: GateSource> Reader<S> {
         let mut opened = open_view(timestamp);
         if is_behind(&opened)
             && query.wait_ms > 0
-            && let Some(_permit) = self.waiting_parts.try_acquire()
+            && let Some(_permit) = self.waiting_subqueries.try_acquire()
         {
             let deadline = Instant::now() + Duration::from_millis(query.wait_ms.into());
             let mut watermarks = subscribe();
@@ -72,18 +72,18 @@ impl<S: GateSource> Reader<S> {
         })
     }
 
-    /// Answers `part` of `query` from `view`.
+    /// Answers the result of `query` on `target` from `view`.
     pub(crate) async fn execute_part(
         &self,
-        part: Part,
+        target: SubqueryTarget,
         query: PartialQuery,
         view: ReadView,
     ) -> Result<PartialResult> {
         assert_eq!(view.get_watermark().to_u64(), query.watermark);
         let filter = parse_filter(&query.filter)?;
-        let is_expensive = view.is_expensive(&borrow_query(part, &query, filter.as_ref()));
+        let is_expensive = view.is_expensive(&borrow_query(target, &query, filter.as_ref()));
         if query.is_throttled && !is_expensive {
-            return search_part(part, &query, filter.as_ref(), &view);
+            return search_part(target, &query, filter.as_ref(), &view);
         }
         let schedule = ReadSchedule {
             is_expensive,
@@ -91,13 +91,13 @@ impl<S: GateSource> Reader<S> {
             is_deadline_strict: query.is_deadline_strict,
             collection_hash: RowKey::from_id(&query.collection).0,
         };
-        let search = move || search_part(part, &query, filter.as_ref(), &view);
+        let search = move || search_part(target, &query, filter.as_ref(), &view);
         self.execute(schedule, search).await
     }
 }
 
 fn borrow_query<'a>(
-    part: Part,
+    target: SubqueryTarget,
     query: &'a PartialQuery,
     filter: Option<&'a Filter>,
 ) -> SearchQuery<'a> {
@@ -108,15 +108,15 @@ fn borrow_query<'a>(
         filter,
         is_exact: query.exact,
         score_threshold: query.score_threshold,
-        has_hits_elsewhere: query.has_hits_elsewhere,
+        has_score_bound: query.has_score_bound,
         is_secondary: query.is_secondary,
-        is_own_rows_only: part == Part::OwnRows,
+        is_own_rows_only: target == SubqueryTarget::OwnRows,
         ..SearchQuery::default()
     }
 }
 
 fn search_part(
-    part: Part,
+    target: SubqueryTarget,
     query: &PartialQuery,
     filter: Option<&Filter>,
     view: &ReadView,
@@ -125,7 +125,7 @@ fn search_part(
     let own_rows: SmallVec<[RowKey; MAX_OWN_ROWS]> = keys.copied().map(RowKey).collect();
     let found = view.search(&SearchQuery {
         own_rows: &own_rows,
-        ..borrow_query(part, query, filter)
+        ..borrow_query(target, query, filter)
     })?;
     let collection = view.get_collection()?;
     let mut result = PartialResult {
@@ -137,7 +137,7 @@ fn search_part(
         collection_id: collection.id.0.0,
         ..PartialResult::default()
     };
-    if part == Part::OwnRows {
+    if target == SubqueryTarget::OwnRows {
         result.metric = collection.settings.metric.as_str().to_owned();
     }
     if query.vector.is_empty()
