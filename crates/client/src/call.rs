@@ -25,16 +25,18 @@ use tidegate_core::{Error, ErrorCode, Result};
 use tidegate_proto::Operation;
 
 use crate::cluster::{Cluster, Node, NodeList, RequestKind};
-use crate::write_admission::WritePermit;
 use crate::{PendingResponse, Route};
 
 /// Time after the deadline in which a node's own timeout error can still arrive.
 const RESPONSE_GRACE: Duration = Duration::from_millis(100);
-const FAILOVER_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// An unanswered write first checks for a new leader after this time.
+const FIRST_FAILOVER_CHECK_DELAY: Duration = Duration::from_millis(30);
+/// It then checks at a sixteenth of its age, within this range.
+const FAILOVER_CHECK_INTERVALS: (Duration, Duration) =
+    (Duration::from_millis(5), Duration::from_millis(100));
 const RESUMPTION_CHECK_INTERVAL: Duration = Duration::from_millis(1);
 const INITIAL_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_millis(320);
-const WRITE_ADMISSION_DELAY: Duration = Duration::from_millis(50);
 const MAX_CONCURRENT_ATTEMPTS: usize = 3;
 
 struct Attempt<O> {
@@ -92,12 +94,7 @@ impl<'a, O: Operation> Call<'a, O> {
     }
 
     pub async fn run(mut self) -> Result<O::Response> {
-        let write_permit = match self.is_read() {
-            true => None,
-            false => Some(self.admit_write().await?),
-        };
-        let start = (write_permit.as_ref()).map_or(self.started_at, |permit| permit.admitted_at);
-        let check_time = self.send_first_attempt(start).await?;
+        let check_time = self.send_first_attempt(self.started_at).await?;
         let mut timer = pin!(tokio::time::sleep_until(self.limit_wait(check_time)));
         loop {
             let event = poll_fn(|context| match self.poll_attempts(context) {
@@ -108,10 +105,8 @@ impl<'a, O: Operation> Call<'a, O> {
             let now = Instant::now();
             let next_time = match event {
                 Some((_, Ok(response))) => {
-                    let mut cluster = self.cluster.lock();
-                    match write_permit {
-                        Some(permit) => cluster.write_admission.record_success(permit, now),
-                        None => cluster.hedge_delay.record_latency(now - self.started_at),
+                    if self.is_read() {
+                        (self.cluster.lock().hedge_delay).record_latency(now - self.started_at);
                     }
                     return Ok(response);
                 }
@@ -160,8 +155,11 @@ impl<'a, O: Operation> Call<'a, O> {
     fn get_check_delay(&self, cluster: &Cluster) -> Duration {
         if self.is_read() {
             cluster.hedge_delay.get_delay() * self.attempts.len().max(1) as u32
+        } else if self.attempts.is_empty() {
+            FIRST_FAILOVER_CHECK_DELAY
         } else {
-            FAILOVER_CHECK_INTERVAL
+            let (shortest, longest) = FAILOVER_CHECK_INTERVALS;
+            (self.started_at.elapsed() / 16).clamp(shortest, longest)
         }
     }
 
@@ -177,30 +175,6 @@ impl<'a, O: Operation> Call<'a, O> {
             response,
             is_read,
         });
-    }
-
-    /// Retries a refusal like one from a node: after a delay, and within the budget.
-    async fn admit_write(&mut self) -> Result<WritePermit> {
-        let mut now = self.started_at;
-        loop {
-            {
-                let mut cluster = self.cluster.lock();
-                if let Some(permit) = cluster.write_admission.try_admit(now) {
-                    return Ok(permit);
-                }
-                if now + WRITE_ADMISSION_DELAY >= self.deadline || !cluster.budget.try_withdraw(now)
-                {
-                    return Err(Error::overloaded(
-                        "this client's writes start faster than the cluster commits them",
-                        WRITE_ADMISSION_DELAY.as_millis() as u32,
-                    ));
-                }
-            }
-            tokio::time::sleep(WRITE_ADMISSION_DELAY).await;
-            now = Instant::now();
-            let remaining_ms = (self.deadline - now).as_millis().max(1) as u32;
-            (self.settings.set_timeout_ms)(&mut self.request, remaining_ms);
-        }
     }
 
     /// Returns the time of the next check.
@@ -290,6 +264,9 @@ impl<'a, O: Operation> Call<'a, O> {
         let mut cluster = self.cluster.lock();
         if is_disconnected {
             cluster.invalidate_router();
+        }
+        if code == ErrorCode::Overloaded && !self.is_read() {
+            cluster.write_refused_at = Some(now);
         }
         if !self.attempts.is_empty() {
             return Some(now + self.get_check_delay(&cluster));

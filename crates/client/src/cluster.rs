@@ -13,7 +13,6 @@ use tidegate_core::{HedgeDelay, Result, RetryBudget, Timestamp};
 use tidegate_proto::MemberStatus;
 
 use crate::router::{Report, Router};
-use crate::write_admission::WriteAdmission;
 use crate::{ClientOptions, ClientStatistics, Connection, NodeHealth, Route};
 
 const ROUTER_UPDATE_INTERVAL: Duration = Duration::from_millis(1);
@@ -21,6 +20,9 @@ const ROUTER_UPDATE_INTERVAL: Duration = Duration::from_millis(1);
 /// pings remain a small fraction of the requests.
 const PING_INTERVALS: (Duration, Duration) = (Duration::from_millis(20), Duration::from_secs(1));
 const REQUESTS_PER_PING: u64 = 8;
+
+/// The leader counts as overloaded for this long after it has refused a write.
+const LEADER_OVERLOAD_PERIOD: Duration = Duration::from_secs(3);
 
 /// The longest time in which connections open and pings are answered after an idle period.
 const MAX_RESUMPTION_TIME: Duration = Duration::from_millis(300);
@@ -64,7 +66,8 @@ pub(crate) struct Cluster {
     rng: SmallRng,
     pub hedge_delay: HedgeDelay,
     pub budget: RetryBudget,
-    pub write_admission: WriteAdmission,
+    /// When a write last got `OVERLOADED`.
+    pub write_refused_at: Option<Instant>,
     pub statistics: ClientStatistics,
     pub next_discovery_time: Instant,
     pub blocked_node_ids: Vec<String>,
@@ -82,7 +85,7 @@ impl Cluster {
             rng: SmallRng::from_rng(&mut rand::rng()),
             hedge_delay: HedgeDelay::default(),
             budget: RetryBudget::new(now),
-            write_admission: WriteAdmission::new(now),
+            write_refused_at: None,
             statistics: ClientStatistics::default(),
             next_discovery_time: now,
             blocked_node_ids: Vec::new(),
@@ -195,6 +198,7 @@ impl Cluster {
         self.used_at = now;
         let request_count = self.statistics.requests;
         let requests_per_ping = REQUESTS_PER_PING * self.members.len() as u64;
+        let is_leader_silent = self.router.is_leader_silent();
         let mut healths = SmallVec::<[NodeHealth; 16]>::new();
         for member in &mut self.members {
             if self.blocked_node_ids.contains(&member.node_id) {
@@ -212,7 +216,7 @@ impl Cluster {
             let (short, long) = PING_INTERVALS;
             // A slow request leaves a frame unanswered too. A ping tells it from a paused node.
             let is_suspect = (health.unanswered_since).is_some_and(|time| time > member.pinged_at);
-            let is_urgent = is_busy || is_suspect;
+            let is_urgent = is_busy || is_suspect || is_leader_silent;
             if now - contacted_at >= if is_urgent { short } else { long } {
                 member.node.connection.send_ping();
                 member.pinged_at = now;
@@ -237,7 +241,8 @@ impl Cluster {
             })
         });
         self.router.update(reports, now);
-        self.router.is_leader_overloaded = self.write_admission.is_leader_overloaded(now);
+        self.router.is_leader_overloaded =
+            (self.write_refused_at).is_some_and(|time| now - time < LEADER_OVERLOAD_PERIOD);
     }
 
     /// Returns the id of the leader, if one is known and reachable.

@@ -36,7 +36,6 @@ mod queue;
 mod router;
 mod session;
 mod subset;
-mod write_admission;
 
 pub use client::{Client, ClientOptions, ClientStatistics, Route};
 pub use connection::{Connection, NodeHealth, PendingResponse};

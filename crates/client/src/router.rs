@@ -170,7 +170,7 @@ impl Router {
         let reports = self.nodes.iter().filter_map(|node| node.report);
         self.leader = reports
             .filter(|report| report.leader.is_some())
-            .max_by_key(|report| report.watermark)
+            .max_by_key(|report| (report.silence < READ_SILENCE_LIMIT, report.watermark))
             .and_then(|report| report.leader);
         self.update_spill_fraction(elapsed);
     }
@@ -292,6 +292,14 @@ impl Router {
     /// Returns whether the node is connected and has answered recently enough to get writes.
     pub fn is_reachable(&self, index: usize) -> bool {
         (self.nodes[index].report).is_some_and(|report| report.silence < WRITE_SILENCE_LIMIT)
+    }
+
+    /// Returns whether the known leader is disconnected or slow to answer, so that another node may
+    /// be about to replace it.
+    pub fn is_leader_silent(&self) -> bool {
+        self.leader.is_some_and(|index| {
+            (self.nodes[index].report).is_none_or(|report| report.silence >= READ_SILENCE_LIMIT)
+        })
     }
 
     /// Returns the leader if it is reachable.

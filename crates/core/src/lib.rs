@@ -15,7 +15,6 @@ mod timestamp;
 mod token;
 pub mod validation;
 mod version;
-mod write_limit;
 
 pub use collection::{CollectionId, CollectionSettings, IndexKind, Metric};
 pub use command::Command;
@@ -25,4 +24,3 @@ pub use retry_budget::RetryBudget;
 pub use timestamp::{Timestamp, Watermark};
 pub use token::{ClusterIdentity, RowKey, SessionToken};
 pub use version::{BuildVersion, ClusterVersion, RELEASE_VERSION, UnsupportedVersion};
-pub use write_limit::WriteLimit;

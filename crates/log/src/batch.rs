@@ -3,7 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
-use bytes::{Buf, BufMut, Bytes};
+use bytes::{Buf, Bytes};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -11,13 +11,14 @@ const LENGTH_BYTES: usize = size_of::<u32>();
 
 /// Length-prefixed commands in one buffer, so that a batch costs one allocation on each node.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct CommandBatch {
+pub struct CommandBatch {
     command_count: usize,
     bytes: Bytes,
 }
 
 impl CommandBatch {
-    pub(crate) fn get_command_count(&self) -> usize {
+    /// Returns the number of commands.
+    pub fn get_command_count(&self) -> usize {
         self.command_count
     }
 
@@ -25,7 +26,8 @@ impl CommandBatch {
         self.bytes.len()
     }
 
-    pub(crate) fn iter(&self) -> impl Iterator<Item = &[u8]> {
+    /// Returns the encoded commands, in order.
+    pub fn iter(&self) -> impl Iterator<Item = &[u8]> {
         let mut remaining = &self.bytes[..];
         std::iter::from_fn(move || {
             let length = remaining.try_get_u32_le().ok()?;
@@ -40,7 +42,42 @@ impl fmt::Debug for CommandBatch {
     }
 }
 
-/// One command, or a batch that another node collected.
+/// Encodes commands directly into a [`CommandBatch`].
+#[derive(Default)]
+pub struct CommandBatchBuilder {
+    command_count: usize,
+    bytes: Vec<u8>,
+}
+
+impl CommandBatchBuilder {
+    /// Reserves `capacity_bytes`. Each command takes 4 bytes besides its own.
+    pub fn with_capacity(capacity_bytes: usize) -> Self {
+        Self {
+            command_count: 0,
+            bytes: Vec::with_capacity(capacity_bytes),
+        }
+    }
+
+    /// Adds the command that `encode` appends to its argument.
+    pub fn push(&mut self, encode: impl FnOnce(&mut Vec<u8>)) {
+        let start = self.bytes.len();
+        self.bytes.extend([0; LENGTH_BYTES]);
+        encode(&mut self.bytes);
+        let length = (self.bytes.len() - start - LENGTH_BYTES) as u32;
+        self.bytes[start..][..LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
+        self.command_count += 1;
+    }
+
+    /// Returns the batch, without a copy.
+    pub fn finish(self) -> CommandBatch {
+        CommandBatch {
+            command_count: self.command_count,
+            bytes: self.bytes.into(),
+        }
+    }
+}
+
+/// One command, or a batch that a caller or another node collected.
 pub(crate) enum BatchPart {
     Command(Bytes),
     Batch(CommandBatch),
@@ -65,22 +102,22 @@ impl BatchPart {
 
 /// Joins `parts` into one batch.
 pub(crate) fn join_parts<'a>(parts: impl Iterator<Item = &'a BatchPart> + Clone) -> CommandBatch {
-    let mut bytes = Vec::with_capacity(parts.clone().map(BatchPart::get_size).sum());
-    let mut command_count = 0;
+    let mut first_parts = parts.clone();
+    if let (Some(BatchPart::Batch(batch)), None) = (first_parts.next(), first_parts.next()) {
+        return batch.clone();
+    }
+    let mut builder =
+        CommandBatchBuilder::with_capacity(parts.clone().map(BatchPart::get_size).sum());
     for part in parts {
-        command_count += part.get_command_count();
         match part {
-            BatchPart::Command(command) => {
-                bytes.put_u32_le(command.len() as u32);
-                bytes.extend_from_slice(command);
+            BatchPart::Command(command) => builder.push(|bytes| bytes.extend_from_slice(command)),
+            BatchPart::Batch(batch) => {
+                builder.command_count += batch.command_count;
+                builder.bytes.extend_from_slice(&batch.bytes);
             }
-            BatchPart::Batch(batch) => bytes.extend_from_slice(&batch.bytes),
         }
     }
-    CommandBatch {
-        command_count,
-        bytes: bytes.into(),
-    }
+    builder.finish()
 }
 
 /// Chooses the time between batches from the cluster's command rate.

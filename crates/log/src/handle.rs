@@ -10,12 +10,15 @@ use tidegate_core::{
     BuildVersion, ClusterIdentity, ClusterVersion, Command, Error, Result, Timestamp,
 };
 use tidegate_store::StoreWriter;
+use tokio::sync::oneshot::error::RecvError;
 use tokio_util::sync::CancellationToken;
 
+use crate::batch::{BatchPart, CommandBatch};
 use crate::config::{LogConfig, Member, ReplicaId};
 use crate::context::Context;
 use crate::faults::LogFaults;
 use crate::identity::EpochStart;
+use crate::queue::{MAX_COMMAND_BYTES, Waiter};
 use crate::required_version::RequiredVersion;
 use crate::runtime::LogThread;
 use crate::status::{LogStatus, NodeReport, PeerReport};
@@ -89,15 +92,45 @@ impl ReplicatedLog {
         command: Bytes,
         deadline: Instant,
     ) -> impl Future<Output = Result<CommandOutcome>> + Send + use<> {
-        let receiver = version::check_command_version(&self.context, &command)
-            .and_then(|()| self.context.queue.push_command(command, deadline));
+        let receiver = self
+            .check_commands(command.len(), [&command[..]])
+            .and_then(|()| {
+                (self.context.queue).push(BatchPart::Command(command), deadline, Waiter::Local)
+            });
+        async move { receiver?.await.map_err(make_stopped_error)? }
+    }
+
+    /// Like [`Self::submit`] for several commands, with one queue operation and one completion.
+    /// It returns their results in order; the outer error applies to all of them.
+    pub fn submit_batch(
+        &self,
+        batch: CommandBatch,
+        deadline: Instant,
+    ) -> impl Future<Output = Result<Vec<Result<CommandOutcome>>>> + Send + use<> {
+        let receiver = (batch.get_command_count() > 0).then(|| {
+            self.check_commands(batch.get_size(), batch.iter())?;
+            (self.context.queue).push(BatchPart::Batch(batch), deadline, Waiter::LocalBatch)
+        });
         async move {
-            receiver?.await.unwrap_or_else(|_| {
-                Err(Error::outcome_unknown(
-                    "the node stopped before the write's result was known",
-                ))
-            })
+            match receiver {
+                Some(receiver) => receiver?.await.map_err(make_stopped_error)?,
+                None => Ok(Vec::new()),
+            }
         }
+    }
+
+    fn check_commands<'a>(
+        &self,
+        size_bytes: usize,
+        commands: impl IntoIterator<Item = &'a [u8]>,
+    ) -> Result<()> {
+        if size_bytes > MAX_COMMAND_BYTES {
+            return Err(Error::invalid_argument(format!(
+                "the write encodes to {size_bytes} bytes; the limit is {MAX_COMMAND_BYTES}"
+            )));
+        }
+        (commands.into_iter())
+            .try_for_each(|command| version::check_command_version(&self.context, command))
     }
 
     /// Like [`Self::submit`], but returns only the commit timestamp, and refuses every command except
@@ -314,6 +347,10 @@ impl ReplicatedLog {
             .run(membership::request_change(context, change))
             .await
     }
+}
+
+fn make_stopped_error(_: RecvError) -> Error {
+    Error::outcome_unknown("the node stopped before the write's result was known")
 }
 
 /// Metadata adds no work for the indexes, and a change of the shard map can be what relieves them.

@@ -56,6 +56,7 @@ mod version;
 mod view;
 mod wal;
 
+pub use batch::{CommandBatch, CommandBatchBuilder};
 pub use checksums::{ChecksumReport, ChecksumState};
 pub use config::{ClusterSecret, LogConfig, Member, ReplicaId, format_node_id, parse_node_id};
 pub use faults::LogFaults;

@@ -20,6 +20,7 @@ use crate::queue::Pending;
 use crate::raft_types::{CommandResults, Proposal};
 use crate::transport::{Connection, Lane, PeerError, Request, RequestError, Response};
 use crate::version::build_version_batch;
+use crate::view::ClusterView;
 
 /// An idle leader appends a tick this often, so that watermarks follow the clock.
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
@@ -28,12 +29,6 @@ pub(crate) const MAX_BATCHES_IN_FLIGHT: usize = 16;
 const RETRY_INTERVAL: Duration = Duration::from_millis(10);
 /// How long a forwarded batch may wait in the leader's queue, and then for its result.
 pub(crate) const FORWARD_TIMEOUT: Duration = Duration::from_secs(30);
-
-/// For this long after a change of leader, the writes that waited for it are committed gradually.
-/// Committed at once, they would fill every index's tail and release the searches that follow
-/// them together. See `journal/failover-latency.md`.
-const PACING_DURATION: Duration = Duration::from_secs(1);
-const PACED_BATCH_INTERVAL: Duration = Duration::from_millis(4);
 
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -47,37 +42,39 @@ enum Outcome {
 /// Sends batches for as long as the log runs.
 pub(crate) async fn run_proposer(context: Arc<Context>) {
     let queue = &context.queue;
-    let (mut previous_leader, mut pacing_end) = (None, Instant::now());
+    let replica = context.get_replica();
+    let mut is_leader = false;
     loop {
-        let is_tick = timeout(TICK_INTERVAL, queue.wait_for_command())
-            .await
-            .is_err();
+        // A new leader ticks at once: clients follow the node with the highest watermark.
+        let is_role_changed = |view: &ClusterView| (view.leader == Some(replica)) != is_leader;
+        let is_tick = tokio::select! {
+            biased;
+            () = queue.wait_for_command() => false,
+            _ = context.wait_for_view(is_role_changed) => true,
+            () = sleep(TICK_INTERVAL) => true,
+        };
         let route = async {
+            queue.wait_for_capacity().await;
             let permit = context.batch_permits.clone().acquire_owned().await;
             (permit, context.wait_for_leader().await)
         };
         let Ok((permit, leader)) = timeout(RETRY_INTERVAL, route).await else {
+            is_leader = false;
             queue.expire(Instant::now());
             continue;
         };
-        let now = Instant::now();
-        let is_leader = leader == context.get_replica();
-        if (previous_leader.replace(leader)).is_some_and(|previous| previous != leader) {
-            pacing_end = now + PACING_DURATION;
-        }
-        let is_paced = now < pacing_end;
-        let items = queue.take_batch(now, is_leader, is_paced);
+        is_leader = leader == replica;
+        let (items, cost) = queue.take_batch(Instant::now(), is_leader);
         if items.is_empty() && !(is_tick && is_leader) {
             continue;
         }
         let sender_context = context.clone();
         tokio::spawn(async move {
             send_batch(&sender_context, leader, items).await;
+            sender_context.queue.release_cost(cost);
             drop(permit);
         });
-        if is_paced && !queue.is_empty() {
-            sleep(PACED_BATCH_INTERVAL).await;
-        } else if let Some(interval) = context.pacer.get_interval() {
+        if let Some(interval) = context.pacer.get_interval() {
             collect_commands(&context, interval, is_leader).await;
         }
     }
@@ -131,12 +128,10 @@ async fn send_batch(context: &Arc<Context>, leader: ReplicaId, mut items: Vec<Pe
     };
     match outcome {
         Outcome::Applied(results) => {
-            context.queue.record_applied(&items);
             tracing::trace!(
                 target: TIMING_TARGET,
                 commands = results.len(),
-                queue_us = (items.iter().find_map(Pending::get_admission_time))
-                    .map(|time| sent_at.saturating_sub(time).as_micros()),
+                queue_us = (items.first()).map(|item| sent_at.saturating_sub(item.queued_at).as_micros()),
                 commit_us = (read_boot_time() - sent_at).as_micros(),
             );
             let mut results = results.into_iter();

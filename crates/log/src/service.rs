@@ -6,11 +6,12 @@ use std::time::{Duration, Instant};
 use openraft::LinearizerOption;
 use tidegate_core::Error;
 
-use crate::batch::CommandBatch;
+use crate::batch::{BatchPart, CommandBatch};
 use crate::checksums::{ChecksumState, report_checksums};
 use crate::consensus::Consensus;
 use crate::context::Context;
 use crate::proposer::FORWARD_TIMEOUT;
+use crate::queue::Waiter;
 use crate::raft_types::{Proposal, to_position};
 use crate::transport::{Confirmation, Request, RequestError, Response};
 use crate::{catch_up, membership, relay, transfer};
@@ -89,7 +90,8 @@ async fn commit_batch(context: &Context, batch: CommandBatch) -> Result<Response
     if context.view.borrow().leader != Some(context.get_replica()) {
         return Err(RequestError::NotLeader);
     }
-    let outcome = (context.queue).push_batch(batch, Instant::now() + FORWARD_TIMEOUT)?;
+    let deadline = Instant::now() + FORWARD_TIMEOUT;
+    let outcome = (context.queue).push(BatchPart::Batch(batch), deadline, Waiter::Remote)?;
     let stopped = |_| Error::outcome_unknown("the leader stopped before the result was known");
     let results = outcome.await.map_err(stopped)??;
     let epoch = context.identity.get_applied_epoch();

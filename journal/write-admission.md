@@ -1,0 +1,20 @@
+# One write admission rule
+
+## Problem
+
+Each node and each client limited its outstanding writes from their latency, against the lowest latency ever seen.
+The batch interval and the relay took most of the 15 ms allowance, so at 768 dimensions 18,000 of 30,000 writes/s
+committed with half the cores idle. With the allowance at 150 ms, 28,400 did. A third mechanism paced the log for 1 s after an election.
+
+## Options
+
+- **A windowed minimum as the base latency.** Rejected on paper: under a steady overload the minimum includes the queue,
+  and probing for the true one means draining the pipeline.
+- **A credit that the leader advertises to clients.** Rejected on paper: plain HTTP and Python need the leader's rule anyway.
+- **Bound the cost in flight, and measure time in the queue before it** (built). Latency behind the queue then refuses nothing
+  until it limits throughput.
+
+A command costs its bytes plus 512. At most 6 MiB of small commands are in flight, which is about 75 ms of either
+30,000 writes/s at 768 dimensions or 100,000 at 64. Commands of 128 KiB or more have a queue and a bound of their own, so
+a bulk load neither delays small writes in the queue nor makes the leader refuse them. The leader refuses a small write once its batches
+have not emptied the queue for 500 ms and the oldest has waited for 10 ms. A stall takes no batch, so it does not count.
