@@ -74,7 +74,7 @@ pub struct SessionToken {
     identity: ClusterIdentity,
     timestamp: Timestamp,
     /// Newest first, with distinct keys.
-    own_rows: SmallVec<[OwnRow; 4]>,
+    own_rows: SmallVec<[OwnRow; MAX_OWN_ROWS]>,
 }
 
 impl SessionToken {
@@ -168,6 +168,11 @@ impl SessionToken {
 
     /// Returns the URL-safe text form.
     pub fn encode(&self) -> String {
+        self.encode_into(&mut [0; MAX_TOKEN_BYTES]).to_owned()
+    }
+
+    /// Like [`Self::encode`], without an allocation.
+    pub fn encode_into<'a>(&self, text: &'a mut [u8; MAX_TOKEN_BYTES]) -> &'a str {
         let mut buffer = [0; MAX_BINARY_BYTES];
         let payload_length = HEADER_BYTES + self.own_rows.len() * OWN_ROW_BYTES;
         let mut cursor = &mut buffer[..payload_length];
@@ -181,7 +186,8 @@ impl SessionToken {
         }
         let checksum = crc32fast::hash(&buffer[..payload_length]);
         (&mut buffer[payload_length..]).put_u32_le(checksum);
-        URL_SAFE_NO_PAD.encode(&buffer[..payload_length + CHECKSUM_BYTES])
+        let length = URL_SAFE_NO_PAD.encode_slice(&buffer[..payload_length + CHECKSUM_BYTES], text);
+        str::from_utf8(&text[..length.expect("the longest token fits")]).expect("base64 is ASCII")
     }
 
     fn decode(text: &str) -> Option<Self> {

@@ -7,6 +7,7 @@
 //! In a sharded cluster the vector indexes are on [`IndexNode`]s instead, and a node of either
 //! role coordinates the searches that it receives.
 
+mod batch;
 mod config;
 mod counters;
 mod divergence;
@@ -30,14 +31,13 @@ mod space;
 mod status;
 mod writes;
 
+pub use batch::{BatchFutures, BatchOutput};
 pub use config::{NodeConfig, NodeRole};
 pub use counters::NodeMetrics;
 pub use divergence::quarantine_divergent_files;
 pub use dump::Dump;
-pub use executor::Arrival;
 pub use index_node::IndexNode;
 pub use log_node::LogNode;
 pub use node::{Node, NodeFaults, wrap_result};
 pub use response_memory::ResponseCharge;
 pub use space::{SpaceFaults, SpaceStatus};
-pub use writes::PreparedWrite;

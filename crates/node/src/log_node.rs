@@ -5,27 +5,23 @@ use std::io;
 use std::sync::Arc;
 
 use arc_swap::ArcSwap;
-use futures::future::Either;
 use parking_lot::Mutex;
-use tidegate_core::Result;
 use tidegate_proto::{
-    GetLayoutRequest, HeartbeatRequest, PullChangesRequest, PurgeNodeRequest, ScoreRowsRequest,
-    SearchRequest, SearchResponse, request, response,
+    GetLayoutRequest, HeartbeatRequest, PullChangesRequest, PurgeNodeRequest, request, response,
 };
-use tidegate_shard::coordinator::SubqueryTarget;
 use tokio::sync::Semaphore;
 
 use crate::counters::Limiter;
 use crate::divergence::RebuildPolicy;
 use crate::dump::MAX_CONCURRENT_DUMPS;
 use crate::forwarding::Forwarder;
-use crate::node::{refuse_role, wrap_result};
+use crate::node::{answer_read, refuse_role, wrap_result};
 use crate::purge::{self, answer_purge};
 use crate::reader::Reader;
-use crate::reads::{LocalRead, SearchRead};
+use crate::reads::{ClientRead, LocalRead, SearchRead};
 use crate::replay::ReplayProgress;
 use crate::replica::Replica;
-use crate::sharded::{self, LinkSettings, Sharding, SubqueryServer};
+use crate::sharded::{self, LinkSettings, Sharding};
 use crate::space::{self, DiskUsage, Space};
 use crate::writes::{LogWrite, MAX_THROTTLED_WRITES, WriteAdmission};
 use crate::{NodeConfig, NodeFaults, monitor};
@@ -87,7 +83,7 @@ impl LogNode {
         Ok(node)
     }
 
-    pub(crate) async fn execute(&self, request: request::Body) -> response::Body {
+    pub(crate) async fn execute(self: &Arc<Self>, request: request::Body) -> response::Body {
         use request::Body;
         match request {
             Body::Search(request) => self.execute_search(request).await,
@@ -111,11 +107,6 @@ impl LogNode {
             Body::CommitRestore(request) => self.execute_write(request).await,
             Body::RebuildIndex(request) => self.execute_write(request).await,
             Body::Status(_) => response::Body::Status(self.get_status()),
-            Body::ScoreRows(request) => {
-                let result = self
-                    .answer_subquery(SubqueryTarget::OwnRows, request.query.unwrap_or_default());
-                wrap_result::<ScoreRowsRequest>(result.await)
-            }
             // Boxed, so that the future of a search stays small.
             request => Box::pin(self.execute_control(request)).await,
         }
@@ -159,26 +150,16 @@ impl LogNode {
         }
     }
 
-    /// Answers one search. Its future is much smaller than that of [`Node::execute`](crate::Node::execute).
-    pub fn search(&self, request: SearchRequest) -> impl Future<Output = Result<SearchResponse>> {
-        self.route_search(request)
-    }
-
-    fn route_search<R: SearchRead>(&self, request: R) -> impl Future<Output = Result<R::Response>> {
+    async fn execute_search<R: SearchRead>(self: &Arc<Self>, request: R) -> response::Body {
         if self.reader.coordinator.has_routes() {
             // Boxed, so that the future of a local search stays small.
-            Either::Left(Box::pin(self.reader.coordinate(request)))
-        } else {
-            Either::Right(self.read(request))
+            return wrap_result::<R>(Box::pin(self.reader.coordinate(request)).await);
         }
+        self.execute_read(request).await
     }
 
-    async fn execute_search<R: SearchRead>(&self, request: R) -> response::Body {
-        wrap_result::<R>(self.route_search(request).await)
-    }
-
-    async fn execute_read<R: LocalRead>(&self, request: R) -> response::Body {
-        wrap_result::<R>(self.read(request).await)
+    async fn execute_read<R: LocalRead>(self: &Arc<Self>, request: R) -> response::Body {
+        answer_read::<R>(ClientRead::new(self, request)).await
     }
 
     async fn execute_write<W: LogWrite>(&self, request: W) -> response::Body {

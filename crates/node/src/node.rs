@@ -4,11 +4,18 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::ready;
+use futures::{FutureExt, TryFutureExt};
 use tidegate_core::{ClusterVersion, Error, Result};
 use tidegate_log::{LogFaults, ReplicatedLog, format_node_id};
-use tidegate_proto::{NodeState, Operation, StatusResponse, request, response};
+use tidegate_proto::{
+    NodeState, Operation, ScoreRowsRequest, ShardSearchRequest, StatusResponse, request, response,
+};
 
-use crate::{Arrival, IndexNode, LogNode, NodeConfig, NodeMetrics, NodeRole};
+use crate::counters::Limiter;
+use crate::executor::{Arrival, Executor};
+use crate::reads::{FramedSearch, Read, execute_read};
+use crate::{IndexNode, LogNode, NodeConfig, NodeMetrics, NodeRole};
 
 /// A running node. Its methods may be called from any tokio runtime.
 #[derive(Clone)]
@@ -61,12 +68,32 @@ impl Node {
 
     /// Executes any request.
     pub async fn execute(&self, request: request::Body) -> response::Body {
-        dispatch!(self, node => node.execute(request).await)
+        match request {
+            request::Body::ShardSearch(mut request) => {
+                answer_read::<ShardSearchRequest>(request.take_read(self)).await
+            }
+            request::Body::ScoreRows(mut request) => {
+                answer_read::<ScoreRowsRequest>(request.take_read(self)).await
+            }
+            request => dispatch!(self, node => node.execute(request).await),
+        }
     }
 
-    /// Returns `OVERLOADED`, and counts a shed read, if the node has no time for it.
-    pub fn check_read_capacity(&self, arrival: Arrival) -> Result<()> {
-        dispatch!(self, node => node.reader.check_read_capacity(arrival))
+    /// Returns `OVERLOADED`, and counts a shed read, if the node has no time for a single search.
+    pub fn check_read_capacity(&self) -> Result<()> {
+        let executor = self.get_executor();
+        if executor.should_refuse_read(Arrival::Single) {
+            return Err(executor.shed_read());
+        }
+        Ok(())
+    }
+
+    pub(crate) fn get_executor(&self) -> &Arc<Executor> {
+        dispatch!(self, node => &node.reader.executor)
+    }
+
+    pub(crate) fn get_waiting_subqueries(&self) -> &Limiter {
+        dispatch!(self, node => &node.reader.waiting_subqueries)
     }
 
     /// Returns whether the node is caught up and within the default staleness bound, and every
@@ -120,7 +147,7 @@ impl Node {
     }
 
     /// Returns the node as a log node, or `UNAVAILABLE` if it is an index node.
-    pub fn get_log_node(&self) -> Result<&LogNode> {
+    pub fn get_log_node(&self) -> Result<&Arc<LogNode>> {
         match self {
             Self::Log(node) => Ok(node),
             Self::Index(node) => Err(refuse_role(&node.reader.node_id, "a log node")),
@@ -144,4 +171,13 @@ pub fn wrap_result<O: Operation>(result: Result<O::Response>) -> response::Body 
         |error| response::Body::Error(error.into()),
         O::wrap_response,
     )
+}
+
+/// Returns the future response to `read`, which is a request `O` or the error of its validation.
+pub(crate) fn answer_read<O: Operation>(
+    read: Result<impl Read<Response = O::Response>>,
+) -> impl Future<Output = response::Body> {
+    ready(read.map(execute_read))
+        .try_flatten()
+        .map(wrap_result::<O>)
 }

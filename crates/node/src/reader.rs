@@ -5,20 +5,17 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
-use futures::FutureExt;
-use prost::Message;
-use tidegate_core::{Error, Result, Watermark};
+use tidegate_core::Watermark;
 use tidegate_proto::NodeState;
 use tidegate_shard::coordinator::Coordinator;
 
-use crate::counters::{Counter, Limiter};
-use crate::executor::{Executor, ReadSchedule, Shed, Throttle};
+use crate::counters::Limiter;
+use crate::executor::{Executor, Throttle};
 use crate::forwarding::Forwarder;
 use crate::gate::{Gate, GateSource, WAIT_QUEUE_CAPACITY};
 use crate::sharded::LinkSettings;
-use crate::{Arrival, NodeConfig, NodeMetrics, ResponseCharge};
+use crate::{NodeConfig, NodeMetrics};
 
-const SHED_RETRY_AFTER_MS: std::ops::Range<u32> = 20..100;
 /// Forwarded reads that each other node may have in flight here. At a round trip of 10 ms this
 /// carries 25,000 reads a second from one node.
 const FORWARD_CREDIT: u32 = 256;
@@ -41,8 +38,7 @@ pub(crate) struct Reader<S> {
     pub(crate) throttle: Throttle,
     /// Subqueries of other nodes' searches that wait for their watermark.
     pub(crate) waiting_subqueries: Limiter,
-    executor: Executor,
-    shed_reads: Counter,
+    pub(crate) executor: Arc<Executor>,
     reads_per_second: AtomicU32,
 }
 
@@ -81,55 +77,12 @@ impl<S: GateSource> Reader<S> {
             ),
             throttle: Throttle::new(config.thread_count * THROTTLE_PERMITS_PER_THREAD),
             waiting_subqueries: Limiter::new(WAIT_QUEUE_CAPACITY),
-            executor: Executor::start(config.thread_count)?,
-            shed_reads: Counter::default(),
+            executor: Arc::new(Executor::start(
+                config.format_node_id(),
+                config.thread_count,
+            )?),
             reads_per_second: AtomicU32::new(0),
         })
-    }
-
-    /// Runs `read` on a suitable thread, unless the node is overloaded.
-    pub(crate) fn execute<Response: Message + 'static>(
-        &self,
-        schedule: ReadSchedule,
-        read: impl Fn() -> Result<Response> + Send + Sync + 'static,
-    ) -> impl Future<Output = Result<Response>> {
-        let read = move || {
-            let response = read()?;
-            // The charge covers the response until the caller polls for it, which a stalled stream may never do.
-            let charge = ResponseCharge::admit(response.encoded_len())?;
-            Ok((response, charge))
-        };
-        (self.executor.run(schedule, read)).map(|output| match output {
-            Ok(result) => result.map(|(response, _charge)| response),
-            Err(Shed::Overloaded) => Err(self.shed_read()),
-            Err(Shed::TimedOut) => Err(Error {
-                message: format!(
-                    "node {} did not finish the read within timeout_ms",
-                    self.node_id
-                ),
-                ..self.shed_read()
-            }),
-        })
-    }
-
-    /// Sheds a read that has not been decoded yet, if the node has no time for it.
-    pub(crate) fn check_read_capacity(&self, arrival: Arrival) -> Result<()> {
-        if self.executor.should_refuse_read(arrival) {
-            return Err(self.shed_read());
-        }
-        Ok(())
-    }
-
-    /// Counts a read that the node has no time for, and returns its error.
-    pub(crate) fn shed_read(&self) -> Error {
-        self.shed_reads.increment();
-        Error::overloaded(
-            format!(
-                "node {} has more reads than it can execute in time",
-                self.node_id
-            ),
-            rand::random_range(SHED_RETRY_AFTER_MS),
-        )
     }
 
     /// Stops the requests to the nodes `node_ids`, for fault injection.
@@ -140,7 +93,7 @@ impl<S: GateSource> Reader<S> {
 
     pub(crate) fn get_metrics(&self) -> NodeMetrics {
         NodeMetrics {
-            reads_shed: self.shed_reads.get(),
+            reads_shed: self.executor.shed_reads.get(),
             worker_queue_length: self.executor.get_queue_length(),
             coordinated_search_count: self.coordinated_searches.get_count(),
             coordinator: self.coordinator.get_metrics(),

@@ -5,6 +5,7 @@
 mod error;
 mod operation;
 mod version;
+pub mod wire;
 
 #[allow(missing_docs, clippy::large_enum_variant)]
 mod generated {

@@ -6,6 +6,7 @@ use axum::body::Body;
 use axum::response::Response;
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use tidegate_proto::wire::BatchKind;
 use tidegate_proto::{Operation, request};
 
 use crate::grpc::serve_unary;
@@ -97,6 +98,17 @@ define_operations! {
     PullChanges(PullChangesRequest) requires Admin;
     PurgeNode(PurgeNodeRequest) requires Admin;
     ExchangeReports(ExchangeReportsRequest) requires Admin;
+}
+
+impl From<BatchKind> for OperationKind {
+    fn from(kind: BatchKind) -> Self {
+        match kind {
+            BatchKind::Write => Self::Write,
+            BatchKind::Search => Self::Search,
+            BatchKind::ShardSearch => Self::ShardSearch,
+            BatchKind::ScoreRows => Self::ScoreRows,
+        }
+    }
 }
 
 #[cfg(test)]

@@ -126,6 +126,15 @@ impl Payload {
         self.reservation.is_some()
     }
 
+    /// Returns the bytes, and the reservation that accounts for them.
+    pub(crate) fn into_parts(self) -> (Bytes, Option<OwnedSemaphorePermit>) {
+        if self.joined_chunks.is_empty() {
+            (self.single_chunk, self.reservation)
+        } else {
+            (self.joined_chunks.into(), self.reservation)
+        }
+    }
+
     /// Frees the bytes. The reservation then accounts for the parsed request.
     pub(crate) fn into_reservation(self) -> Option<OwnedSemaphorePermit> {
         self.reservation

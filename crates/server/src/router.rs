@@ -9,7 +9,7 @@ use axum::response::{IntoResponse, Response};
 use futures::future::{BoxFuture, Either, ready};
 use futures::{FutureExt, TryFutureExt};
 use tidegate_core::Error;
-use tidegate_node::{Arrival, Node};
+use tidegate_node::Node;
 use tower::ServiceExt;
 
 use crate::endpoint::OperationKind;
@@ -81,8 +81,7 @@ impl Router {
         let is_search =
             request.method() == Method::POST && http::is_search_path(request.uri().path());
         if is_search && self.service.authenticate(request.headers()).is_ok() {
-            self.service
-                .check_capacity(OperationKind::Search, Arrival::Single)?;
+            self.service.check_capacity(OperationKind::Search)?;
         }
         Ok(())
     }

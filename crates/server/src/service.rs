@@ -1,16 +1,15 @@
 //! The steps that every request takes, whichever protocol carried it.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use axum::http::HeaderMap;
 use axum::http::header::AUTHORIZATION;
 use bytes::Bytes;
-use futures::future::{BoxFuture, ready};
 use prost::Message;
 use tidegate_core::{Error, Result};
-use tidegate_node::{Arrival, Node, PreparedWrite, ResponseCharge, wrap_result};
-use tidegate_proto::{SearchRequest, WriteRequest, request, response};
+use tidegate_node::{Node, ResponseCharge};
+use tidegate_proto::{request, response};
 use tokio_util::sync::CancellationToken;
 
 use crate::endpoint::{Endpoint, OperationKind};
@@ -44,12 +43,14 @@ impl Service {
     }
 
     /// Refuses a search before any work is spent on it, if the node is overloaded.
-    pub(crate) fn check_capacity(&self, kind: OperationKind, arrival: Arrival) -> Result<()> {
+    pub(crate) fn check_capacity(&self, kind: OperationKind) -> Result<()> {
         if !matches!(kind, OperationKind::Search | OperationKind::BatchSearch) {
             return Ok(());
         }
-        (self.node.check_read_capacity(arrival))
-            .inspect_err(|error| self.metrics.record_refusal(kind, error.code))
+        (self.node.check_read_capacity()).inspect_err(|error| {
+            self.metrics
+                .record_batch(kind, 1, &[error.code], Duration::ZERO)
+        })
     }
 
     /// Authorizes, runs and measures one request.
@@ -67,55 +68,6 @@ impl Service {
         response
     }
 
-    /// Does the same as [`Self::execute`] in an owned future, which passes the response to `finish`.
-    /// Those of a write and a search are a fraction of the general one's size, which matters
-    /// because they leave the CPU's caches while they wait.
-    pub(crate) fn start<T: Send + 'static>(
-        self: Arc<Self>,
-        role: Role,
-        body: Option<request::Body>,
-        finish: impl FnOnce(response::Body) -> T + Send + 'static,
-    ) -> BoxFuture<'static, T> {
-        let kind = OperationKind::from_body(body.as_ref());
-        if let Some(Err(error)) = kind.map(|kind| self.check_capacity(kind, Arrival::Framed)) {
-            return Box::pin(ready(finish(response::Body::Error(error.into()))));
-        }
-        let is_direct = matches!(self.node, Node::Log(_))
-            && kind.is_some_and(|kind| role.authorize(kind.get_role()).is_ok());
-        let started_at = Instant::now();
-        match body {
-            Some(request::Body::Write(request)) if is_direct => {
-                let mut write = PreparedWrite::new(request);
-                Box::pin(async move {
-                    let commit = async {
-                        let write = write.as_mut().map_err(|error| error.clone())?;
-                        self.node.get_log_node()?.commit_prepared(write).await
-                    };
-                    let result = commit.await;
-                    finish(self.record_result::<WriteRequest>(result, started_at))
-                })
-            }
-            Some(request::Body::Search(request)) if is_direct => Box::pin(async move {
-                let result = match self.node.get_log_node() {
-                    Ok(node) => node.search(request).await,
-                    Err(error) => Err(error),
-                };
-                finish(self.record_result::<SearchRequest>(result, started_at))
-            }),
-            body => Box::pin(async move { finish(self.execute(role, body).await) }),
-        }
-    }
-
-    fn record_result<E: Endpoint>(
-        &self,
-        result: Result<E::Response>,
-        started_at: Instant,
-    ) -> response::Body {
-        let response = wrap_result::<E>(result);
-        (self.metrics).record(E::KIND, &response, started_at.elapsed());
-        response
-    }
-
     /// Decodes `payload`, runs the request and encodes its response. Large requests and responses
     /// are handled on the compute pool.
     pub(crate) async fn execute_payload<E: Endpoint>(
@@ -125,7 +77,7 @@ impl Service {
         decode: impl FnOnce(&[u8]) -> Result<E> + Send + 'static,
         encode: impl FnOnce(E::Response) -> Bytes + Send + 'static,
     ) -> Result<Bytes> {
-        self.check_capacity(E::KIND, Arrival::Single)?;
+        self.check_capacity(E::KIND)?;
         let pool = payload.is_large().then(|| self.pool.clone());
         let request_bytes = payload.as_slice().len();
         let run = async move {

@@ -128,6 +128,12 @@ impl ReadView {
         Ok(Self::assemble(engine, target, snapshot, indexes))
     }
 
+    /// Returns whether the view was opened for `target`.
+    pub fn has_target(&self, target: ReadTarget<'_>) -> bool {
+        let (name, is_search, has_filter) = target.get_requirements();
+        self.required_indexes == (is_search, has_filter) && *self.collection_name == *name
+    }
+
     /// The indexes that `target` needs must cover `snapshot`.
     fn assemble(
         engine: &EngineState,
@@ -142,6 +148,7 @@ impl ReadView {
         };
         Self {
             collection_name: name.into(),
+            required_indexes: (is_search, has_filter),
             has_vector_index: is_search
                 && indexes.as_ref().is_some_and(|indexes| indexes.has_vectors),
             has_attribute_index: has_filter || indexes.as_ref().is_some_and(covers_attributes),

@@ -85,10 +85,12 @@ pub struct Hit<'a> {
 
 /// The state of the database at exactly one watermark.
 ///
-/// An open view keeps expired rows from being reclaimed, so it should live for one request.
+/// An open view keeps expired rows from being reclaimed, so it should live for one batch.
 pub struct ReadView {
     pub(super) snapshot: Snapshot,
     pub(super) collection_name: Box<str>,
+    /// Whether the target needs the vector index, and the attribute index.
+    pub(super) required_indexes: (bool, bool),
     /// Absent if the view was opened without the pipeline.
     pub(super) indexes: Option<Arc<CollectionIndexes>>,
     pub(super) has_vector_index: bool,

@@ -12,7 +12,7 @@ const MAX_JOBS_PER_REFUSAL: u32 = 2;
 
 /// How a search reached the node.
 #[derive(Clone, Copy, Debug)]
-pub enum Arrival {
+pub(crate) enum Arrival {
     /// In a frame of a `Multiplex` stream.
     Framed,
     /// As an HTTP request or a unary gRPC call.

@@ -12,23 +12,33 @@ mod job;
 mod local;
 mod long_reads;
 mod pool;
+mod preemption;
 mod queue;
 mod throttle;
+mod view_cache;
 
-use std::io;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
+use std::{io, iter};
 
-use futures::FutureExt;
 use thread_local::ThreadLocal;
+use tidegate_core::{Error, Result};
 use tokio::runtime::{Handle, RuntimeFlavor};
+use tokio::sync::oneshot;
 
-pub use self::codel::Arrival;
-use self::job::Job;
+pub(crate) use self::codel::Arrival;
+use self::job::SingleRead;
+pub(crate) use self::job::{BatchContext, Job};
 use self::local::LocalQueue;
 use self::long_reads::LongReads;
-use self::pool::{Pool, PoolClass};
+use self::pool::Pool;
+use self::preemption::ExpensiveRead;
+pub(crate) use self::preemption::end_cheap_time_slice;
 pub(crate) use self::throttle::Throttle;
+pub(crate) use self::view_cache::{ViewCache, ViewOrigin};
+use crate::counters::Counter;
 
+const SHED_RETRY_AFTER_MS: std::ops::Range<u32> = 20..100;
 const CHEAP_QUEUE_CAPACITY: usize = 8192;
 const EXPENSIVE_QUEUE_CAPACITY: usize = 1024;
 /// A read may queue and run for this long even if it has used up its timeout in the gate.
@@ -45,11 +55,9 @@ pub(crate) enum Shed {
     TimedOut,
 }
 
-/// What the executor knows of a read.
+/// What the executor knows of an expensive read.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct ReadSchedule {
-    /// Whether the read is expected to delay the other requests of an I/O thread.
-    pub(crate) is_expensive: bool,
     /// The read is shed if it has not started by then.
     pub(crate) deadline: Instant,
     /// Whether it is also cancelled if it is running then.
@@ -60,6 +68,8 @@ pub(crate) struct ReadSchedule {
 
 /// Runs reads on their I/O threads or on worker threads.
 pub(crate) struct Executor {
+    node_id: String,
+    pub(crate) shed_reads: Counter,
     local_queues: ThreadLocal<LocalQueue>,
     cheap_pool: Pool,
     /// Separate, so that exact scans do not delay ordinary searches.
@@ -68,37 +78,79 @@ pub(crate) struct Executor {
 
 impl Executor {
     /// Starts `thread_count` workers for each class of read.
-    pub(crate) fn start(thread_count: usize) -> io::Result<Self> {
-        let class = PoolClass::Expensive(Box::new(LongReads::new(thread_count)));
-        let expensive_pool = Pool::start(class, thread_count, EXPENSIVE_QUEUE_CAPACITY)?;
-        let class = PoolClass::Cheap {
-            expensive_pool: expensive_pool.get_handle().clone(),
-        };
+    pub(crate) fn start(node_id: String, thread_count: usize) -> io::Result<Self> {
+        let long_reads = Some(LongReads::new(thread_count));
         Ok(Self {
+            node_id,
+            shed_reads: Counter::default(),
             local_queues: ThreadLocal::new(),
-            cheap_pool: Pool::start(class, thread_count, CHEAP_QUEUE_CAPACITY)?,
-            expensive_pool,
+            cheap_pool: Pool::start(None, thread_count, CHEAP_QUEUE_CAPACITY)?,
+            expensive_pool: Pool::start(long_reads, thread_count, EXPENSIVE_QUEUE_CAPACITY)?,
         })
     }
 
-    /// Queues `read`, and returns the future of its output. Dropping the future cancels the read.
-    pub(crate) fn run<T: Send + 'static, F: Fn() -> T + Send + Sync + 'static>(
+    /// Adds `job` to the next batch of the calling I/O thread, or else to the pool.
+    pub(crate) fn push_job(&self, job: Box<dyn Job>) {
+        let pool = self.cheap_pool.get_handle();
+        if Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread {
+            self.local_queues.get_or_default().push_job(job, pool);
+        } else {
+            pool.push_jobs(iter::once(job));
+        }
+    }
+
+    /// Queues `read` as a job, and returns the future of its output. Dropping that cancels it.
+    pub(crate) fn run_cheap<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&mut BatchContext) -> T + Send + 'static,
+    ) -> impl Future<Output = Result<T>> {
+        let (job, receiver) = create_job(read);
+        self.push_job(job);
+        async { receiver.await.map_err(|_| self.shed_read()) }
+    }
+
+    /// Does the same for a read that may take many time slices.
+    pub(crate) fn run_expensive<T: Send + 'static>(
         &self,
         mut schedule: ReadSchedule,
-        read: F,
-    ) -> impl Future<Output = Result<T, Shed>> + use<T, F> {
-        let now = Instant::now();
-        schedule.deadline = schedule.deadline.max(now + MIN_TIMEOUT);
-        let (job, output) = Job::new(schedule, read);
-        let cheap_pool = self.cheap_pool.get_handle();
-        if schedule.is_expensive {
-            self.expensive_pool.get_handle().push_jobs([job], now);
-        } else if Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread {
-            (self.local_queues.get_or_default()).push_job(job, now, cheap_pool);
-        } else {
-            cheap_pool.push_jobs([job], now);
+        read: impl FnOnce() -> T + Send + 'static,
+    ) -> impl Future<Output = Result<T>> {
+        schedule.deadline = schedule.deadline.max(Instant::now() + MIN_TIMEOUT);
+        let (pool, caller) = (self.expensive_pool.get_handle(), Arc::new(()));
+        let expensive = ExpensiveRead {
+            schedule,
+            pool: pool.clone(),
+            caller: Arc::downgrade(&caller),
+        };
+        let (job, receiver) = create_job(move |context| {
+            if context.now > schedule.deadline {
+                return Err(Shed::Overloaded);
+            }
+            context.run_preemptibly(Some(expensive), read)
+        });
+        pool.push_jobs(iter::once(job));
+        async move {
+            let _caller = caller;
+            let output = receiver.await.unwrap_or(Err(Shed::Overloaded));
+            output.map_err(|cause| match cause {
+                Shed::Overloaded => self.shed_read(),
+                Shed::TimedOut => Error {
+                    message: format!(
+                        "node {} did not finish the read within timeout_ms",
+                        self.node_id
+                    ),
+                    ..self.shed_read()
+                },
+            })
         }
-        output.map(|result| result.unwrap_or(Err(Shed::Overloaded)))
+    }
+
+    /// Counts a read that the node has no time for, and returns its error.
+    pub(crate) fn shed_read(&self) -> Error {
+        self.shed_reads.increment();
+        let node_id = &self.node_id;
+        let message = format!("node {node_id} has more reads than it can execute in time");
+        Error::overloaded(message, rand::random_range(SHED_RETRY_AFTER_MS))
     }
 
     /// Returns the number of reads that wait for a worker.
@@ -120,126 +172,18 @@ impl Executor {
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use std::thread;
-
-    use futures::future::try_join_all;
-    use tidegate_core::preemption::yield_thread;
-    use tokio::sync::mpsc;
-
-    use super::*;
-
-    const LONG_TIMEOUT: Duration = Duration::from_secs(600);
-
-    pub(super) fn create_schedule(is_expensive: bool, timeout: Duration) -> ReadSchedule {
-        ReadSchedule {
-            is_expensive,
-            deadline: Instant::now() + timeout,
-            is_deadline_strict: true,
-            collection_hash: 0,
+fn create_job<T: Send + 'static>(
+    read: impl FnOnce(&mut BatchContext) -> T + Send + 'static,
+) -> (Box<dyn Job>, oneshot::Receiver<T>) {
+    let (sender, receiver) = oneshot::channel();
+    let execute = move |context: &mut BatchContext| {
+        if !sender.is_closed() {
+            // The caller may have been cancelled since the read started.
+            let _ = sender.send(read(context));
         }
-    }
-
-    fn run_until_cancelled() {
-        while yield_thread().is_ok() {
-            thread::sleep(TIME_SLICE / 4);
-        }
-    }
-
-    /// Returns whether several time slices passed without a cancellation.
-    fn run_for_several_slices() -> bool {
-        (0..4).all(|_| {
-            thread::sleep(TIME_SLICE);
-            yield_thread().is_ok()
-        })
-    }
-
-    #[tokio::test]
-    async fn endless_reads_block_no_others_and_stop_when_their_callers_leave() {
-        let executor = Executor::start(1).unwrap();
-        let schedule = create_schedule(true, LONG_TIMEOUT);
-        let (sender, mut receiver) = mpsc::channel::<()>(1);
-        let endless_reads = Vec::from_iter(vec![sender; 8].into_iter().map(|sender| {
-            executor.run(schedule, move || {
-                let _sender = &sender;
-                run_until_cancelled();
-            })
-        }));
-        for collection_hash in [0, 1] {
-            let schedule = ReadSchedule {
-                collection_hash,
-                ..schedule
-            };
-            assert_eq!(
-                executor.run(schedule, run_for_several_slices).await,
-                Ok(true)
-            );
-        }
-        drop(endless_reads);
-        assert_eq!(receiver.recv().await, None);
-    }
-
-    #[tokio::test]
-    async fn a_running_read_stops_at_its_deadline() {
-        let executor = Executor::start(1).unwrap();
-        let schedule = create_schedule(true, Duration::from_secs(1));
-        assert_eq!(
-            executor.run(schedule, run_until_cancelled).await,
-            Err(Shed::TimedOut)
-        );
-    }
-
-    #[tokio::test]
-    async fn a_long_read_that_was_classed_as_cheap_starts_again_on_a_worker() {
-        let executor = Executor::start(1).unwrap();
-        let io_thread = thread::current().id();
-        let read = move || {
-            (
-                run_for_several_slices(),
-                thread::current().id() == io_thread,
-            )
-        };
-        let output = executor
-            .run(create_schedule(false, LONG_TIMEOUT), read)
-            .await;
-        assert_eq!(output, Ok((true, false)));
-    }
-
-    #[tokio::test]
-    async fn reads_that_their_thread_does_not_reach_in_time_move_to_the_pool() {
-        let executor = Executor::start(1).unwrap();
-        let run = || {
-            executor.run(create_schedule(false, LONG_TIMEOUT), || {
-                thread::sleep(2 * local::MAX_LOCAL_DELAY);
-                thread::current().id()
-            })
-        };
-        let io_thread = thread::current().id();
-        let threads = try_join_all([run(), run()]).await.unwrap();
-        assert_eq!(threads[0], io_thread);
-        assert_ne!(threads[1], io_thread);
-        assert_eq!(run().await, Ok(io_thread));
-    }
-
-    #[tokio::test]
-    async fn reads_are_refused_while_other_tasks_keep_the_thread_busy() {
-        const TASK_DURATION: Duration = Duration::from_millis(20);
-        let executor = Executor::start(1).unwrap();
-        let run = || executor.run(create_schedule(false, LONG_TIMEOUT), || ());
-        assert!(!executor.should_refuse_read(Arrival::Framed));
-        let mut is_refused = false;
-        for _ in 0..100 {
-            let output = run();
-            thread::sleep(TASK_DURATION);
-            is_refused = executor.should_refuse_read(Arrival::Framed);
-            let _ = output.await;
-            if is_refused {
-                break;
-            }
-        }
-        assert!(is_refused);
-        // The queue is empty now.
-        assert!(!executor.should_refuse_read(Arrival::Framed));
-    }
+    };
+    (Box::new(SingleRead(Some(execute))), receiver)
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,59 +1,54 @@
-//! The queue of admitted reads. I/O threads and pools shed and refuse reads by its one policy.
+//! The queue of jobs. I/O threads and pools shed and refuse reads by its one policy.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use super::codel::{Arrival, Codel};
-use super::job::{FinishedJob, Job, enable_preemption};
-use super::pool::PoolHandle;
-
-/// A job that has left its queue.
-pub(super) enum Dequeued {
-    Admitted(Job),
-    Shed(Job),
-}
+use super::{BatchContext, Job};
 
 /// Jobs in arrival order.
 #[derive(Default)]
 pub(super) struct JobQueue {
     /// Each job with the time at which it entered this queue.
-    jobs: VecDeque<(Instant, Job)>,
-    /// Without it, jobs are shed only at their deadlines.
-    codel: Option<Codel>,
+    jobs: VecDeque<(Instant, Box<dyn Job>)>,
+    read_count: usize,
+    codel: Codel,
 }
 
 impl JobQueue {
-    /// Returns a queue that also sheds jobs under sustained delay.
-    pub(super) fn with_codel() -> Self {
-        Self {
-            jobs: VecDeque::new(),
-            codel: Some(Codel::default()),
-        }
-    }
-
+    /// Returns the number of reads in all jobs.
     pub(super) fn get_length(&self) -> usize {
-        self.jobs.len()
+        self.read_count
     }
 
     /// Adds `job`, whose delay in this queue counts from `now`.
-    pub(super) fn push_job(&mut self, job: Job, now: Instant) {
+    pub(super) fn push_job(&mut self, job: Box<dyn Job>, now: Instant) {
+        self.read_count += job.get_remaining_count();
         self.jobs.push_back((now, job));
     }
 
-    pub(super) fn pop_job(&mut self, now: Instant) -> Option<Dequeued> {
-        let (enqueued_at, job) = self.jobs.pop_front()?;
-        let delay = now - enqueued_at;
-        let is_overloaded =
-            (self.codel.as_mut()).is_some_and(|codel| codel.should_shed(now, delay));
-        Some(if is_overloaded || now > job.schedule.deadline {
-            Dequeued::Shed(job)
-        } else {
-            Dequeued::Admitted(job)
-        })
+    /// Returns an unfinished `job` to the front of the queue.
+    pub(super) fn requeue_job(&mut self, job: Box<dyn Job>, enqueued_at: Instant) {
+        self.read_count += job.get_remaining_count();
+        self.jobs.push_front((enqueued_at, job));
     }
 
-    pub(super) fn drain_jobs(&mut self) -> impl Iterator<Item = Job> {
-        self.jobs.drain(..).map(|(_, job)| job)
+    /// Takes the oldest job and the time of its arrival, and sets `context.should_shed` for it.
+    pub(super) fn pop_job(
+        &mut self,
+        context: &mut BatchContext,
+    ) -> Option<(Instant, Box<dyn Job>)> {
+        let (enqueued_at, job) = self.jobs.pop_front()?;
+        self.read_count -= job.get_remaining_count();
+        context.should_shed = (self.codel).should_shed(context.now, context.now - enqueued_at);
+        Some((enqueued_at, job))
+    }
+
+    pub(super) fn take_jobs(&mut self) -> impl Iterator<Item = Box<dyn Job>> + use<> {
+        self.read_count = 0;
+        std::mem::take(&mut self.jobs)
+            .into_iter()
+            .map(|(_, job)| job)
     }
 
     /// Returns how long the oldest job has waited, or zero if there is none.
@@ -63,98 +58,38 @@ impl JobQueue {
 
     /// Returns whether jobs are being shed because of sustained delay.
     pub(super) fn is_shedding(&self, now: Instant) -> bool {
-        (self.codel.as_ref()).is_some_and(|codel| codel.is_shedding(now))
+        self.codel.is_shedding(now)
     }
 
     /// Returns whether a job that arrives at `now` would most likely be shed.
     pub(super) fn should_refuse(&mut self, now: Instant, arrival: Arrival) -> bool {
-        let delay = self.measure_delay(now);
-        (self.codel.as_mut()).is_some_and(|codel| codel.should_refuse(now, delay, arrival))
+        self.codel
+            .should_refuse(now, self.measure_delay(now), arrival)
     }
-}
-
-/// Runs the jobs of `pop_job` until it has none or `time_slice` has elapsed, and only then wakes
-/// their submitters. A search evicts much of the L2 cache, so any code between two searches would
-/// run from cold caches.
-///
-/// Returns whether a long job has taken the thread out of `expensive_pool`.
-pub(super) fn run_batch(
-    time_slice: Duration,
-    expensive_pool: &PoolHandle,
-    mut pop_job: impl FnMut(Instant) -> Option<Dequeued>,
-) -> bool {
-    let started_at = Instant::now();
-    let mut now = started_at;
-    let mut finished_jobs = Vec::with_capacity(32);
-    enable_preemption(expensive_pool, || {
-        while let Some(dequeued) = pop_job(now) {
-            finished_jobs.extend(match dequeued {
-                Dequeued::Admitted(job) => job.execute(now),
-                Dequeued::Shed(job) => Some(job.shed()),
-            });
-            now = Instant::now();
-            if now - started_at >= time_slice {
-                break;
-            }
-        }
-    });
-    let has_left_pool = finished_jobs.last().is_some_and(|job| job.has_left_pool);
-    finished_jobs.into_iter().for_each(FinishedJob::send_output);
-    has_left_pool
 }
 
 #[cfg(test)]
 mod tests {
-    use tokio::sync::oneshot::Receiver;
-    use tokio::sync::oneshot::error::TryRecvError;
-
     use super::*;
-    use crate::executor::tests::create_schedule;
-    use crate::executor::{Executor, Shed};
-
-    const LONG_TIMEOUT: Duration = Duration::from_secs(600);
-
-    fn push_job(queue: &mut JobQueue, now: Instant) -> Receiver<Result<(), Shed>> {
-        let (job, receiver) = Job::new(create_schedule(false, LONG_TIMEOUT), || ());
-        queue.push_job(job, now);
-        receiver
-    }
-
-    #[test]
-    fn outputs_are_sent_after_the_last_job_of_a_batch() {
-        let mut queue = JobQueue::default();
-        let mut receivers = [(); 3].map(|()| push_job(&mut queue, Instant::now()));
-        let executor = Executor::start(1).unwrap();
-        run_batch(LONG_TIMEOUT, executor.expensive_pool.get_handle(), |now| {
-            assert_eq!(receivers[0].try_recv(), Err(TryRecvError::Empty));
-            queue.pop_job(now)
-        });
-        assert!(receivers.iter_mut().all(|output| output.try_recv().is_ok()));
-    }
-
-    #[test]
-    fn a_batch_ends_with_its_time_slice() {
-        let mut queue = JobQueue::default();
-        let _receivers = [(); 3].map(|()| push_job(&mut queue, Instant::now()));
-        let executor = Executor::start(1).unwrap();
-        run_batch(
-            Duration::ZERO,
-            executor.expensive_pool.get_handle(),
-            |now| queue.pop_job(now),
-        );
-        assert_eq!(queue.get_length(), 2);
-    }
+    use crate::executor::job::SingleRead;
 
     #[test]
     fn a_standing_queue_sheds_jobs_and_refuses_arrivals() {
-        let (mut queue, start) = (JobQueue::with_codel(), Instant::now());
+        let (mut queue, start) = (JobQueue::default(), Instant::now());
         let at = |millis| start + Duration::from_millis(millis);
-        let _receivers = [(); 3].map(|()| push_job(&mut queue, start));
-        assert!(matches!(queue.pop_job(at(20)), Some(Dequeued::Admitted(_))));
+        let is_next_job_shed = |queue: &mut JobQueue, now| {
+            let mut context = BatchContext::new(now);
+            queue.pop_job(&mut context).unwrap();
+            context.should_shed
+        };
+        for _ in 0..3 {
+            queue.push_job(Box::new(SingleRead(Some(|_: &mut _| ()))), start);
+        }
+        assert!(!is_next_job_shed(&mut queue, at(20)));
         assert!(!queue.should_refuse(at(20), Arrival::Framed));
-        assert!(matches!(queue.pop_job(at(120)), Some(Dequeued::Shed(_))));
+        assert!(is_next_job_shed(&mut queue, at(120)));
         assert!(queue.should_refuse(at(120), Arrival::Framed));
-        queue.pop_job(at(120));
+        assert!(is_next_job_shed(&mut queue, at(120)));
         assert!(queue.is_shedding(at(121)) && !queue.should_refuse(at(121), Arrival::Framed));
     }
 }

@@ -142,12 +142,22 @@ impl<S: GateSource> Gate<S> {
         target: S::Target<'_>,
         forward: impl FnOnce(Duration) -> Forwarded,
     ) -> Result<GateOutcome<S::View, Response>> {
-        if let Ok((view, watermark)) = self.try_open_view(requirements, target, None)? {
-            self.served.increment();
+        let open_view = |minimum| self.source.open_view(target, minimum);
+        if let Some((view, watermark)) = self.try_admit(requirements, open_view)? {
             return Ok(GateOutcome::Local(view, watermark));
         }
         // Boxed, so that the future of a read that does not lag stays small.
         Box::pin(self.admit_lagging(requirements, target, forward)).await
+    }
+
+    /// Admits a read that need not wait. `open_view` stands for [`GateSource::open_view`].
+    pub(crate) fn try_admit<View>(
+        &self,
+        requirements: &ReadRequirements,
+        open_view: impl FnOnce(Timestamp) -> Result<(View, Watermark), Watermark>,
+    ) -> Result<Option<(View, Watermark)>> {
+        let opened = self.try_open_view(requirements, open_view, None)?;
+        Ok(opened.ok().inspect(|_| self.served.increment()))
     }
 
     pub(crate) fn get_source(&self) -> &S {
@@ -168,12 +178,12 @@ impl<S: GateSource> Gate<S> {
 
     /// Opens a view if `requirements` are met. `confirmed` is a commit timestamp that a quorum confirmed
     /// after the read arrived.
-    fn try_open_view(
+    fn try_open_view<View>(
         &self,
         requirements: &ReadRequirements,
-        target: S::Target<'_>,
+        open_view: impl FnOnce(Timestamp) -> Result<(View, Watermark), Watermark>,
         confirmed: Option<Timestamp>,
-    ) -> Result<Result<(S::View, Watermark), NotReadyReason>> {
+    ) -> Result<Result<(View, Watermark), NotReadyReason>> {
         let mut required = Timestamp::ZERO;
         if let Some(token) = &requirements.token {
             match self.source.check_token(token) {
@@ -194,7 +204,7 @@ impl<S: GateSource> Gate<S> {
             return Ok(Err(NotReadyReason::Unconfirmed));
         };
         required = required.max(floor);
-        let (view, watermark) = match self.source.open_view(target, required) {
+        let (view, watermark) = match open_view(required) {
             Ok(opened) => opened,
             Err(watermark) => {
                 return Ok(Err(NotReadyReason::Behind {
@@ -228,7 +238,8 @@ impl<S: GateSource> Gate<S> {
         let mut started_at = requirements.arrived_at;
         loop {
             watermarks.mark_unchanged();
-            let reason = match self.try_open_view(requirements, target, confirmed)? {
+            let open_view = |minimum| self.source.open_view(target, minimum);
+            let reason = match self.try_open_view(requirements, open_view, confirmed)? {
                 Ok((view, watermark)) => {
                     self.waited.increment();
                     return Ok(GateOutcome::Local(view, watermark));

@@ -9,8 +9,8 @@ use std::{fs, io};
 use arc_swap::ArcSwap;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tidegate_core::{Error, Result, Timestamp, Watermark};
-use tidegate_index::EngineOptions;
+use tidegate_core::{ClusterIdentity, Error, Result, Timestamp, Watermark};
+use tidegate_index::{EngineOptions, ReadTarget, ReadView, ViewRefusal};
 use tidegate_proto::GetLayoutRequest;
 use tidegate_shard::{
     CopyState, HostedShard, HostedShardConfig, Layout, LayoutId, ShardKey, ShardMap,
@@ -19,11 +19,11 @@ use tokio::sync::watch;
 
 use super::IndexNode;
 use super::cluster::ClusterView;
-use crate::NodeConfig;
 use crate::counters::Counter;
 use crate::divergence::DIVERGED_PREFIX;
 use crate::monitor::MIN_BACKLOG_ROWS;
-use crate::sharded::create_route_builder;
+use crate::sharded::{SubquerySource, create_route_builder};
+use crate::{Node, NodeConfig};
 
 const LAYOUT_TIMEOUT: Duration = Duration::from_secs(10);
 const LAYOUT_RETRY_INTERVAL: Duration = Duration::from_millis(200);
@@ -34,6 +34,29 @@ pub(super) struct HostedCopy {
     pub search_count: Counter,
     /// Whether its indexes cannot keep up with the writes.
     pub is_behind: AtomicBool,
+}
+
+impl SubquerySource for HostedCopy {
+    fn open_view_at(
+        &self,
+        target: ReadTarget<'_>,
+        identity: ClusterIdentity,
+        timestamp: Timestamp,
+    ) -> Result<Result<ReadView, ViewRefusal>> {
+        Ok(self.shard.open_view_at(target, identity, timestamp))
+    }
+
+    fn get_watermark(&self) -> Watermark {
+        self.shard.get_watermark()
+    }
+
+    fn subscribe_watermarks(&self) -> watch::Receiver<()> {
+        self.shard.subscribe_watermarks()
+    }
+
+    fn record_search(&self) {
+        self.search_count.increment();
+    }
 }
 
 /// A hosted copy, and what the map says about it.
@@ -208,7 +231,9 @@ impl Hosting {
 /// Applies each map to `node`, until that is dropped.
 pub(super) async fn follow_map(node: Weak<IndexNode>, cluster: Arc<ClusterView>) {
     let mut memberships = cluster.membership.subscribe();
-    let mut route_builder = create_route_builder(Weak::clone(&node), Arc::clone(&cluster.links));
+    let local_node = Weak::clone(&node);
+    let get_node = move || local_node.upgrade().map(Node::Index);
+    let mut route_builder = create_route_builder(get_node, Arc::clone(&cluster.links));
     let mut layout: Option<Arc<Layout>> = None;
     while let Some(node) = node.upgrade() {
         let membership = memberships.borrow_and_update().clone();

@@ -16,11 +16,10 @@ use std::time::Duration;
 
 use tidegate_core::{Error, ErrorCode, Result, Timestamp, Watermark};
 use tidegate_proto::{
-    BatchSearchRequest, OnLag, PartialQuery, PartialResult, PurgeNodeRequest, ReadOperation,
-    SearchRequest, ShardSearchRequest, WriteOperation, request, response,
+    BatchSearchRequest, OnLag, PurgeNodeRequest, ReadOperation, SearchRequest, WriteOperation,
+    request, response,
 };
 use tidegate_shard::ShardKey;
-use tidegate_shard::coordinator::SubqueryTarget;
 use tokio_util::sync::CancellationToken;
 
 use self::cluster::{ClusterView, SearchSource};
@@ -30,9 +29,7 @@ use crate::gate::ReadRequirements;
 use crate::node::{refuse_role, wrap_result};
 use crate::purge::{self, Purge, answer_purge};
 use crate::reader::Reader;
-use crate::sharded::{
-    LinkSettings, SubqueryServer, build_refusal, get_part_identity, get_part_target,
-};
+use crate::sharded::{LinkSettings, SubquerySource, build_refusal};
 use crate::{NodeConfig, NodeFaults};
 
 /// An index node. Its methods may be called from any tokio runtime.
@@ -104,14 +101,6 @@ impl IndexNode {
             Body::BatchSearch(request) if !request.searches.is_empty() => {
                 wrap_result::<BatchSearchRequest>(Box::pin(self.reader.coordinate(request)).await)
             }
-            Body::ShardSearch(request) => {
-                let target = SubqueryTarget::Shard(ShardKey {
-                    layout: request.layout,
-                    shard: request.shard,
-                });
-                let result = self.answer_subquery(target, request.query.unwrap_or_default());
-                wrap_result::<ShardSearchRequest>(result.await)
-            }
             Body::Status(_) => response::Body::Status(self.get_status()),
             request => Box::pin(self.proxy_request(request)).await,
         }
@@ -174,6 +163,17 @@ impl IndexNode {
         wrap_result::<W>(self.reader.forwarder.proxy_write(request).await)
     }
 
+    pub(crate) fn find_shard(&self, key: ShardKey) -> Result<Arc<dyn SubquerySource>> {
+        let refuse = || build_refusal("it does not host the shard", Watermark::default());
+        Ok(self.hosting.find_copy(key).ok_or_else(refuse)?)
+    }
+
+    /// Returns the watermark that the node reports to coordinators.
+    pub(crate) fn get_serving_watermark(&self) -> Watermark {
+        (self.hosting.get_serving_watermark())
+            .unwrap_or(Watermark(self.cluster.get_newest_commit()))
+    }
+
     pub(crate) fn set_faults(&self, faults: NodeFaults) {
         let stream_delay = faults.log.peer_delay + faults.log.log_delivery_delay;
         (self.hosting).set_indexing_delay(faults.indexing_delay + stream_delay);
@@ -197,36 +197,5 @@ impl Purge for IndexNode {
         // The log nodes hold every row of a shard.
         let remove = move || purge::remove_quarantines(&directory, min_age, true);
         (tokio::task::spawn_blocking(remove).await?).and(self.hosting.purge_files(timestamp).await)
-    }
-}
-
-impl SubqueryServer for IndexNode {
-    async fn answer_subquery(
-        &self,
-        target: SubqueryTarget,
-        query: PartialQuery,
-    ) -> Result<PartialResult> {
-        let SubqueryTarget::Shard(key) = target else {
-            return Err(refuse_role(&self.reader.node_id, "a log node"));
-        };
-        let copy = self
-            .hosting
-            .find_copy(key)
-            .ok_or_else(|| build_refusal("it does not host the shard", Watermark::default()))?;
-        let (shard, indexes) = (&copy.shard, get_part_target(target, &query));
-        let view = self.reader.open_part_view(
-            &query,
-            |timestamp| shard.open_view_at(indexes, get_part_identity(&query), timestamp),
-            || shard.get_watermark(),
-            || shard.subscribe_watermarks(),
-        );
-        let view = view.await?;
-        copy.search_count.increment();
-        self.reader.execute_part(target, query, view).await
-    }
-
-    fn get_serving_watermark(&self) -> Watermark {
-        (self.hosting.get_serving_watermark())
-            .unwrap_or(Watermark(self.cluster.get_newest_commit()))
     }
 }

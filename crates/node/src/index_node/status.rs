@@ -12,7 +12,6 @@ use tidegate_proto::{
 
 use super::IndexNode;
 use crate::divergence::build_checksum_status;
-use crate::sharded::SubqueryServer;
 use crate::space::measure_memory;
 use crate::status::{build_index_status, describe_indexing, format_cluster_id};
 

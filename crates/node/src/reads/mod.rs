@@ -1,8 +1,12 @@
 //! The path of every read: validation, the gate, execution and the receipt.
 
 mod collections;
+mod execution;
+mod framed;
 mod rows;
 mod search;
+
+use std::sync::Arc;
 
 use prost::Message;
 use smallvec::SmallVec;
@@ -13,9 +17,11 @@ use tidegate_filter::Filter;
 use tidegate_index::{ReadTarget, ReadView};
 use tidegate_proto::{ReadOperation, ReadReceipt};
 
+pub(crate) use self::execution::{Read, execute_read};
+pub(crate) use self::framed::{FramedSearch, start_searches};
 pub(crate) use self::rows::copy_row;
-pub(crate) use self::search::{SearchRead, collect_hits, select_target};
-use crate::executor::ReadSchedule;
+pub(crate) use self::search::{Hits, SearchRead, copy_hits, find_hits, select_target};
+use crate::executor::{Executor, ReadSchedule, ViewCache, ViewOrigin, end_cheap_time_slice};
 use crate::gate::{GateOutcome, ReadRequirements};
 use crate::reader::Reader;
 use crate::{LogNode, ResponseCharge};
@@ -44,6 +50,7 @@ pub trait LocalRead: ReadOperation {
 }
 
 /// A response is charged, and its read can be preempted, each time that it grows by this size.
+/// Copying that much takes too long for a batch.
 const RESPONSE_STEP_BYTES: usize = 1 << 20;
 
 /// Counts the payload of a response, so that no request can exhaust the node's memory.
@@ -63,6 +70,7 @@ impl ResponseSize {
         if self.byte_count / RESPONSE_STEP_BYTES > self.charges.len() {
             self.charges
                 .push(ResponseCharge::admit(RESPONSE_STEP_BYTES)?);
+            end_cheap_time_slice();
             yield_thread()?;
         }
         Ok(())
@@ -83,36 +91,80 @@ pub(crate) fn collect_own_rows(
         .collect()
 }
 
-impl LogNode {
-    /// Answers a read from the local indexes or, if they lag, through another replica.
-    pub(crate) async fn read<R: LocalRead>(&self, mut request: R) -> Result<R::Response> {
-        let reader = &self.reader;
-        let requirements = ReadRequirements::parse(request.get_options_mut())?;
-        let parsed = request.parse()?;
-        let forward = |timeout| reader.forwarder.forward(request.clone(), timeout);
-        let admission = reader
-            .gate
-            .admit(&requirements, request.get_target(&parsed), forward);
-        let (view, watermark) = match admission.await? {
-            GateOutcome::Local(view, watermark) => (view, watermark),
-            GateOutcome::Forwarded(response) => return admit_response(response),
-        };
+/// A client's read, which the local indexes answer or, if they lag, another replica.
+pub(crate) struct ClientRead<R: LocalRead> {
+    node: Arc<LogNode>,
+    request: R,
+    parsed: R::Parsed,
+    requirements: ReadRequirements,
+}
 
-        let own_rows = collect_own_rows(&requirements);
-        let schedule = ReadSchedule {
-            is_expensive: request.is_expensive(&parsed, &view),
-            deadline: requirements.get_deadline().into_std(),
-            is_deadline_strict: requirements.is_deadline_strict,
-            collection_hash: RowKey::from_id(request.get_target(&parsed).get_collection_name()).0,
+impl<R: LocalRead> ClientRead<R> {
+    pub(crate) fn new(node: &Arc<LogNode>, mut request: R) -> Result<Self> {
+        Ok(Self {
+            node: Arc::clone(node),
+            requirements: ReadRequirements::parse(request.get_options_mut())?,
+            parsed: request.parse()?,
+            request,
+        })
+    }
+
+    /// Returns the cluster and the epoch for the receipt of an answer from `view`.
+    fn get_identity(&self, view: &ReadView) -> Result<ClusterIdentity> {
+        let identity = self.node.replica.log.get_cluster_identity();
+        identity.ok_or_else(|| build_no_cluster_error(view.get_watermark()))
+    }
+}
+
+impl<R: LocalRead> Read for ClientRead<R> {
+    type Response = R::Response;
+
+    fn get_executor(&self) -> &Arc<Executor> {
+        &self.node.reader.executor
+    }
+
+    fn get_schedule(&self) -> ReadSchedule {
+        let collection = self.request.get_target(&self.parsed).get_collection_name();
+        ReadSchedule {
+            deadline: self.requirements.get_deadline().into_std(),
+            is_deadline_strict: self.requirements.is_deadline_strict,
+            collection_hash: RowKey::from_id(collection).0,
+        }
+    }
+
+    fn try_open_view(&self, views: &mut ViewCache) -> Result<Option<Arc<ReadView>>> {
+        let (replica, target) = (&self.node.replica, self.request.get_target(&self.parsed));
+        let open_view = |minimum| {
+            let origin = ViewOrigin {
+                identity: replica.log.get_cluster_identity(),
+                shard: None,
+            };
+            let is_accepted = |watermark: Watermark| watermark.covers(minimum);
+            let open = || replica.engine.open_view(target, minimum);
+            let view = views.get_or_open(origin, target, is_accepted, open);
+            let view = view.map_err(|lag| lag.watermark)?;
+            let watermark = view.get_watermark();
+            Ok((view, watermark))
         };
-        let execute = move || request.execute(&parsed, &view, &own_rows);
-        let result = reader.execute(schedule, execute).await;
-        let identity = self
-            .replica
-            .log
-            .get_cluster_identity()
-            .ok_or_else(|| build_no_cluster_error(watermark))?;
-        reader.attach_receipt::<R>(result, requirements.token, identity, watermark)
+        let admitted = (self.node.reader.gate).try_admit(&self.requirements, open_view)?;
+        Ok(admitted.map(|(view, _)| view))
+    }
+
+    fn wait_for_view(&self) -> impl Future<Output = Result<GateOutcome<ReadView, R::Response>>> {
+        let (reader, target) = (&self.node.reader, self.request.get_target(&self.parsed));
+        let forward = |timeout| reader.forwarder.forward(self.request.clone(), timeout);
+        reader.gate.admit(&self.requirements, target, forward)
+    }
+
+    fn is_expensive(&self, view: &ReadView) -> bool {
+        self.request.is_expensive(&self.parsed, view)
+    }
+
+    fn build_response(&self, view: &ReadView) -> Result<R::Response> {
+        let own_rows = collect_own_rows(&self.requirements);
+        let result = self.request.execute(&self.parsed, view, &own_rows);
+        let (sent, identity) = (self.requirements.token.clone(), self.get_identity(view)?);
+        (self.node.reader).attach_receipt::<R>(result, sent, identity, view.get_watermark())
     }
 }
 
@@ -145,12 +197,18 @@ impl<S> Reader<S> {
                 };
                 Ok(response)
             }
-            Err(error) if error.code.is_retryable() => Err(error),
-            // Such an error is an answer from the snapshot too, so the session must cover it.
-            Err(error) => Err(Error {
-                token: Some(token),
-                ..error.with_watermark(watermark)
-            }),
+            Err(error) => Err(attach_token(error, token, watermark)),
         }
+    }
+}
+
+/// An error that is not retryable is an answer from the snapshot too, so the session must cover it.
+fn attach_token(error: Error, token: String, watermark: Watermark) -> Error {
+    if error.code.is_retryable() {
+        return error;
+    }
+    Error {
+        token: Some(token),
+        ..error.with_watermark(watermark)
     }
 }

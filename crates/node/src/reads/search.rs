@@ -1,20 +1,24 @@
 //! Similarity searches, single and in batches.
 
 use smallvec::{SmallVec, smallvec};
-use tidegate_core::limits::{MAX_BATCH_SEARCHES, MAX_K};
+use tidegate_core::limits::{MAX_BATCH_SEARCHES, MAX_K, MAX_TOKEN_BYTES};
 use tidegate_core::preemption::yield_thread;
 use tidegate_core::validation::{
     validate_collection_name, validate_id, validate_range, validate_vector,
 };
-use tidegate_core::{Error, Result, RowKey};
+use tidegate_core::{Error, Result, RowKey, SessionToken};
 use tidegate_filter::Filter;
 use tidegate_index::{ReadTarget, ReadView, SearchQuery};
+use tidegate_proto::wire::{HitRef, ResponseWriter};
 use tidegate_proto::{
     BatchSearchRequest, BatchSearchResponse, Hit, SearchRequest, SearchResponse, SearchResult,
 };
 use tidegate_shard::coordinator::{Search, SearchError};
 
-use super::{LocalRead, ResponseSize, parse_filter};
+use super::{
+    ClientRead, FramedSearch, LocalRead, ResponseSize, attach_token, collect_own_rows, parse_filter,
+};
+use crate::Node;
 
 /// The largest batch of cheap searches that runs on an I/O thread.
 const MAX_INLINE_SEARCHES: usize = 16;
@@ -63,40 +67,40 @@ fn parse_search(search: Search<'_>) -> Result<Option<Filter>> {
     parse_filter(search.filter)
 }
 
-fn execute_search(
+/// The hits of one search, borrowed from its view.
+pub(crate) type Hits<'a> = SmallVec<[HitRef<'a>; 10]>;
+
+/// Runs `search` on `view`. Every search ends here, whatever carried it.
+pub(crate) fn find_hits<'a>(
     search: Search<'_>,
-    view: &ReadView,
+    view: &'a ReadView,
     own_rows: &[RowKey],
     size: &mut ResponseSize,
-) -> Result<Vec<Hit>> {
+) -> Result<Hits<'a>> {
     let found = view.search(&SearchQuery {
         own_rows,
         ..search.query
     })?;
-    collect_hits(found, search.include_attributes, size)
-}
-
-pub(crate) fn collect_hits<'a>(
-    found: impl ExactSizeIterator<Item = tidegate_index::Hit<'a>>,
-    include_attributes: bool,
-    size: &mut ResponseSize,
-) -> Result<Vec<Hit>> {
-    let mut hits = Vec::with_capacity(found.len());
+    let mut hits = Hits::with_capacity(found.len());
     for hit in found {
-        let attributes = if include_attributes {
+        let attributes = if search.include_attributes {
             hit.attributes
         } else {
             ""
         };
         size.add(hit.id.len() + attributes.len())?;
-        hits.push(Hit {
-            id: hit.id.to_owned(),
+        hits.push(HitRef {
+            id: hit.id,
             score: hit.score,
             commit_timestamp: hit.commit_timestamp.0,
-            attributes: attributes.to_owned(),
+            attributes,
         });
     }
     Ok(hits)
+}
+
+pub(crate) fn copy_hits(hits: &[HitRef<'_>]) -> Vec<Hit> {
+    hits.iter().map(Hit::from).collect()
 }
 
 pub(crate) fn select_target(collection: &str, is_exact: bool, has_filter: bool) -> ReadTarget<'_> {
@@ -139,16 +143,46 @@ impl LocalRead for SearchRequest {
         view: &ReadView,
         own_rows: &[RowKey],
     ) -> Result<SearchResponse> {
-        let hits = execute_search(
+        let (search, size) = (
             borrow_search!(self, filter.as_ref()),
-            view,
-            own_rows,
             &mut ResponseSize::default(),
-        )?;
+        );
         Ok(SearchResponse {
-            hits,
+            hits: copy_hits(&find_hits(search, view, own_rows, size)?),
             receipt: None,
         })
+    }
+}
+
+impl FramedSearch for SearchRequest {
+    type Read = ClientRead<Self>;
+
+    fn take_read(&mut self, node: &Node) -> Result<Self::Read> {
+        ClientRead::new(node.get_log_node()?, std::mem::take(self))
+    }
+
+    fn recycle_read(&mut self, read: Self::Read) {
+        *self = read.request;
+    }
+
+    fn write_response(
+        read: &Self::Read,
+        view: &ReadView,
+        writer: ResponseWriter<'_>,
+    ) -> Result<()> {
+        let search = borrow_search!(read.request, read.parsed.as_ref());
+        let (own_rows, size) = (
+            collect_own_rows(&read.requirements),
+            &mut ResponseSize::default(),
+        );
+        let hits = find_hits(search, view, &own_rows, size);
+        let (sent, watermark) = (read.requirements.token.clone(), view.get_watermark());
+        let token = SessionToken::extend(sent, read.get_identity(view)?, watermark.0);
+        let text = &mut [0; MAX_TOKEN_BYTES];
+        let token = token.encode_into(text);
+        let hits = hits.map_err(|error| attach_token(error, token.to_owned(), watermark))?;
+        writer.write_search(&hits, watermark.to_u64(), token, &read.node.reader.node_id);
+        Ok(())
     }
 }
 
@@ -204,14 +238,16 @@ impl LocalRead for BatchSearchRequest {
                 .enumerate()
                 .map(|(index, (search, filter))| {
                     yield_thread()?;
-                    let hits = execute_search(
+                    let hits = find_hits(
                         borrow_search!(search, filter.as_ref()),
                         view,
                         own_rows,
                         &mut size,
                     );
-                    hits.map(|hits| SearchResult { hits })
-                        .map_err(|error| name_search(index, error))
+                    hits.map(|hits| SearchResult {
+                        hits: copy_hits(&hits),
+                    })
+                    .map_err(|error| name_search(index, error))
                 });
         Ok(BatchSearchResponse {
             results: results.collect::<Result<_>>()?,

@@ -16,7 +16,9 @@ use tidegate_proto::{
 use tidegate_shard::coordinator::{Link, Location, Report, RouteBuilder, SubqueryTarget};
 use tokio::time::Instant;
 
-use crate::NodeConfig;
+use super::Subquery;
+use crate::reads::execute_read;
+use crate::{Node, NodeConfig};
 
 /// The interval between frames on a busy link. A frame costs each side about as much as searching
 /// a shard, and the latency target has room for several rounds of it.
@@ -170,54 +172,44 @@ impl Link for RemoteLink {
     }
 }
 
-/// A node as the server of subqueries.
-pub(crate) trait SubqueryServer: Send + Sync + 'static {
-    /// Answers the result of `query` on `target`, or refuses a part that the node does not have.
-    fn answer_subquery(
-        &self,
-        target: SubqueryTarget,
-        query: PartialQuery,
-    ) -> impl Future<Output = Result<PartialResult>> + Send;
+/// Calls the node without encoding. The function returns `None` once the node has stopped.
+struct LocalLink<F>(F);
 
-    /// Returns the watermark that the node reports to other coordinators.
-    fn get_serving_watermark(&self) -> Watermark;
-}
-
-/// Calls the node without encoding.
-struct LocalLink<N>(Weak<N>);
-
-impl<N: SubqueryServer> Link for LocalLink<N> {
+impl<F: Fn() -> Option<Node> + Send + Sync> Link for LocalLink<F> {
     fn call(
         &self,
         target: SubqueryTarget,
         query: PartialQuery,
     ) -> BoxFuture<'static, Result<PartialResult>> {
-        let node = self.0.upgrade();
-        Box::pin(async move {
-            let node = node.ok_or_else(|| Error::unavailable("the node has stopped"))?;
-            node.answer_subquery(target, query).await
-        })
+        let node = self.0().ok_or_else(|| Error::unavailable("the node has stopped"));
+        match node.and_then(|node| Subquery::new(&node, target, query)) {
+            Ok(subquery) => execute_read(subquery).boxed(),
+            Err(error) => ready(Err(error)).boxed(),
+        }
     }
 
     fn send_ping(&self) {}
 
     fn get_report(&self) -> Option<Report> {
         Some(Report {
-            watermark: self.0.upgrade()?.get_serving_watermark(),
+            watermark: match self.0()? {
+                Node::Log(node) => node.replica.engine.get_watermark(),
+                Node::Index(node) => node.get_serving_watermark(),
+            },
             busy_percent: 0,
             received_at: Instant::now(),
         })
     }
 }
 
-/// Returns the builder of the routes of `node`.
-pub(crate) fn create_route_builder<N: SubqueryServer>(
-    node: Weak<N>,
+/// Returns the builder of the routes of the node that `get_node` returns.
+pub(crate) fn create_route_builder(
+    get_node: impl Fn() -> Option<Node> + Clone + Send + Sync + 'static,
     settings: Arc<LinkSettings>,
 ) -> RouteBuilder {
     RouteBuilder::new(settings.location.clone(), move |node_id, url| {
         if node_id == settings.location.node_id {
-            Arc::new(LocalLink(Weak::clone(&node)))
+            Arc::new(LocalLink(get_node.clone()))
         } else {
             settings.get_link(node_id, url)
         }

@@ -8,23 +8,19 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidegate_core::{ClusterIdentity, Error, Result, Timestamp, Watermark};
+use tidegate_index::{ReadTarget, ReadView, ViewRefusal};
 use tidegate_log::{ChecksumState, ReplicatedLog, format_node_id};
-use tidegate_proto::{
-    IndexNodeStatus, PartialQuery, PartialResult, PullChangesRequest, PullChangesResponse,
-};
-use tidegate_shard::coordinator::{RouteBuilder, SubqueryTarget};
+use tidegate_proto::{IndexNodeStatus, PullChangesRequest, PullChangesResponse};
+use tidegate_shard::coordinator::RouteBuilder;
 use tidegate_shard::{
     CopyState, IndexNode, LogState, MapState, Publisher, PublisherOptions, Topology,
 };
+use tokio::sync::watch;
 
-use crate::LogNode;
-use crate::node::refuse_role;
 use crate::replica::Replica;
-use crate::sharded::{
-    LinkSettings, SubqueryServer, build_refusal, create_route_builder, get_part_identity,
-    get_part_target,
-};
+use crate::sharded::{LinkSettings, SubquerySource, build_refusal, create_route_builder};
 use crate::space::MEMORY_ALARM_RATIO;
+use crate::{LogNode, Node};
 
 /// Changes of the log's membership reach the routes within this time.
 const MEMBERSHIP_CHECK_INTERVAL: Duration = Duration::from_secs(5);
@@ -184,7 +180,9 @@ pub(crate) async fn follow_map(node: Weak<LogNode>) {
     }) else {
         return;
     };
-    let mut route_builder = create_route_builder(Weak::clone(&node), settings);
+    let local_node = Weak::clone(&node);
+    let get_node = move || local_node.upgrade().map(Node::Log);
+    let mut route_builder = create_route_builder(get_node, settings);
     while let Some(node) = node.upgrade() {
         let map = maps.borrow_and_update().clone();
         node.apply_map(&map, &mut route_builder);
@@ -230,37 +228,30 @@ impl LogNode {
     }
 }
 
-impl SubqueryServer for LogNode {
-    async fn answer_subquery(
+impl SubquerySource for LogNode {
+    fn open_view_at(
         &self,
-        target: SubqueryTarget,
-        query: PartialQuery,
-    ) -> Result<PartialResult> {
-        if target != SubqueryTarget::OwnRows {
-            return Err(refuse_role(&self.reader.node_id, "an index node"));
-        }
-        let Replica { log, engine, .. } = &self.replica;
-        let check_history = |identity: ClusterIdentity| {
-            let checked = log.check_token(identity, Timestamp(query.watermark));
+        target: ReadTarget<'_>,
+        identity: ClusterIdentity,
+        timestamp: Timestamp,
+    ) -> Result<Result<ReadView, ViewRefusal>> {
+        let check_history = || {
+            let checked = self.replica.log.check_token(identity, timestamp);
             checked.map_err(|error| build_refusal(error.message, Watermark::default()))
         };
         // Before its epoch is applied the rows may be from a lost history, and so they may after
         // a later epoch has begun.
-        check_history(get_part_identity(&query))?;
-        let open_view = |timestamp| engine.open_view_at(get_part_target(target, &query), timestamp);
-        let view = self.reader.open_part_view(
-            &query,
-            open_view,
-            || engine.get_watermark(),
-            || engine.subscribe_watermarks(),
-        );
-        let view = view.await?;
-        check_history(get_part_identity(&query))?;
-        self.reader.execute_part(target, query, view).await
+        check_history()?;
+        let opened = self.replica.engine.open_view_at(target, timestamp);
+        check_history().map(|()| opened)
     }
 
-    fn get_serving_watermark(&self) -> Watermark {
+    fn get_watermark(&self) -> Watermark {
         self.replica.engine.get_watermark()
+    }
+
+    fn subscribe_watermarks(&self) -> watch::Receiver<()> {
+        self.replica.engine.subscribe_watermarks()
     }
 }
 

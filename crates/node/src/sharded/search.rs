@@ -30,12 +30,13 @@ impl<S: CoordinatorSource> Reader<S> {
             GateOutcome::Local(_, watermark) => watermark,
             GateOutcome::Forwarded(response) => return admit_response(response),
         };
-        let _permit = (self.coordinated_searches.try_acquire()).ok_or_else(|| self.shed_read())?;
+        let _permit =
+            (self.coordinated_searches.try_acquire()).ok_or_else(|| self.executor.shed_read())?;
 
         let searches = request.list_searches(&parsed);
         let throttle_permit = if is_single_unfiltered_search(&searches) {
             let acquired = self.throttle.acquire(requirements.get_deadline()).await;
-            Some(acquired.map_err(|_| self.shed_read())?)
+            Some(acquired.map_err(|_| self.executor.shed_read())?)
         } else {
             None
         };

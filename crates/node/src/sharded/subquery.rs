@@ -1,5 +1,6 @@
-//! Answers one subquery, at exactly the watermark that its coordinator chose.
+//! Answers one subquery of a search, at exactly the watermark that its coordinator chose.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use smallvec::SmallVec;
@@ -7,143 +8,248 @@ use tidegate_core::limits::MAX_OWN_ROWS;
 use tidegate_core::{ClusterIdentity, Error, ErrorCode, Result, RowKey, Timestamp, Watermark};
 use tidegate_filter::Filter;
 use tidegate_index::{ReadTarget, ReadView, SearchQuery, ViewRefusal};
-use tidegate_proto::{PartialQuery, PartialResult};
-use tidegate_shard::coordinator::SubqueryTarget;
+use tidegate_proto::wire::ResponseWriter;
+use tidegate_proto::{PartialQuery, PartialResult, ScoreRowsRequest, ShardSearchRequest};
+use tidegate_shard::ShardKey;
+use tidegate_shard::coordinator::{Search, SubqueryTarget};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
-use crate::executor::ReadSchedule;
-use crate::gate::GateSource;
-use crate::reader::Reader;
-use crate::reads::{ResponseSize, collect_hits, parse_filter, select_target};
+use crate::Node;
+use crate::executor::{Executor, ReadSchedule, ViewCache, ViewOrigin};
+use crate::gate::GateOutcome;
+use crate::node::refuse_role;
+use crate::reads::{
+    FramedSearch, Hits, Read, ResponseSize, copy_hits, find_hits, parse_filter, select_target,
+};
 
-pub(crate) fn get_part_identity(query: &PartialQuery) -> ClusterIdentity {
-    ClusterIdentity {
-        cluster_id: query.cluster_id,
-        epoch: query.epoch,
-    }
-}
-
-pub(crate) fn get_part_target(target: SubqueryTarget, query: &PartialQuery) -> ReadTarget<'_> {
-    let needs_no_index = query.exact || target == SubqueryTarget::OwnRows;
-    select_target(&query.collection, needs_no_index, !query.filter.is_empty())
-}
-
-/// Returns the error of a node at `watermark` that cannot serve a part.
+/// Returns the error of a node at `watermark` that cannot serve a subquery.
 pub(crate) fn build_refusal(cause: impl Into<String>, watermark: Watermark) -> Error {
     Error::new(ErrorCode::NotReady, cause).with_watermark(watermark)
 }
 
-impl<S: GateSource> Reader<S> {
-    /// Opens a view at the watermark of `query`, and waits for that as long as `query` allows.
-    /// `get_watermark` and `subscribe` refer to the indexes that `open_view` uses.
-    pub(crate) async fn open_part_view(
+/// The rows that a subquery reads: a copy of a shard, or all rows of a log node.
+pub(crate) trait SubquerySource: Send + Sync {
+    /// Opens a view of `target` at `timestamp` in the history of `identity`.
+    fn open_view_at(
         &self,
-        query: &PartialQuery,
-        open_view: impl Fn(Timestamp) -> Result<ReadView, ViewRefusal>,
-        get_watermark: impl FnOnce() -> Watermark,
-        subscribe: impl FnOnce() -> watch::Receiver<()>,
-    ) -> Result<ReadView> {
-        let timestamp = Timestamp(query.watermark);
-        let is_behind = |opened: &_| matches!(opened, Err(ViewRefusal::Behind { .. }));
-        let mut opened = open_view(timestamp);
-        if is_behind(&opened)
-            && query.wait_ms > 0
-            && let Some(_permit) = self.waiting_subqueries.try_acquire()
-        {
-            let deadline = Instant::now() + Duration::from_millis(query.wait_ms.into());
-            let mut watermarks = subscribe();
-            opened = open_view(timestamp);
-            while is_behind(&opened)
-                && let Ok(Ok(())) = timeout_at(deadline, watermarks.changed()).await
-            {
-                opened = open_view(timestamp);
-            }
-        }
-        opened.map_err(|refusal| match refusal {
-            // An index that is catching up serves nothing, whatever its watermark.
-            ViewRefusal::Behind { watermark } if watermark.covers(timestamp) => {
-                build_refusal("its index is catching up", Watermark::default())
-            }
-            ViewRefusal::Behind { watermark } => {
-                build_refusal(format!("it is at watermark {watermark}"), watermark)
-            }
-            ViewRefusal::Expired => build_refusal("its history starts later", get_watermark()),
+        target: ReadTarget<'_>,
+        identity: ClusterIdentity,
+        timestamp: Timestamp,
+    ) -> Result<Result<ReadView, ViewRefusal>>;
+
+    fn get_watermark(&self) -> Watermark;
+
+    fn subscribe_watermarks(&self) -> watch::Receiver<()>;
+
+    /// Counts a subquery that is executed.
+    fn record_search(&self) {}
+}
+
+/// A subquery on the node that answers it.
+pub(crate) struct Subquery {
+    node: Node,
+    source: Arc<dyn SubquerySource>,
+    /// `None` stands for the own rows of `query`.
+    shard: Option<ShardKey>,
+    query: PartialQuery,
+    filter: Option<Filter>,
+}
+
+impl Subquery {
+    /// Refuses a `target` that `node` does not have.
+    pub(crate) fn new(node: &Node, target: SubqueryTarget, query: PartialQuery) -> Result<Self> {
+        let (source, shard) = match (node, target) {
+            (Node::Log(node), SubqueryTarget::OwnRows) => (Arc::clone(node) as _, None),
+            (Node::Index(node), SubqueryTarget::Shard(key)) => (node.find_shard(key)?, Some(key)),
+            (Node::Log(node), _) => return Err(refuse_role(&node.reader.node_id, "an index node")),
+            (Node::Index(node), _) => return Err(refuse_role(&node.reader.node_id, "a log node")),
+        };
+        Ok(Self {
+            node: node.clone(),
+            source,
+            shard,
+            filter: parse_filter(&query.filter)?,
+            query,
         })
     }
 
-    /// Answers the result of `query` on `target` from `view`.
-    pub(crate) async fn execute_part(
-        &self,
-        target: SubqueryTarget,
-        query: PartialQuery,
-        view: ReadView,
-    ) -> Result<PartialResult> {
-        assert_eq!(view.get_watermark().to_u64(), query.watermark);
-        let filter = parse_filter(&query.filter)?;
-        let is_expensive = view.is_expensive(&borrow_query(target, &query, filter.as_ref()));
-        if query.is_throttled && !is_expensive {
-            return search_part(target, &query, filter.as_ref(), &view);
+    fn get_identity(&self) -> ClusterIdentity {
+        ClusterIdentity {
+            cluster_id: self.query.cluster_id,
+            epoch: self.query.epoch,
         }
-        let schedule = ReadSchedule {
-            is_expensive,
-            deadline: std::time::Instant::now() + Duration::from_millis(query.timeout_ms.into()),
-            is_deadline_strict: query.is_deadline_strict,
-            collection_hash: RowKey::from_id(&query.collection).0,
+    }
+
+    fn get_target(&self) -> ReadTarget<'_> {
+        let query = &self.query;
+        let needs_no_index = query.exact || self.shard.is_none();
+        select_target(&query.collection, needs_no_index, !query.filter.is_empty())
+    }
+
+    /// The flag of an error tells whether waiting may help.
+    fn open_view(&self) -> Result<ReadView, (Error, bool)> {
+        let timestamp = Timestamp(self.query.watermark);
+        let opened = (self.source).open_view_at(self.get_target(), self.get_identity(), timestamp);
+        let opened = opened.map_err(|error| (error, false))?;
+        opened.map_err(|refusal| {
+            let error = match refusal {
+                // An index that is catching up serves nothing, whatever its watermark.
+                ViewRefusal::Behind { watermark } if watermark.covers(timestamp) => {
+                    build_refusal("its index is catching up", Watermark::default())
+                }
+                ViewRefusal::Behind { watermark } => {
+                    build_refusal(format!("it is at watermark {watermark}"), watermark)
+                }
+                ViewRefusal::Expired => {
+                    build_refusal("its history starts later", self.source.get_watermark())
+                }
+            };
+            (
+                error,
+                refusal != ViewRefusal::Expired && self.query.wait_ms > 0,
+            )
+        })
+    }
+
+    fn borrow_search(&self) -> Search<'_> {
+        let query = &self.query;
+        Search {
+            query: SearchQuery {
+                vector: &query.vector,
+                id: Some(query.id.as_str()).filter(|id| !id.is_empty()),
+                k: query.k as usize,
+                filter: self.filter.as_ref(),
+                is_exact: query.exact,
+                score_threshold: query.score_threshold,
+                has_score_bound: query.has_score_bound,
+                is_secondary: query.is_secondary,
+                is_own_rows_only: self.shard.is_none(),
+                ..SearchQuery::default()
+            },
+            filter: &query.filter,
+            include_attributes: query.include_attributes,
+        }
+    }
+
+    /// Returns the hits, and the other fields of the result.
+    fn search<'a>(
+        &self,
+        view: &'a ReadView,
+        size: &mut ResponseSize,
+    ) -> Result<(Hits<'a>, PartialResult)> {
+        let query = &self.query;
+        assert_eq!(view.get_watermark().to_u64(), query.watermark);
+        self.source.record_search();
+        let keys = query.own_rows.iter().take(MAX_OWN_ROWS);
+        let own_rows: SmallVec<[RowKey; MAX_OWN_ROWS]> = keys.copied().map(RowKey).collect();
+        let hits = find_hits(self.borrow_search(), view, &own_rows, size)?;
+        let collection = view.get_collection()?;
+        let mut result = PartialResult {
+            collection_id: collection.id.0.0,
+            ..PartialResult::default()
         };
-        let search = move || search_part(target, &query, filter.as_ref(), &view);
-        self.execute(schedule, search).await
+        if self.shard.is_none() {
+            result.metric = collection.settings.metric.as_str().to_owned();
+        }
+        if query.vector.is_empty()
+            && let Some(row) = view.get_row(&query.id)?
+        {
+            result.vector = row.vector.read().to_vec();
+        }
+        Ok((hits, result))
     }
 }
 
-fn borrow_query<'a>(
-    target: SubqueryTarget,
-    query: &'a PartialQuery,
-    filter: Option<&'a Filter>,
-) -> SearchQuery<'a> {
-    SearchQuery {
-        vector: &query.vector,
-        id: Some(query.id.as_str()).filter(|id| !id.is_empty()),
-        k: query.k as usize,
-        filter,
-        is_exact: query.exact,
-        score_threshold: query.score_threshold,
-        has_score_bound: query.has_score_bound,
-        is_secondary: query.is_secondary,
-        is_own_rows_only: target == SubqueryTarget::OwnRows,
-        ..SearchQuery::default()
+impl Read for Subquery {
+    type Response = PartialResult;
+
+    fn get_executor(&self) -> &Arc<Executor> {
+        self.node.get_executor()
+    }
+
+    fn get_schedule(&self) -> ReadSchedule {
+        let timeout = Duration::from_millis(self.query.timeout_ms.into());
+        ReadSchedule {
+            deadline: std::time::Instant::now() + timeout,
+            is_deadline_strict: self.query.is_deadline_strict,
+            collection_hash: RowKey::from_id(&self.query.collection).0,
+        }
+    }
+
+    /// Its coordinator has admitted a throttled search, whose other subqueries would be wasted.
+    fn is_sheddable(&self) -> bool {
+        !self.query.is_throttled
+    }
+
+    fn try_open_view(&self, views: &mut ViewCache) -> Result<Option<Arc<ReadView>>> {
+        let origin = ViewOrigin {
+            identity: Some(self.get_identity()),
+            shard: self.shard,
+        };
+        let is_accepted = |watermark: Watermark| watermark.to_u64() == self.query.watermark;
+        match views.get_or_open(origin, self.get_target(), is_accepted, || self.open_view()) {
+            Ok(view) => Ok(Some(view)),
+            Err((_, true)) => Ok(None),
+            Err((error, false)) => Err(error),
+        }
+    }
+
+    async fn wait_for_view(&self) -> Result<GateOutcome<ReadView, PartialResult>> {
+        let permit = self.node.get_waiting_subqueries().try_acquire();
+        let deadline = Instant::now() + Duration::from_millis(self.query.wait_ms.into());
+        let mut watermarks = self.source.subscribe_watermarks();
+        let mut opened = self.open_view();
+        while permit.is_some()
+            && matches!(opened, Err((_, true)))
+            && let Ok(Ok(())) = timeout_at(deadline, watermarks.changed()).await
+        {
+            opened = self.open_view();
+        }
+        let view = opened.map_err(|(error, _)| error)?;
+        let watermark = view.get_watermark();
+        Ok(GateOutcome::Local(view, watermark))
+    }
+
+    fn is_expensive(&self, view: &ReadView) -> bool {
+        view.is_expensive(&self.borrow_search().query)
+    }
+
+    fn build_response(&self, view: &ReadView) -> Result<PartialResult> {
+        let size = &mut ResponseSize::default();
+        let (hits, result) = self.search(view, size)?;
+        let hits = copy_hits(&hits);
+        Ok(PartialResult { hits, ..result })
     }
 }
 
-fn search_part(
-    target: SubqueryTarget,
-    query: &PartialQuery,
-    filter: Option<&Filter>,
-    view: &ReadView,
-) -> Result<PartialResult> {
-    let keys = query.own_rows.iter().take(MAX_OWN_ROWS);
-    let own_rows: SmallVec<[RowKey; MAX_OWN_ROWS]> = keys.copied().map(RowKey).collect();
-    let found = view.search(&SearchQuery {
-        own_rows: &own_rows,
-        ..borrow_query(target, query, filter)
-    })?;
-    let collection = view.get_collection()?;
-    let mut result = PartialResult {
-        hits: collect_hits(
-            found,
-            query.include_attributes,
-            &mut ResponseSize::default(),
-        )?,
-        collection_id: collection.id.0.0,
-        ..PartialResult::default()
+macro_rules! implement_framed_search {
+    ($type:ident, |$request:pat_param| $target:expr) => {
+        impl FramedSearch for $type {
+            type Read = Subquery;
+
+            fn take_read(&mut self, node: &Node) -> Result<Subquery> {
+                let $request = &*self;
+                Subquery::new(node, $target, self.query.take().unwrap_or_default())
+            }
+
+            fn recycle_read(&mut self, read: Subquery) {
+                self.query = Some(read.query);
+            }
+
+            fn write_response(
+                read: &Subquery,
+                view: &ReadView,
+                writer: ResponseWriter<'_>,
+            ) -> Result<()> {
+                let found = read.search(view, &mut ResponseSize::default());
+                found.map(|(hits, result)| writer.write_partial_result(&hits, &result))
+            }
+        }
     };
-    if target == SubqueryTarget::OwnRows {
-        result.metric = collection.settings.metric.as_str().to_owned();
-    }
-    if query.vector.is_empty()
-        && let Some(row) = view.get_row(&query.id)?
-    {
-        result.vector = row.vector.read().to_vec();
-    }
-    Ok(result)
 }
+
+implement_framed_search!(ScoreRowsRequest, |_| SubqueryTarget::OwnRows);
+implement_framed_search!(ShardSearchRequest, |&Self { layout, shard, .. }| {
+    SubqueryTarget::Shard(ShardKey { layout, shard })
+});

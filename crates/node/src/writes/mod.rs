@@ -2,6 +2,7 @@
 
 mod admission;
 mod commands;
+mod framed;
 mod staging;
 
 use std::time::{Duration, Instant};
@@ -51,9 +52,8 @@ pub trait LogWrite: WriteOperation {
     }
 }
 
-/// A validated and encoded write. It is much smaller than the future of a whole request, which
-/// matters because thousands of writes wait for their commits at once.
-pub struct PreparedWrite {
+/// A validated and encoded write.
+struct PreparedWrite {
     command: Bytes,
     sent_token: Option<SessionToken>,
     own_rows: SmallVec<[RowKey; 2]>,
@@ -63,7 +63,7 @@ pub struct PreparedWrite {
 
 impl PreparedWrite {
     /// Checks everything about `request` that does not depend on stored state.
-    pub fn new(mut request: impl LogWrite) -> Result<Self> {
+    fn new(request: &mut impl LogWrite, now: Instant) -> Result<Self> {
         let options = request.get_options_mut();
         let sent_token = parse_token(&options.token)?;
         let request_id = (!options.request_id.is_empty())
@@ -71,7 +71,7 @@ impl PreparedWrite {
             .transpose()?;
         let timeout = parse_timeout(options.timeout_ms.unwrap_or(DEFAULT_WRITE_TIMEOUT_MS))?;
         Ok(Self {
-            deadline: Instant::now() + timeout,
+            deadline: now + timeout,
             command: (request.encode_command(request_id.map(|id| id.into_bytes()))?).into(),
             sent_token,
             own_rows: request.get_own_rows(),
@@ -81,26 +81,35 @@ impl PreparedWrite {
 }
 
 impl LogNode {
-    pub(crate) async fn commit<W: LogWrite>(&self, request: W) -> Result<WriteResponse> {
-        self.commit_prepared(&mut PreparedWrite::new(request)?)
-            .await
+    pub(crate) async fn commit<W: LogWrite>(&self, mut request: W) -> Result<WriteResponse> {
+        let write = PreparedWrite::new(&mut request, Instant::now())?;
+        drop(request);
+        self.commit_prepared(write).await
     }
 
-    /// Commits a write, and takes its token. It returns after a quorum has flushed it to disk.
-    pub async fn commit_prepared(&self, write: &mut PreparedWrite) -> Result<WriteResponse> {
+    /// Commits a write. It returns after a quorum has flushed it to disk.
+    async fn commit_prepared(&self, write: PreparedWrite) -> Result<WriteResponse> {
         self.check_space(&write.command)?;
         let outcome = if write.may_be_costly {
             // Boxed, so that the future of a single-row write stays small.
-            Box::pin(self.commit_rows(write)).await?
+            Box::pin(self.commit_rows(&write)).await?
         } else {
-            self.propose_with_backpressure(&write.command, write, Backpressure::Indexes)
+            self.propose_with_backpressure(&write.command, &write, Backpressure::Indexes)
                 .await?
         };
+        self.build_write_response(write, outcome)
+    }
+
+    fn build_write_response(
+        &self,
+        write: PreparedWrite,
+        outcome: CommandOutcome,
+    ) -> Result<WriteResponse> {
         let commit_timestamp = outcome.timestamp;
         let identity = self.replica.log.get_cluster_identity().ok_or_else(|| {
             Error::outcome_unknown("this node left the cluster while the write was in progress")
         })?;
-        let mut token = SessionToken::extend(write.sent_token.take(), identity, commit_timestamp);
+        let mut token = SessionToken::extend(write.sent_token, identity, commit_timestamp);
         token.record_write(commit_timestamp, write.own_rows.iter().copied());
         Ok(WriteResponse {
             commit_timestamp: commit_timestamp.0,

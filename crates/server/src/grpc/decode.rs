@@ -15,7 +15,7 @@ use tidegate_core::{Error, Result};
 use tidegate_proto::FILE_DESCRIPTOR_SET;
 
 /// The most strings and messages in all repeated fields of one message.
-const MAX_ELEMENT_COUNT: usize = 250_000;
+pub(super) const MAX_ELEMENT_COUNT: usize = 250_000;
 const MIN_ELEMENT_BYTES: usize = 2;
 
 /// The fields of each message type, by its name without the package.
@@ -34,14 +34,19 @@ pub(super) fn decode_message<M: Message + Default>(type_name: &str, bytes: &[u8]
     let convert_error = |error| Error::invalid_argument(format!("invalid {type_name}: {error}"));
     if bytes.len() > MAX_ELEMENT_COUNT * MIN_ELEMENT_BYTES {
         let element_count = count_elements(type_name, bytes).map_err(convert_error)?;
-        if element_count > MAX_ELEMENT_COUNT {
-            return Err(Error::invalid_argument(format!(
-                "{type_name} has {element_count} elements in its repeated fields; the limit is \
-                 {MAX_IDS_PER_REQUEST} ids a request and {MAX_ELEMENT_COUNT} elements a message"
-            )));
-        }
+        check_element_count(type_name, element_count)?;
     }
     M::decode(bytes).map_err(convert_error)
+}
+
+pub(super) fn check_element_count(type_name: &str, element_count: usize) -> Result<()> {
+    if element_count <= MAX_ELEMENT_COUNT {
+        return Ok(());
+    }
+    Err(Error::invalid_argument(format!(
+        "{type_name} has {element_count} elements in its repeated fields; the limit is \
+         {MAX_IDS_PER_REQUEST} ids a request and {MAX_ELEMENT_COUNT} elements a message"
+    )))
 }
 
 /// No message type contains itself, so the schema bounds the recursion.

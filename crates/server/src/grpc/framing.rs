@@ -8,7 +8,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use axum::body::Body;
-use bytes::{BufMut, Bytes};
+use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use http_body::Body as _;
@@ -22,14 +22,20 @@ use crate::payload::{
 };
 
 /// A compression flag and a big-endian 32-bit length.
-const PREFIX_BYTES: usize = 5;
+pub(super) const PREFIX_BYTES: usize = 5;
+
+/// Returns the prefix of an uncompressed message of `length` bytes.
+pub(super) fn create_prefix(length: usize) -> [u8; PREFIX_BYTES] {
+    let mut prefix = [0; PREFIX_BYTES];
+    prefix[1..].copy_from_slice(&(length as u32).to_be_bytes());
+    prefix
+}
 
 /// Returns `message` with its prefix.
 pub(super) fn encode_message(message: &impl Message) -> Bytes {
     let length = message.encoded_len();
     let mut buffer = Vec::with_capacity(PREFIX_BYTES + length);
-    buffer.put_u8(0);
-    buffer.put_u32(length as u32);
+    buffer.extend(create_prefix(length));
     message.encode_raw(&mut buffer);
     buffer.into()
 }

@@ -1,6 +1,7 @@
 //! The gRPC interface: unary calls, the `Multiplex` and `Dump` streams, health and reflection.
 
 mod decode;
+mod dispatch;
 mod dump;
 mod framing;
 mod health;

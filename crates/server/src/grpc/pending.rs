@@ -9,23 +9,30 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use prost::Message;
 use tidegate_node::ResponseCharge;
-use tidegate_proto::Response;
 use tokio::sync::Notify;
 use tokio::task::coop::unconstrained;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::dispatch::StartedGroup;
+
 /// The background task takes over within this time of a stream's last frame.
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
+/// The responses to some requests of one group.
 pub(super) struct Completion {
-    pub response: Response,
-    pub request_size: usize,
+    /// An encoded `ResponseFrame`.
+    pub responses: Bytes,
+    pub response_count: usize,
+    pub charges: Vec<ResponseCharge>,
+    /// The requests that have left their batch.
+    pub deferred: Vec<BoxFuture<'static, Completion>>,
+    pub group: Arc<StartedGroup>,
 }
 
 type Futures = FuturesUnordered<BoxFuture<'static, Completion>>;
@@ -34,7 +41,7 @@ type Futures = FuturesUnordered<BoxFuture<'static, Completion>>;
 struct State {
     futures: Futures,
     /// What the background task has finished.
-    completions: Vec<(Completion, Option<ResponseCharge>)>,
+    completions: Vec<Completion>,
     /// Whether the stream has returned a frame and has not collected since.
     is_sending: bool,
     /// Set while the background task polls `futures`.
@@ -74,9 +81,7 @@ impl PendingRequests {
         if let Some(waker) = state.task_waker.take() {
             waker.wake();
         }
-        for (completion, _charge) in std::mem::take(&mut state.completions) {
-            accept(completion);
-        }
+        state.completions.drain(..).for_each(&mut accept);
         poll_futures(&mut state.futures, context, accept);
     }
 
@@ -93,7 +98,9 @@ impl PendingRequests {
 fn poll_futures(futures: &mut Futures, context: &mut Context, mut accept: impl FnMut(Completion)) {
     // Under tokio's cooperative budget, one poll would collect at most 128 responses while it
     // starts any number of requests. The in-flight limit bounds this loop instead.
-    while let Poll::Ready(Some(completion)) = unconstrained(futures.next()).poll_unpin(context) {
+    while let Poll::Ready(Some(mut completion)) = unconstrained(futures.next()).poll_unpin(context)
+    {
+        futures.extend(completion.deferred.drain(..));
         accept(completion);
     }
 }
@@ -108,8 +115,7 @@ async fn drive_stalled_requests(shared: Arc<Shared>) {
                 return Poll::Ready(());
             }
             poll_futures(&mut state.futures, context, |completion| {
-                let charge = ResponseCharge::record(completion.response.encoded_len());
-                state.completions.push((completion, charge));
+                state.completions.push(completion);
             });
             state.task_waker = Some(context.waker().clone());
             Poll::Pending

@@ -44,23 +44,28 @@ impl Default for RequestMetrics {
 
 impl RequestMetrics {
     pub(crate) fn record(&self, kind: OperationKind, response: &response::Body, elapsed: Duration) {
-        self.durations_by_kind[kind as usize].observe(elapsed.as_secs_f64());
-        if let response::Body::Error(error) = response
-            && let Some(code) = ErrorCode::from_name(&error.code)
-        {
-            self.count_error(kind, code);
+        let code = match response {
+            response::Body::Error(error) => ErrorCode::from_name(&error.code),
+            _ => None,
+        };
+        self.record_batch(kind, 1, code.as_slice(), elapsed);
+    }
+
+    /// Records `request_count` requests that took `elapsed`, of which some had `error_codes`.
+    pub(crate) fn record_batch(
+        &self,
+        kind: OperationKind,
+        request_count: usize,
+        error_codes: &[ErrorCode],
+        elapsed: Duration,
+    ) {
+        for _ in 0..request_count {
+            self.durations_by_kind[kind as usize].observe(elapsed.as_secs_f64());
         }
-    }
-
-    /// Records a request that was refused before it started.
-    pub(crate) fn record_refusal(&self, kind: OperationKind, code: ErrorCode) {
-        self.durations_by_kind[kind as usize].observe(0.0);
-        self.count_error(kind, code);
-    }
-
-    fn count_error(&self, kind: OperationKind, code: ErrorCode) {
-        let labels = [("operation", kind.get_name()), ("code", code.as_str())];
-        self.errors.get_or_create(&labels).inc();
+        for code in error_codes {
+            let labels = [("operation", kind.get_name()), ("code", code.as_str())];
+            self.errors.get_or_create(&labels).inc();
+        }
     }
 
     pub(super) fn register(&self, registry: &mut Registry) {

@@ -56,7 +56,7 @@ pub fn expect_error<T: std::fmt::Debug>(result: Result<T, tonic::Status>, code: 
 }
 
 /// Opens a stream and consumes its first frame, which has only the node's state.
-async fn open_stream(
+pub async fn open_stream(
     node: &TestNode,
 ) -> (
     mpsc::UnboundedSender<RequestFrame>,
@@ -83,7 +83,7 @@ async fn open_stream(
     (sender, frames)
 }
 
-fn create_frame(bodies: impl IntoIterator<Item = Option<request::Body>>) -> RequestFrame {
+pub fn create_frame(bodies: impl IntoIterator<Item = Option<request::Body>>) -> RequestFrame {
     let requests = (0..).zip(bodies).map(|(id, body)| Request { id, body });
     RequestFrame {
         requests: requests.collect(),

@@ -1,5 +1,6 @@
 //! The public contract, tested through real HTTP and gRPC connections to a one-replica node.
 
+mod batches;
 mod deletes;
 mod grpc;
 mod harness;

@@ -1,0 +1,125 @@
+//! Executes the requests of one frame that have the same operation.
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, ready};
+use smallvec::{SmallVec, smallvec};
+use tidegate_core::{Error, ErrorCode, Result};
+use tidegate_proto::wire::{BatchKind, EncodedRequest, ResponseWriter, ReusableMessage};
+use tidegate_proto::{ScoreRowsRequest, SearchRequest, ShardSearchRequest, response};
+
+use crate::executor::Arrival;
+use crate::reads::start_searches;
+use crate::{Node, ResponseCharge};
+
+/// The futures whose outputs together cover each request of a batch once.
+pub type BatchFutures = SmallVec<[BoxFuture<'static, BatchOutput>; 2]>;
+
+/// The results of some requests.
+#[derive(Default)]
+pub struct BatchOutput {
+    /// An encoded `ResponseFrame` of `finished_length` bytes, and possibly an abandoned response.
+    frame: Vec<u8>,
+    finished_length: usize,
+    /// The number of responses in the frame.
+    pub response_count: usize,
+    /// The codes of those that are errors.
+    pub error_codes: Vec<ErrorCode>,
+    /// The charges of those that are large.
+    pub charges: Vec<ResponseCharge>,
+    /// The id and the future response of each request that continues alone.
+    pub deferred: Vec<(u64, BoxFuture<'static, response::Body>)>,
+}
+
+impl BatchOutput {
+    pub(crate) fn with_capacity(size_bytes: usize) -> Self {
+        Self {
+            frame: Vec::with_capacity(size_bytes),
+            ..Self::default()
+        }
+    }
+
+    /// Takes the responses, as an encoded `ResponseFrame`.
+    pub fn take_frame(&mut self) -> Vec<u8> {
+        self.frame.truncate(self.finished_length);
+        std::mem::take(&mut self.frame)
+    }
+
+    /// Returns the writer of a response that counts only after [`Self::finish_response`].
+    pub(crate) fn start_response(&mut self, id: u64) -> ResponseWriter<'_> {
+        self.frame.truncate(self.finished_length);
+        let frame = &mut self.frame;
+        ResponseWriter { id, frame }
+    }
+
+    /// Returns `OVERLOADED` if the response is large and too many bytes wait to be sent.
+    pub(crate) fn finish_response(&mut self) -> Result<()> {
+        let charge = ResponseCharge::admit(self.frame.len() - self.finished_length)?;
+        self.charges.extend(charge);
+        self.count_response();
+        Ok(())
+    }
+
+    /// Adds a small response.
+    pub(crate) fn push_body(&mut self, id: u64, body: response::Body) {
+        self.start_response(id).write_body(body);
+        self.count_response();
+    }
+
+    pub(crate) fn push_error(&mut self, id: u64, error: Error) {
+        self.error_codes.push(error.code);
+        self.push_body(id, response::Body::Error(error.into()));
+    }
+
+    pub(crate) fn defer(
+        &mut self,
+        id: u64,
+        response: impl Future<Output = response::Body> + Send + 'static,
+    ) {
+        self.deferred.push((id, response.boxed()));
+    }
+
+    fn count_response(&mut self) {
+        self.finished_length = self.frame.len();
+        self.response_count += 1;
+    }
+}
+
+pub(crate) fn decode_request(
+    request: &EncodedRequest,
+    message: &mut impl ReusableMessage,
+) -> Result<()> {
+    let result = message.decode_in_place(request.get_body());
+    result.map_err(|error| Error::invalid_argument(format!("invalid Request: {error}")))
+}
+
+impl Node {
+    /// Returns whether the node answers requests of `kind` without calling other nodes for each.
+    pub fn can_batch(&self, kind: BatchKind) -> bool {
+        match (self, kind) {
+            (Self::Log(node), BatchKind::Search) => !node.reader.coordinator.has_routes(),
+            (Self::Index(_), BatchKind::Search | BatchKind::Write) => false,
+            _ => true,
+        }
+    }
+
+    /// Starts `requests`, which are at least one of a `kind` that [`Self::can_batch`] has accepted.
+    pub fn start_batch(&self, kind: BatchKind, requests: Vec<EncodedRequest>) -> BatchFutures {
+        let executor = self.get_executor();
+        smallvec![match kind {
+            BatchKind::Write => {
+                let node = self.get_log_node().expect("only a log node batches writes");
+                return node.start_writes(&requests);
+            }
+            BatchKind::Search if executor.should_refuse_read(Arrival::Framed) => {
+                let mut output = BatchOutput::default();
+                for request in requests {
+                    output.push_error(request.id, executor.shed_read());
+                }
+                ready(output).boxed()
+            }
+            BatchKind::Search => start_searches::<SearchRequest>(self, requests),
+            BatchKind::ShardSearch => start_searches::<ShardSearchRequest>(self, requests),
+            BatchKind::ScoreRows => start_searches::<ScoreRowsRequest>(self, requests),
+        }]
+    }
+}

@@ -1,0 +1,102 @@
+//! Suspends or cancels a running read at the end of its time slice.
+
+use std::cell::RefCell;
+use std::sync::Weak;
+use std::time::Instant;
+
+use tidegate_core::preemption::{Cancelled, set_scheduler};
+
+use super::long_reads::LongRead;
+use super::pool::PoolHandle;
+use super::{BatchContext, ReadSchedule, Shed, TIME_SLICE};
+
+/// What a read needs to continue after its first time slice.
+pub(super) struct ExpensiveRead {
+    pub(super) schedule: ReadSchedule,
+    pub(super) pool: PoolHandle,
+    /// The caller holds the only strong reference.
+    pub(super) caller: Weak<()>,
+}
+
+struct RunningRead {
+    slice_end: Instant,
+    expensive: Option<ExpensiveRead>,
+    long_read: Option<LongRead>,
+    cancellation: Option<Shed>,
+}
+
+thread_local! {
+    static RUNNING_READ: RefCell<Option<RunningRead>> = const { RefCell::new(None) };
+}
+
+impl BatchContext {
+    /// Returns the output of `read`, or `None` if it was cancelled at the end of its time slice.
+    pub(crate) fn run_for_time_slice<T>(&mut self, read: impl FnOnce() -> T) -> Option<T> {
+        self.run_preemptibly(None, read).ok()
+    }
+
+    pub(super) fn run_preemptibly<T>(
+        &mut self,
+        expensive: Option<ExpensiveRead>,
+        read: impl FnOnce() -> T,
+    ) -> Result<T, Shed> {
+        set_scheduler(|| {
+            RUNNING_READ
+                .with_borrow_mut(|read| read.as_mut().map_or(Ok(()), RunningRead::yield_thread))
+        });
+        RUNNING_READ.set(Some(RunningRead {
+            slice_end: self.now + TIME_SLICE,
+            expensive,
+            long_read: None,
+            cancellation: None,
+        }));
+        let output = read();
+        let running = RUNNING_READ.take().expect("the read was running");
+        self.has_left_pool = running.long_read.is_some();
+        running.cancellation.map_or(Ok(output), Err)
+    }
+}
+
+/// Cancels the calling read if it runs in a batch, so that it starts again as an expensive one.
+pub(crate) fn end_cheap_time_slice() {
+    RUNNING_READ.with_borrow_mut(|read| {
+        if let Some(read) = read.as_mut().filter(|read| read.expensive.is_none()) {
+            read.cancellation = Some(Shed::TimedOut);
+        }
+    });
+}
+
+impl RunningRead {
+    fn yield_thread(&mut self) -> Result<(), Cancelled> {
+        let now = Instant::now();
+        if self.cancellation.is_none() && now >= self.slice_end {
+            self.cancellation = self.wait_for_time_slice(now).err();
+        }
+        self.cancellation.map_or(Ok(()), |_| Err(Cancelled))
+    }
+
+    fn wait_for_time_slice(&mut self, now: Instant) -> Result<(), Shed> {
+        let read = self.expensive.as_ref().ok_or(Shed::TimedOut)?;
+        read.check_caller(now)?;
+        self.long_read = match self.long_read.take() {
+            Some(long_read) => Some(long_read.wait_for_turn(now)),
+            None => read.pool.leave(read.schedule.collection_hash),
+        };
+        let now = Instant::now();
+        self.slice_end = now + TIME_SLICE;
+        read.check_caller(now)
+    }
+}
+
+impl ExpensiveRead {
+    /// Checks that the caller still expects the output at `now`.
+    fn check_caller(&self, now: Instant) -> Result<(), Shed> {
+        if self.schedule.is_deadline_strict && now > self.schedule.deadline {
+            Err(Shed::TimedOut)
+        } else if self.caller.strong_count() == 0 {
+            Err(Shed::Overloaded)
+        } else {
+            Ok(())
+        }
+    }
+}

@@ -1,0 +1,155 @@
+use std::sync::Barrier;
+use std::thread;
+
+use futures::future::try_join_all;
+use tidegate_core::preemption::yield_thread;
+use tokio::sync::mpsc;
+
+use super::*;
+
+const LONG_TIMEOUT: Duration = Duration::from_secs(600);
+
+fn start_executor(thread_count: usize) -> Executor {
+    Executor::start("node".to_owned(), thread_count).unwrap()
+}
+
+fn create_schedule(timeout: Duration) -> ReadSchedule {
+    ReadSchedule {
+        deadline: Instant::now() + timeout,
+        is_deadline_strict: true,
+        collection_hash: 0,
+    }
+}
+
+fn run_until_cancelled() {
+    while yield_thread().is_ok() {
+        thread::sleep(TIME_SLICE / 4);
+    }
+}
+
+/// Returns whether several time slices passed without a cancellation.
+fn run_for_several_slices() -> bool {
+    (0..4).all(|_| {
+        thread::sleep(TIME_SLICE);
+        yield_thread().is_ok()
+    })
+}
+
+#[tokio::test]
+async fn endless_reads_block_no_others_and_stop_when_their_callers_leave() {
+    let executor = start_executor(1);
+    let schedule = create_schedule(LONG_TIMEOUT);
+    let (sender, mut receiver) = mpsc::channel::<()>(1);
+    let endless_reads = Vec::from_iter(vec![sender; 8].into_iter().map(|sender| {
+        executor.run_expensive(schedule, move || {
+            let _sender = &sender;
+            run_until_cancelled();
+        })
+    }));
+    for collection_hash in [0, 1] {
+        let schedule = ReadSchedule {
+            collection_hash,
+            ..schedule
+        };
+        let output = executor.run_expensive(schedule, run_for_several_slices);
+        assert_eq!(output.await, Ok(true));
+    }
+    drop(endless_reads);
+    assert_eq!(receiver.recv().await, None);
+}
+
+#[tokio::test]
+async fn a_running_read_stops_at_its_deadline() {
+    let executor = start_executor(1);
+    let schedule = create_schedule(Duration::from_secs(1));
+    let output = executor.run_expensive(schedule, run_until_cancelled).await;
+    assert!(output.unwrap_err().message.contains("timeout_ms"));
+}
+
+#[tokio::test]
+async fn a_read_in_a_batch_is_cancelled_at_the_end_of_its_time_slice() {
+    let executor = start_executor(1);
+    let output = executor.run_cheap(|context| context.run_for_time_slice(run_until_cancelled));
+    assert_eq!(output.await, Ok(None));
+}
+
+#[tokio::test]
+async fn queued_reads_run_on_all_workers() {
+    let (executor, barrier) = (start_executor(4), Arc::new(Barrier::new(4)));
+    let reads = (0..4).map(|index| {
+        let barrier = Arc::clone(&barrier);
+        executor.run_expensive(create_schedule(LONG_TIMEOUT), move || {
+            barrier.wait();
+            index
+        })
+    });
+    assert_eq!(try_join_all(reads).await.unwrap(), [0, 1, 2, 3]);
+}
+
+#[tokio::test]
+async fn a_full_queue_and_an_expired_timeout_shed_the_read() {
+    let (executor, barrier) = (start_executor(1), Arc::new(Barrier::new(2)));
+    let worker_barrier = Arc::clone(&barrier);
+    let blocking = executor.run_expensive(create_schedule(LONG_TIMEOUT), move || {
+        worker_barrier.wait();
+        worker_barrier.wait();
+    });
+    barrier.wait();
+    let submit = |timeout| executor.run_expensive(create_schedule(timeout), || ());
+    let expired = [Duration::ZERO; EXPENSIVE_QUEUE_CAPACITY].map(submit);
+    assert!(submit(LONG_TIMEOUT).await.is_err());
+    thread::sleep(2 * MIN_TIMEOUT);
+    barrier.wait();
+    assert_eq!(blocking.await, Ok(()));
+    for output in expired {
+        assert!(output.await.is_err());
+    }
+}
+
+/// Reads that each outlast the local delay, and report their threads.
+struct SlowReads(usize, mpsc::UnboundedSender<thread::ThreadId>);
+
+impl Job for SlowReads {
+    fn get_remaining_count(&self) -> usize {
+        self.0
+    }
+
+    fn execute_next(&mut self, _: &mut BatchContext) {
+        thread::sleep(2 * local::MAX_LOCAL_DELAY);
+        self.0 -= 1;
+        self.1.send(thread::current().id()).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn reads_that_their_thread_does_not_reach_in_time_move_to_the_pool() {
+    let executor = start_executor(1);
+    let (sender, mut receiver) = mpsc::unbounded_channel();
+    for job_sizes in [&[1, 1][..], &[2]] {
+        for &size in job_sizes {
+            executor.push_job(Box::new(SlowReads(size, sender.clone())));
+        }
+        assert_eq!(receiver.recv().await, Some(thread::current().id()));
+        assert_ne!(receiver.recv().await, Some(thread::current().id()));
+    }
+}
+
+#[tokio::test]
+async fn reads_are_refused_while_other_tasks_keep_the_thread_busy() {
+    const TASK_DURATION: Duration = Duration::from_millis(20);
+    let executor = start_executor(1);
+    assert!(!executor.should_refuse_read(Arrival::Framed));
+    let mut is_refused = false;
+    for _ in 0..100 {
+        let output = executor.run_cheap(|_| ());
+        thread::sleep(TASK_DURATION);
+        is_refused = executor.should_refuse_read(Arrival::Framed);
+        let _ = output.await;
+        if is_refused {
+            break;
+        }
+    }
+    assert!(is_refused);
+    // The queue is empty now.
+    assert!(!executor.should_refuse_read(Arrival::Framed));
+}

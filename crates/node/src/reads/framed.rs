@@ -1,0 +1,114 @@
+//! The searches of one frame, as one job: each is decoded into the buffers of the one before, and
+//! its response is encoded from hits that borrow from the view.
+
+use std::ops::ControlFlow;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use tidegate_core::Result;
+use tidegate_index::ReadView;
+use tidegate_proto::Operation;
+use tidegate_proto::wire::{EncodedRequest, ResponseWriter, ReusableMessage};
+use tokio::sync::oneshot;
+
+use super::execution::{Read, resume_read, try_read};
+use crate::batch::decode_request;
+use crate::executor::{BatchContext, Job};
+use crate::{BatchOutput, Node, wrap_result};
+
+/// The typical size of a response with 10 hits.
+const RESPONSE_BYTES: usize = 1024;
+
+/// A request that is executed without a future when it arrives in a frame.
+pub(crate) trait FramedSearch: ReusableMessage + Operation {
+    type Read: Read<Response = Self::Response>;
+
+    /// Validates the request, and moves its fields into the read.
+    fn take_read(&mut self, node: &Node) -> Result<Self::Read>;
+
+    /// Takes the fields back, for their buffers.
+    fn recycle_read(&mut self, read: Self::Read);
+
+    /// Writes what [`Read::build_response`] would return.
+    fn write_response(read: &Self::Read, view: &ReadView, writer: ResponseWriter<'_>)
+    -> Result<()>;
+}
+
+struct SearchJob<S> {
+    node: Node,
+    requests: std::vec::IntoIter<EncodedRequest>,
+    decoded: S,
+    output: BatchOutput,
+    sender: Option<oneshot::Sender<BatchOutput>>,
+}
+
+/// Queues `requests`, which are at least one `S`.
+pub(crate) fn start_searches<S: FramedSearch>(
+    node: &Node,
+    requests: Vec<EncodedRequest>,
+) -> BoxFuture<'static, BatchOutput> {
+    let (sender, receiver) = oneshot::channel();
+    node.get_executor().push_job(Box::new(SearchJob {
+        node: node.clone(),
+        output: BatchOutput::with_capacity(requests.len() * RESPONSE_BYTES),
+        requests: requests.into_iter(),
+        decoded: S::default(),
+        sender: Some(sender),
+    }));
+    Box::pin(receiver.map(|output| output.expect("a job sends its output when it is dropped")))
+}
+
+impl<S: FramedSearch> SearchJob<S> {
+    fn execute_search(
+        &mut self,
+        request: &EncodedRequest,
+        context: &mut BatchContext,
+    ) -> Result<()> {
+        decode_request(request, &mut self.decoded)?;
+        let read = self.decoded.take_read(&self.node)?;
+        let writer = self.output.start_response(request.id);
+        let respond = |read: &_, view: &_| S::write_response(read, view, writer);
+        match try_read(&read, None, context, respond)? {
+            ControlFlow::Break(()) => {
+                self.decoded.recycle_read(read);
+                self.output.finish_response()
+            }
+            ControlFlow::Continue(deferral) => {
+                let response = resume_read(Box::new(read), Some(deferral));
+                self.output
+                    .defer(request.id, response.map(wrap_result::<S>));
+                Ok(())
+            }
+        }
+    }
+}
+
+impl<S: FramedSearch> Job for SearchJob<S> {
+    fn get_remaining_count(&self) -> usize {
+        self.requests.len()
+    }
+
+    fn execute_next(&mut self, context: &mut BatchContext) {
+        let request = self.requests.next().expect("a search remains");
+        if self
+            .sender
+            .as_ref()
+            .is_some_and(|sender| !sender.is_closed())
+            && let Err(error) = self.execute_search(&request, context)
+        {
+            self.output.push_error(request.id, error);
+        }
+    }
+}
+
+impl<S> Drop for SearchJob<S> {
+    fn drop(&mut self) {
+        for request in &mut self.requests {
+            (self.output).push_error(request.id, self.node.get_executor().shed_read());
+        }
+        if let Some(sender) = self.sender.take() {
+            // The stream may have ended.
+            let _ = sender.send(std::mem::take(&mut self.output));
+        }
+    }
+}

@@ -1,0 +1,191 @@
+//! Splits a frame of a `Multiplex` stream into batches and single requests, and starts them.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, lazy, ready};
+use tidegate_core::limits::MAX_REQUEST_BYTES;
+use tidegate_core::{Error, Result};
+use tidegate_node::{BatchOutput, ResponseCharge};
+use tidegate_proto::wire::{self, BatchKind, EncodedRequest, ResponseWriter};
+use tidegate_proto::{Request, response};
+use tokio::sync::OwnedSemaphorePermit;
+
+use super::decode::{MAX_ELEMENT_COUNT, check_element_count, decode_message};
+use super::pending::{Completion, PendingRequests};
+use crate::endpoint::OperationKind;
+use crate::payload::{BULK_PAYLOAD_BYTES, LARGE_PAYLOAD_BYTES, Payload, create_size_error};
+use crate::security::Role;
+use crate::service::Service;
+
+/// The searches of a batch run on one thread, and their responses leave together.
+const MAX_BATCH_SEARCHES: usize = 16;
+/// A batch of this size takes no further request. Its writes are validated within a time slice.
+const FULL_BATCH_BYTES: usize = 64 << 10;
+
+/// Requests that start together: a batch, or one request of any operation.
+pub(super) struct RequestGroup {
+    kind: Option<BatchKind>,
+    pub requests: Vec<EncodedRequest>,
+    pub size_bytes: usize,
+    reservation: Option<Arc<OwnedSemaphorePermit>>,
+}
+
+/// Returns the requests of the frame in `payload`, in groups.
+pub(super) fn split_frame(
+    service: &Service,
+    role: Role,
+    payload: Payload,
+) -> Result<Vec<RequestGroup>> {
+    let (frame, reservation) = payload.into_parts();
+    let reservation = reservation.map(Arc::new);
+    let (mut groups, mut request_count) = (Vec::<RequestGroup>::new(), 0);
+    // For each kind, the index of the batch that has room.
+    let mut open_batches = [None; 4];
+    let add_request = |request: EncodedRequest| {
+        request_count += 1;
+        if request_count > MAX_ELEMENT_COUNT {
+            return;
+        }
+        let size_bytes = request.message.len();
+        let kind = request.kind.filter(|&kind| {
+            let is_authorized = || role.authorize(OperationKind::from(kind).get_role()).is_ok();
+            size_bytes <= LARGE_PAYLOAD_BYTES
+                && (open_batches[kind as usize].is_some()
+                    || (service.node.can_batch(kind) && is_authorized()))
+        });
+        let index = (kind.and_then(|kind| open_batches[kind as usize])).unwrap_or(groups.len());
+        if index == groups.len() {
+            groups.push(RequestGroup {
+                kind,
+                requests: Vec::with_capacity(kind.map_or(1, |_| MAX_BATCH_SEARCHES)),
+                size_bytes: 0,
+                reservation: reservation.clone(),
+            });
+        }
+        let group = &mut groups[index];
+        group.requests.push(request);
+        group.size_bytes += size_bytes;
+        if let Some(kind) = kind {
+            let has_room = group.size_bytes < FULL_BATCH_BYTES
+                && (kind == BatchKind::Write || group.requests.len() < MAX_BATCH_SEARCHES);
+            open_batches[kind as usize] = has_room.then_some(index);
+        }
+    };
+    wire::split_frame(&frame, add_request)
+        .map_err(|error| Error::invalid_argument(format!("invalid RequestFrame: {error}")))?;
+    check_element_count("RequestFrame", request_count)?;
+    Ok(groups)
+}
+
+/// What the futures of one group share. Its memory is accounted for until the last one ends.
+pub(super) struct StartedGroup {
+    service: Arc<Service>,
+    pub size_bytes: usize,
+    started_at: Instant,
+    _reservation: Option<Arc<OwnedSemaphorePermit>>,
+}
+
+impl RequestGroup {
+    /// Adds the futures of the requests to `pending`.
+    pub(super) fn start(mut self, service: &Arc<Service>, role: Role, pending: &PendingRequests) {
+        let group = Arc::new(StartedGroup {
+            service: Arc::clone(service),
+            size_bytes: self.size_bytes,
+            started_at: Instant::now(),
+            _reservation: self.reservation,
+        });
+        if let Some(kind) = self.kind {
+            for output in service.node.start_batch(kind, self.requests) {
+                let group = Arc::clone(&group);
+                let finish = move |output| group.finish_batch(kind.into(), output);
+                pending.push(output.map(finish).boxed());
+            }
+            return;
+        }
+        let mut future = group.execute_request(role, self.requests.remove(0)).boxed();
+        // The first poll decodes and validates the request.
+        let start = move || match (&mut future).now_or_never() {
+            Some(completion) => ready(completion).boxed(),
+            None => future,
+        };
+        pending.push(if self.size_bytes > LARGE_PAYLOAD_BYTES {
+            let started = service
+                .pool
+                .spawn_compute(self.size_bytes, lazy(|_| start()));
+            started.flatten().boxed()
+        } else {
+            start()
+        });
+    }
+}
+
+impl StartedGroup {
+    fn finish_batch(self: Arc<Self>, kind: OperationKind, mut output: BatchOutput) -> Completion {
+        let (count, elapsed) = (output.response_count, self.started_at.elapsed());
+        (self.service.metrics).record_batch(kind, count, &output.error_codes, elapsed);
+        let finish_request = |(id, response): (u64, BoxFuture<'static, response::Body>)| {
+            let group = Arc::clone(&self);
+            let finish = async move {
+                let body = response.await;
+                (group.service.metrics).record(kind, &body, group.started_at.elapsed());
+                group.encode_response(id, body).await
+            };
+            finish.boxed()
+        };
+        Completion {
+            responses: output.take_frame().into(),
+            response_count: count,
+            charges: output.charges,
+            deferred: output.deferred.into_iter().map(finish_request).collect(),
+            group: self,
+        }
+    }
+
+    async fn execute_request(self: Arc<Self>, role: Role, request: EncodedRequest) -> Completion {
+        let body = match decode_request(request.message) {
+            Ok(request) => self.service.execute(role, request.body).await,
+            Err(error) => response::Body::Error(error.into()),
+        };
+        self.encode_response(request.id, body).await
+    }
+
+    async fn encode_response(self: Arc<Self>, id: u64, body: response::Body) -> Completion {
+        let size_bytes = body.encoded_len();
+        let charge = ResponseCharge::record(size_bytes);
+        let encode = move || {
+            let mut frame = Vec::new();
+            ResponseWriter {
+                id,
+                frame: &mut frame,
+            }
+            .write_body(body);
+            frame
+        };
+        let responses = if size_bytes > BULK_PAYLOAD_BYTES {
+            (self
+                .service
+                .pool
+                .spawn_compute(size_bytes, async { encode() }))
+            .await
+        } else {
+            encode()
+        };
+        Completion {
+            responses: responses.into(),
+            response_count: 1,
+            charges: Vec::from_iter(charge),
+            deferred: Vec::new(),
+            group: self,
+        }
+    }
+}
+
+fn decode_request(message: Bytes) -> Result<Request> {
+    if message.len() > MAX_REQUEST_BYTES {
+        return Err(create_size_error(message.len(), MAX_REQUEST_BYTES));
+    }
+    decode_message("Request", &message)
+}
