@@ -7,6 +7,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 
 - [The baseline](baseline.md)
 - [Runs on separate machines](cluster-runs.md)
+- [What the correctness fixes of 0.2.0 cost](correctness-cost.md)
 - [Cluster versions](cluster-versions.md)
 
 ## Log
