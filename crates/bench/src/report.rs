@@ -31,6 +31,7 @@ struct Figures {
     search_p999_ms: f64,
     write_p50_ms: f64,
     write_p99_ms: f64,
+    write_max_ms: f64,
     failed_requests: u64,
     failure_fraction: f64,
     /// Absent without samples.
@@ -124,6 +125,7 @@ impl Figures {
             search_p999_ms: searches.get_quantile_ms(0.999),
             write_p50_ms: writes.get_quantile_ms(0.5),
             write_p99_ms: writes.get_quantile_ms(0.99),
+            write_max_ms: writes.get_quantile_ms(1.0),
             failed_requests: interval.count_failures(),
             failure_fraction: interval.count_failures() as f64
                 / interval.count_requests().max(1) as f64,

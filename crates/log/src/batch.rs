@@ -13,7 +13,7 @@ const LENGTH_BYTES: usize = size_of::<u32>();
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct CommandBatch {
     command_count: usize,
-    bytes: Bytes,
+    pub(crate) bytes: Bytes,
 }
 
 impl CommandBatch {

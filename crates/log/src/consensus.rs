@@ -29,9 +29,9 @@ use crate::status::RecoveryCause;
 use crate::transport::{NodeDescription, RequestError, Response};
 use crate::wal::{RecordLocation, Wal, WalGuard, WalOptions};
 
-const HEARTBEAT_INTERVAL_MS: u64 = 100;
+pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// A follower campaigns after the leader's lease, which lasts the maximum, plus a random time in
-/// this range: 600 to 800 ms after the last message.
+/// this range: 600 to 800 ms after the last message. [`crate::failover`] usually acts earlier.
 const ELECTION_TIMEOUT_MS: std::ops::Range<u64> = 200..400;
 /// Raft accepts writes only while a quorum has acknowledged a message sent this recently.
 pub(crate) const LEADER_LEASE: Duration = Duration::from_millis(ELECTION_TIMEOUT_MS.end);
@@ -130,7 +130,7 @@ impl Consensus {
         wal: Wal,
     ) -> io::Result<Self> {
         let config = openraft::Config {
-            heartbeat_interval: HEARTBEAT_INTERVAL_MS,
+            heartbeat_interval: HEARTBEAT_INTERVAL.as_millis() as u64,
             election_timeout_min: ELECTION_TIMEOUT_MS.start,
             election_timeout_max: ELECTION_TIMEOUT_MS.end,
             enable_pre_vote: Some(true),
@@ -260,12 +260,21 @@ impl Consensus {
     pub(crate) async fn handle_vote(
         &self,
         context: &Context,
-        request: VoteRequest,
+        mut request: VoteRequest,
         is_pre_vote: bool,
     ) -> Result<VoteResponse, RequestError> {
         if let Some(rejection) = check_vote(context, &self.rejoin, &request)? {
             return Ok(rejection);
         }
+        let detector = &context.detector;
+        if is_pre_vote
+            && let Some(grant) = detector.grant_pre_vote(&request, self.wal.get_last_log_id())
+        {
+            return Ok(grant);
+        }
+        // Raft ignores the lease of a leader that has authorized the election.
+        request.leadership_transfer_from =
+            (request.leadership_transfer_from).or(detector.get_suspected_vote());
         let response = match is_pre_vote {
             true => self.raft.pre_vote(request).await,
             false => self.raft.vote(request).await,

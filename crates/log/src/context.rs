@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
@@ -19,18 +19,23 @@ use crate::checksums::Checksums;
 use crate::clock::ClusterClock;
 use crate::config::{LogConfig, ReplicaId};
 use crate::consensus::Consensus;
+use crate::failover::FailureDetector;
 use crate::faults::LogFaults;
 use crate::freshness::Freshness;
 use crate::gossip::Gossip;
+use crate::health::HealthMonitor;
 use crate::identity::Identity;
 use crate::proposer::MAX_BATCHES_IN_FLIGHT;
 use crate::queue::CommandQueue;
 use crate::rejoin::{get_epoch, get_first_term};
+use crate::replication::{FragmentStore, ReplicationRouter};
 use crate::required_version::RequiredVersion;
 use crate::service;
 use crate::status::{LogStatus, RecoveryCause, TransferProgress};
 use crate::transfer::CheckpointLeases;
-use crate::transport::{Lane, Peer, PeerError, PeerPool, PeerTls, Request, RequestError, Response};
+use crate::transport::{
+    Connection, Lane, Peer, PeerError, PeerPool, PeerTls, Request, RequestError, Response, Runtimes,
+};
 use crate::view::ClusterView;
 
 /// How long a replaced leader may still deliver the results of what it has committed.
@@ -56,6 +61,12 @@ pub(crate) struct Context {
     /// One permit for each batch that may be in flight.
     pub(crate) batch_permits: Arc<Semaphore>,
     pub(crate) peers: PeerPool,
+    /// Set before any task starts.
+    pub(crate) runtimes: OnceLock<Runtimes>,
+    pub(crate) health: HealthMonitor,
+    pub(crate) detector: FailureDetector,
+    pub(crate) router: ReplicationRouter,
+    pub(crate) fragments: FragmentStore,
     pub(crate) sent_bytes: AtomicU64,
     /// `None` while the log files are being opened.
     pub(crate) consensus: ArcSwapOption<Consensus>,
@@ -97,6 +108,11 @@ impl Context {
             queue: CommandQueue::default(),
             batch_permits: Arc::new(Semaphore::new(MAX_BATCHES_IN_FLIGHT)),
             peers: PeerPool::default(),
+            runtimes: OnceLock::new(),
+            health: HealthMonitor::default(),
+            detector: FailureDetector::default(),
+            router: ReplicationRouter::default(),
+            fragments: FragmentStore::default(),
             sent_bytes: AtomicU64::new(0),
             consensus: ArcSwapOption::empty(),
             admission_wakeup: Notify::new(),
@@ -138,6 +154,16 @@ impl Context {
     pub(crate) fn get_peer(self: &Arc<Self>, replica: ReplicaId) -> Option<Peer> {
         let view = self.view.borrow();
         Some(Peer::from_member(self, view.get_member(replica)?))
+    }
+
+    /// Returns the connection of `lane` to `replica`, if it is open.
+    pub(crate) fn find_connection(&self, replica: ReplicaId, lane: Lane) -> Option<Connection> {
+        self.peers
+            .find_connection(self.view.borrow().get_member(replica)?, lane)
+    }
+
+    pub(crate) fn get_runtimes(&self) -> &Runtimes {
+        self.runtimes.get().expect("the log has started")
     }
 
     pub(crate) fn get_recovery_cause(&self) -> Option<RecoveryCause> {

@@ -62,7 +62,7 @@ impl ReplicatedLog {
         let handshake = token.clone().drop_guard();
         let context = self.context.clone();
         let address = stream.peer_addr().ok();
-        self.thread.spawn(async move {
+        self.context.get_runtimes().network.spawn(async move {
             match host::adopt_stream(stream) {
                 Ok(socket) => transport::serve(context, socket, address, handshake).await,
                 Err(error) => tracing::debug!(%error, ?address, "refused a peer connection"),
@@ -243,6 +243,12 @@ impl ReplicatedLog {
     /// Returns the leader, if this node has heard from it recently.
     pub fn get_leader(&self) -> Option<ReplicaId> {
         self.context.view.borrow().leader
+    }
+
+    /// Returns whether this node has for about 2 s reached neither a leader, nor a peer that has one,
+    /// nor enough voters to elect one. Its rows cannot advance, so a request should not wait for that.
+    pub fn is_cut_off(&self) -> bool {
+        crate::health::is_cut_off(&self.context)
     }
 
     /// Returns the state of this node's log. It needs no peer.

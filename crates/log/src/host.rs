@@ -15,6 +15,8 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::task::JoinError;
 
+use crate::transport::MovableStream;
+
 /// A connection to a peer.
 pub trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
@@ -91,5 +93,5 @@ pub(crate) fn adopt_stream(stream: std::net::TcpStream) -> io::Result<Box<dyn So
 fn configure_socket(stream: TcpStream) -> io::Result<Box<dyn Socket>> {
     stream.set_nodelay(true)?;
     rustix::net::sockopt::set_socket_keepalive(&stream, true)?;
-    Ok(Box::new(stream))
+    Ok(Box::new(MovableStream::new(stream)))
 }

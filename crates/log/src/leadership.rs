@@ -1,4 +1,6 @@
 //! Hands leadership to another replica: at shutdown, and when this leader is slow or low on space.
+//!
+//! See `journal/slow-leader.md`.
 
 use std::time::Duration;
 
@@ -6,9 +8,11 @@ use openraft::Instant;
 use openraft::async_runtime::WatchReceiver;
 use tidegate_core::Timestamp;
 
-use crate::config::format_node_id;
+use crate::config::{ReplicaId, format_node_id};
 use crate::consensus::{Consensus, LEADER_LEASE};
 use crate::context::Context;
+use crate::health::{NodeHealth, get_local_health};
+use crate::proposer::MAX_BATCHES_IN_FLIGHT;
 use crate::status::PeerReport;
 
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -17,10 +21,43 @@ const MAX_SUCCESSOR_SILENCE: Duration = Duration::from_secs(1);
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// The excess of failed over passed checks at which a leader resigns.
 const MAX_LAPSE_COUNT: u32 = 6;
+/// How long a handover waits for the batches in flight.
+const DRAIN_TIMEOUT: Duration = Duration::from_millis(300);
+
+const COMPARISON_INTERVAL: Duration = Duration::from_millis(100);
+/// A leader resigns after it has been slower than most of its peers for this long.
+const SLOW_LEADER_TIMEOUT: Duration = Duration::from_millis(800);
+/// A node is slower than another if its round trip or its wait for a core is this many times as long,
+/// and exceeds the minimum below.
+const SLOWNESS_FACTOR: u32 = 4;
+const MIN_SLOW_ROUND_TRIP: Duration = Duration::from_millis(15);
+const MIN_SLOW_WAIT_RATIO: f32 = 1.5;
+const MIN_SLOW_WAITING_THREADS: f32 = 1.0;
+/// For this long after a resignation, a successor that has never been fast does not resign.
+const RESIGNATION_HOLD_OFF: Duration = Duration::from_secs(60);
+/// A leader has been fast once it has passed this many consecutive comparisons.
+const MIN_FAST_COMPARISON_COUNT: u64 = 30;
 
 /// Transfers leadership, if this node leads, to the live voter with the longest log. Voters with
 /// no space alarm come first, and then those that have applied more than this node.
 pub(crate) async fn hand_over(context: &Context, consensus: &Consensus) {
+    hand_over_among(context, consensus, |_| true).await;
+}
+
+async fn hand_over_among(
+    context: &Context,
+    consensus: &Consensus,
+    is_eligible: impl Fn(ReplicaId) -> bool,
+) {
+    let replica = context.get_replica();
+    if !consensus.raft.metrics().borrow_watched().state.is_leader() {
+        return;
+    }
+    // With no batch in flight, a quorum has the whole log, and no write's outcome becomes unknown.
+    let all_permits = context
+        .batch_permits
+        .acquire_many(MAX_BATCHES_IN_FLIGHT as u32);
+    let _permits = tokio::time::timeout(DRAIN_TIMEOUT, all_permits).await;
     let Some(matched) = consensus
         .raft
         .metrics()
@@ -39,7 +76,8 @@ pub(crate) async fn hand_over(context: &Context, consensus: &Consensus) {
             matched.get(&peer.member.replica).copied(),
         )
     };
-    let successor = (iter_candidates(context).max_by_key(rank)).map(|peer| peer.member.replica);
+    let candidates = iter_candidates(context).filter(|peer| is_eligible(peer.member.replica));
+    let successor = (candidates.max_by_key(rank)).map(|peer| peer.member.replica);
     if let Some(successor) = successor
         && consensus
             .raft
@@ -52,7 +90,6 @@ pub(crate) async fn hand_over(context: &Context, consensus: &Consensus) {
             successor = format_node_id(successor),
             "handing over leadership"
         );
-        let replica = context.get_replica();
         let handed_over = context.wait_for_view(|view| view.leader.is_some_and(|l| l != replica));
         // After a timeout the followers elect a leader by themselves.
         let _ = tokio::time::timeout(HANDOVER_TIMEOUT, handed_over).await;
@@ -65,7 +102,7 @@ pub(crate) async fn hand_over(context: &Context, consensus: &Consensus) {
 /// Raft refuses writes without a lease, and answers a write only after the leader has applied it.
 /// In both cases the heartbeats keep the followers from electing another leader, so one slow node
 /// would otherwise stop the cluster. A command that is slow on every replica causes no resignation.
-pub(crate) async fn resign_when_slow(context: &Context, consensus: &Consensus) {
+pub(crate) async fn resign_when_stalled(context: &Context, consensus: &Consensus) {
     let mut lapse_count: u32 = 0;
     loop {
         let watermarks = iter_candidates(context).map(|peer| peer.report.watermark.0);
@@ -84,6 +121,61 @@ pub(crate) async fn resign_when_slow(context: &Context, consensus: &Consensus) {
             hand_over(context, consensus).await;
         }
     }
+}
+
+/// Resigns when most of the other voters would commit clearly faster.
+///
+/// If the successor is slow from its start, the role's own load is the cause, and it stays.
+pub(crate) async fn resign_when_slow(context: &Context, consensus: &Consensus) {
+    let replica = context.get_replica();
+    loop {
+        context
+            .wait_for_view(|view| view.leader == Some(replica))
+            .await;
+        let (mut fast_count, mut has_been_fast) = (0, false);
+        let mut slow_since = None;
+        // A failed handover passes through a state without a leader.
+        while context.wait_for_leader().await == replica {
+            tokio::time::sleep(COMPARISON_INTERVAL).await;
+            let own = get_local_health(context);
+            let mut peers = context.health.list_peer_healths();
+            peers.retain(|&peer, _| context.view.borrow().is_voter(peer));
+            let peer_count = peers.len();
+            let is_held_off = !has_been_fast
+                && (peers.values()).any(|peer| {
+                    peer.resignation_age
+                        .is_some_and(|age| age < RESIGNATION_HOLD_OFF)
+                });
+            peers.retain(|_, peer| is_slower(&own, peer) && !is_slower(peer, &own));
+            if 2 * peers.len() <= peer_count {
+                (fast_count, slow_since) = (fast_count + 1, None);
+                has_been_fast |= fast_count >= MIN_FAST_COMPARISON_COUNT;
+                continue;
+            }
+            fast_count = 0;
+            let slow_time = slow_since
+                .get_or_insert_with(tokio::time::Instant::now)
+                .elapsed();
+            if slow_time >= SLOW_LEADER_TIMEOUT && !is_held_off {
+                tracing::warn!(?own.quorum_round_trip, ?own.cpu_use, "this leader is slower than most of its peers");
+                context.health.record_resignation();
+                hand_over_among(context, consensus, |peer| peers.contains_key(&peer)).await;
+            }
+        }
+    }
+}
+
+/// Returns whether `node` would commit clearly later than `other`, which must reach a quorum.
+fn is_slower(node: &NodeHealth, other: &NodeHealth) -> bool {
+    let Some(other_round_trip) = other.quorum_round_trip else {
+        return false;
+    };
+    let max_round_trip = MIN_SLOW_ROUND_TRIP.max(SLOWNESS_FACTOR * other_round_trip);
+    let max_wait_ratio =
+        MIN_SLOW_WAIT_RATIO.max(SLOWNESS_FACTOR as f32 * other.cpu_use.compute_wait_ratio());
+    node.quorum_round_trip > Some(max_round_trip)
+        || (node.cpu_use.waiting_threads > MIN_SLOW_WAITING_THREADS
+            && node.cpu_use.compute_wait_ratio() > max_wait_ratio)
 }
 
 fn iter_candidates(context: &Context) -> impl Iterator<Item = PeerReport> {

@@ -15,8 +15,9 @@
 //!
 //! # Threads
 //!
-//! One thread runs Raft and all peer connections. A second writes and flushes the log files, and
-//! a blocking pool applies entries, so neither a slow disk nor a large write delays heartbeats.
+//! One thread runs Raft and its small messages. Two more run handshakes and large payloads, one
+//! writes and flushes the log files, and a blocking pool applies entries, so neither a slow disk nor
+//! a large write delays heartbeats.
 
 mod admin;
 mod admission;
@@ -28,10 +29,12 @@ mod clock;
 mod config;
 mod consensus;
 mod context;
+mod failover;
 mod faults;
 mod freshness;
 mod gossip;
 mod handle;
+mod health;
 pub mod host;
 mod identity;
 mod leadership;
@@ -42,7 +45,7 @@ mod queue;
 mod raft_network;
 mod raft_types;
 pub mod rejoin;
-mod relay;
+mod replication;
 mod required_version;
 mod retention;
 mod runtime;

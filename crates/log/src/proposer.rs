@@ -16,7 +16,7 @@ use crate::batch::{CommandBatch, join_parts};
 use crate::config::ReplicaId;
 use crate::context::Context;
 use crate::host::read_boot_time;
-use crate::queue::Pending;
+use crate::queue::{Pending, RETRY_AFTER_MS};
 use crate::raft_types::{CommandResults, Proposal};
 use crate::transport::{Connection, Lane, PeerError, Request, RequestError, Response};
 use crate::version::build_version_batch;
@@ -61,6 +61,10 @@ pub(crate) async fn run_proposer(context: Arc<Context>) {
         let Ok((permit, leader)) = timeout(RETRY_INTERVAL, route).await else {
             is_leader = false;
             queue.expire(Instant::now());
+            if crate::health::is_cut_off(&context) {
+                let error = Error::unavailable("the node reaches neither a leader nor a quorum");
+                queue.fail_all(&error.with_retry_after_ms(RETRY_AFTER_MS));
+            }
             continue;
         };
         is_leader = leader == replica;

@@ -25,7 +25,6 @@ use crate::raft_types::{
     AppendRequest, Types, Vote, VoteRequest, VoteResponse, estimate_entry_size,
 };
 use crate::rejoin::Rejoin;
-use crate::relay::RelayRouter;
 use crate::state_machine::{Snapshot, SnapshotData};
 use crate::transport::{
     CONTROL_TIMEOUT, Connection, Lane, Peer, PeerError, Request, RequestError, Response,
@@ -42,16 +41,11 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 pub(crate) struct NetworkFactory {
     context: Arc<Context>,
     rejoin: Arc<Mutex<Rejoin>>,
-    router: Arc<RelayRouter>,
 }
 
 impl NetworkFactory {
     pub(crate) fn new(context: Arc<Context>, rejoin: Arc<Mutex<Rejoin>>) -> Self {
-        Self {
-            context,
-            rejoin,
-            router: Arc::default(),
-        }
+        Self { context, rejoin }
     }
 
     fn create_client(&self, target: &Member, append_lane: Lane) -> RaftClient {
@@ -228,6 +222,14 @@ struct Pipeline<'a, S> {
     window_bytes: usize,
 }
 
+impl<S> Drop for Pipeline<'_, S> {
+    fn drop(&mut self) {
+        if self.client.append_lane == Lane::Replication {
+            (self.client.factory.context.router).record_stream_end(self.client.target.replica);
+        }
+    }
+}
+
 impl<S: Stream<Item = AppendRequest> + Unpin> Pipeline<'_, S> {
     async fn receive_next(&mut self) -> Option<AppendItem> {
         loop {
@@ -264,15 +266,21 @@ impl<S: Stream<Item = AppendRequest> + Unpin> Pipeline<'_, S> {
     }
 
     fn record_response(&self, response: &Result<Response, PeerError>) {
-        let (router, follower) = (&self.client.factory.router, self.client.target.replica);
+        let (router, follower) = (
+            &self.client.factory.context.router,
+            self.client.target.replica,
+        );
         match response {
-            Ok(Response::Matched(matched)) => router.record_match(follower, *matched),
+            _ if self.client.append_lane == Lane::Control => {}
+            Ok(Response::Matched(matched)) => {
+                router.record_match(follower, *matched, self.in_flight.is_empty())
+            }
             Err(PeerError::Refused(RequestError::RelayFailed)) => {
                 tracing::debug!(
                     follower,
                     "a follower could not fetch entries from its relay"
                 );
-                router.record_failed_fetch(follower)
+                router.record_failed_pull(follower)
             }
             _ => {}
         }
@@ -304,14 +312,16 @@ impl<S: Stream<Item = AppendRequest> + Unpin> Pipeline<'_, S> {
             target,
             append_lane,
         } = self.client;
-        let timeout = match append_lane {
-            Lane::Control => CONTROL_TIMEOUT,
-            _ => REPLICATION_TIMEOUT,
+        let context = &factory.context;
+        let (message, timeout) = match append_lane {
+            Lane::Control => (Request::Append(request), CONTROL_TIMEOUT),
+            _ => (
+                (context.router).route_append(context, target.replica, request, entry_bytes),
+                REPLICATION_TIMEOUT,
+            ),
         };
-        let message =
-            (factory.router).route(&factory.context, target.replica, request, entry_bytes);
         let (follower, sent_at) = (target.replica, Instant::now());
-        let is_relayed = matches!(message, Request::RelayedAppend(_));
+        let is_relayed = !matches!(message, Request::Append(_));
         let response = self.connection.call(message, timeout).map(move |response| {
             if entry_bytes > 0 {
                 let acknowledge_us = sent_at.elapsed().as_micros();

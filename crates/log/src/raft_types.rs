@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use openraft::alias;
+use openraft::{EntryPayload, alias};
 use serde::{Deserialize, Serialize};
 use tidegate_core::command::CommandOutcome;
 use tidegate_core::{Result, Timestamp};
@@ -60,11 +60,20 @@ impl fmt::Display for Proposal {
 /// Returns about the number of bytes that `entry` takes in memory, on disk and on the wire.
 pub(crate) fn estimate_entry_size(entry: &Entry) -> usize {
     const OVERHEAD_BYTES: usize = 256;
+    OVERHEAD_BYTES + get_batch(entry).map_or(0, CommandBatch::get_size)
+}
+
+pub(crate) fn get_batch(entry: &Entry) -> Option<&CommandBatch> {
     match &entry.payload {
-        openraft::EntryPayload::Normal(Proposal::Commands { batch, .. }) => {
-            OVERHEAD_BYTES + batch.get_size()
-        }
-        _ => OVERHEAD_BYTES,
+        EntryPayload::Normal(Proposal::Commands { batch, .. }) => Some(batch),
+        _ => None,
+    }
+}
+
+pub(crate) fn get_batch_mut(entry: &mut Entry) -> Option<&mut CommandBatch> {
+    match &mut entry.payload {
+        EntryPayload::Normal(Proposal::Commands { batch, .. }) => Some(batch),
+        _ => None,
     }
 }
 

@@ -11,6 +11,9 @@ use crate::state_machine::{Applier, get_checkpoint_state};
 use crate::wal::Wal;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(10);
+/// The growth of the log between two checks, within these intervals.
+const CHECK_INTERVAL_BYTES: f64 = 8e6;
 const FAILURE_DELAY: Duration = Duration::from_secs(5);
 /// Bounds the log that a restart replays, whatever the row store asks for.
 const MAX_BYTES_AFTER_CHECKPOINT: u64 = 256 << 20;
@@ -20,7 +23,14 @@ const MIN_EXTRA_BYTES: u64 = 256 << 20;
 
 pub(crate) async fn run_retention(context: &Context, consensus: &Consensus) {
     loop {
-        tokio::time::sleep(CHECK_INTERVAL).await;
+        // Large writes wait for the next checkpoint to start, so a fast log is checked more often.
+        let growth_seconds = CHECK_INTERVAL_BYTES / context.pacer.get_bytes_per_second().max(1.0);
+        let interval = match context.store.check_checkpoint_backlog() {
+            Ok(()) => Duration::from_secs_f64(growth_seconds),
+            Err(_) => Duration::ZERO,
+        };
+        tokio::time::sleep(interval.clamp(MIN_CHECK_INTERVAL, CHECK_INTERVAL)).await;
+        context.fragments.remove_expired();
         context.checkpoint_leases.expire();
         if let Err(error) = truncate_log(context, consensus).await {
             tracing::warn!(%error, "cannot write a checkpoint; the log grows until one succeeds");

@@ -7,19 +7,25 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidegate_core::{Error, Result};
 use tidegate_store::StoreWriter;
+use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::{oneshot, watch};
 
 use crate::consensus::{Consensus, OpenLog};
 use crate::context::Context;
 use crate::state_machine::Applier;
 use crate::status::RecoveryCause;
-use crate::{admission, catch_up, checksums, freshness, leadership, proposer, retention, view};
+use crate::transport::Runtimes;
+use crate::{
+    admission, catch_up, checksums, failover, freshness, health, leadership, proposer, retention,
+    view,
+};
 
 const RESTART_DELAY: Duration = Duration::from_secs(1);
+const NETWORK_THREAD_COUNT: usize = 2;
 
 /// The thread that runs the log. Dropping it stops the log and waits for that.
 pub(crate) struct LogThread {
-    runtime: tokio::runtime::Handle,
+    runtime: Handle,
     stop_signal: watch::Sender<bool>,
     thread: Mutex<Option<std::thread::JoinHandle<()>>>,
     /// Closed when the thread has released the files and the store's writer.
@@ -39,12 +45,16 @@ impl LogThread {
         let (stop_signal, stop) = watch::channel(false);
         let (exit_sender, exit_signal) = watch::channel(());
         if crate::host::get_simulator().is_some() {
+            context.runtimes.get_or_init(|| Runtimes {
+                raft: Handle::current(),
+                network: Handle::current(),
+            });
             tokio::spawn(async move {
                 run_log(&context, applier, opened, stop).await;
                 drop(exit_sender);
             });
             return Ok(Self {
-                runtime: tokio::runtime::Handle::current(),
+                runtime: Handle::current(),
                 stop_signal,
                 thread: Mutex::new(None),
                 exit_signal,
@@ -52,10 +62,13 @@ impl LogThread {
         }
         let (runtime_sender, runtime_receiver) = std::sync::mpsc::channel();
         let run = move || {
-            let mut builder = tokio::runtime::Builder::new_current_thread();
-            let runtime = builder.enable_all().thread_name("log-apply").build();
-            match runtime {
-                Ok(runtime) => {
+            match build_runtimes() {
+                Ok((runtime, network_runtime)) => {
+                    context.runtimes.get_or_init(|| Runtimes {
+                        raft: runtime.handle().clone(),
+                        network: network_runtime.handle().clone(),
+                    });
+                    network_runtime.spawn(health::measure_cpu_use(context.clone()));
                     drop(runtime_sender.send(Ok(runtime.handle().clone())));
                     runtime.block_on(run_log(&context, applier, opened, stop));
                 }
@@ -102,6 +115,19 @@ impl Drop for LogThread {
     }
 }
 
+/// Returns the runtime of the calling thread, and that of the network threads.
+fn build_runtimes() -> io::Result<(Runtime, Runtime)> {
+    let raft = Builder::new_current_thread()
+        .enable_all()
+        .thread_name("log-apply")
+        .build()?;
+    let mut network = Builder::new_multi_thread();
+    network
+        .worker_threads(NETWORK_THREAD_COUNT)
+        .thread_name("log-network");
+    Ok((raft, network.enable_all().build()?))
+}
+
 /// Runs Raft until `stop`. A failure of the disk stops only Raft, which then starts again as it
 /// would in a new process: from the log files, and under the rejoin rule.
 async fn run_log(
@@ -111,6 +137,7 @@ async fn run_log(
     mut stop: watch::Receiver<bool>,
 ) {
     tokio::spawn(proposer::run_proposer(context.clone()));
+    tokio::spawn(health::monitor_peers(context.clone()));
     tokio::spawn(checksums::run_comparisons(context.clone()));
     tokio::spawn(freshness::renew_proofs(context.clone()));
     tokio::spawn(freshness::answer_waiters(context.clone()));
@@ -149,7 +176,9 @@ async fn run_consensus(
             },
             catch_up::run_catch_up(context, &consensus),
             retention::run_retention(context, &consensus),
+            leadership::resign_when_stalled(context, &consensus),
             leadership::resign_when_slow(context, &consensus),
+            failover::run_failure_detector(context, &consensus),
         )
     };
     let result = tokio::select! {

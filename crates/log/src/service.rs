@@ -14,7 +14,7 @@ use crate::proposer::FORWARD_TIMEOUT;
 use crate::queue::Waiter;
 use crate::raft_types::{Proposal, to_position};
 use crate::transport::{Confirmation, Request, RequestError, Response};
-use crate::{catch_up, membership, relay, transfer};
+use crate::{catch_up, health, membership, replication, transfer};
 
 pub(crate) async fn handle_request(
     context: &Arc<Context>,
@@ -24,12 +24,20 @@ pub(crate) async fn handle_request(
     let raft = &consensus.raft;
     Ok(match request {
         Request::Append(request) => consensus.handle_append(context, request).await?,
-        // The transport has replaced it with an append, unless the relay failed.
-        Request::RelayedAppend(_) => return Err(RequestError::RelayFailed),
+        // The transport takes fragments, and replaces the others with an append unless that fails.
+        Request::RelayedAppend(_) | Request::StripedAppend(_) | Request::Fragment(_) => {
+            return Err(RequestError::RelayFailed);
+        }
+        Request::FetchFragment(request) => {
+            Response::Chunk(replication::read_fragment(context, &consensus, request).await?)
+        }
+        Request::Ping => Response::Health(health::get_local_health(context)),
         Request::FetchRelayed {
             first_index,
             last_log_id,
-        } => Response::Relayed(relay::read_entries(&consensus, first_index, last_log_id).await?),
+        } => Response::Relayed(
+            replication::read_entries(&consensus, first_index, last_log_id).await?,
+        ),
         Request::Vote(request) => {
             Response::Vote(consensus.handle_vote(context, request, false).await?)
         }

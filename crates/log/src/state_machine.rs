@@ -271,6 +271,11 @@ impl RaftStateMachine<Types> for StateMachine {
     {
         let entries: Vec<_> = entries.try_collect().await?;
         let applier = &self.applier;
+        let delay =
+            (applier.inner.try_lock()).and_then(|mut inner| inner.writer.take_throttle_delay());
+        if let Some(delay) = delay {
+            tokio::time::sleep(delay).await;
+        }
         if let Some(mut inner) = applier.inner.try_lock()
             && (inner.policy).is_inline(read_boot_time(), entries.iter().map(|(entry, _)| entry))
         {

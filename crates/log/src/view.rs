@@ -36,6 +36,10 @@ impl ClusterView {
         members.collect()
     }
 
+    pub(crate) fn get_quorum_size(&self) -> usize {
+        self.membership.voter_ids().count() / 2 + 1
+    }
+
     pub(crate) fn is_voter(&self, replica: ReplicaId) -> bool {
         self.membership.voter_ids().any(|voter| voter == replica)
     }

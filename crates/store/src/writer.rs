@@ -48,8 +48,7 @@ impl StoreWriter {
     /// applied timestamp to `proposed`. Snapshots see the batch only when all of it is applied.
     /// From cluster version 2, timestamps that lead `proposed` keep advancing at nearly its rate.
     ///
-    /// The call never waits for the disk, except that it sleeps for up to 100 ms when long vectors
-    /// arrive much faster than a checkpoint can write them.
+    /// The call never waits for the disk; see [`take_throttle_delay`](Self::take_throttle_delay).
     pub fn apply_commands(
         &mut self,
         proposed: Timestamp,
@@ -139,6 +138,12 @@ impl StoreWriter {
     /// Raises the applied timestamp to `proposed`, like an empty batch.
     pub fn apply_tick(&mut self, proposed: Timestamp) {
         self.apply_batch(proposed, &[] as &[&[u8]]);
+    }
+
+    /// Returns how long to pause before the next batch, if long vectors arrive much faster than a
+    /// checkpoint writes them. Without the pause they would fill the memory.
+    pub fn take_throttle_delay(&mut self) -> Option<std::time::Duration> {
+        self.checkpointer.as_mut()?.take_throttle_delay()
     }
 
     /// Returns whether enough was written since the last checkpoint, and none is running.

@@ -13,6 +13,7 @@ use tokio::io::AsyncWriteExt;
 
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::PEER_PREAMBLE;
 use super::link::{self, HANDSHAKE_TIMEOUT, Link};
@@ -52,12 +53,31 @@ pub(crate) struct PeerPool {
     endpoints: Mutex<HashMap<String, Arc<Endpoint>>>,
 }
 
+impl PeerPool {
+    pub(crate) fn find_connection(&self, member: &Member, lane: Lane) -> Option<Connection> {
+        let connection = self
+            .endpoints
+            .lock()
+            .get(&member.url)?
+            .find_connection(lane);
+        connection.filter(|connection| connection.peer == member.replica)
+    }
+}
+
 #[derive(Default)]
 struct Endpoint {
+    connections: Mutex<[Option<Connection>; Lane::COUNT]>,
     /// Each lock is held while its lane connects, so that concurrent callers share the attempt.
-    lanes: [tokio::sync::Mutex<Option<Connection>>; Lane::COUNT],
+    connect_locks: [tokio::sync::Mutex<()>; Lane::COUNT],
     /// Closes all lanes.
     reset: Notify,
+}
+
+impl Endpoint {
+    fn find_connection(&self, lane: Lane) -> Option<Connection> {
+        let connection = self.connections.lock()[lane as usize].clone();
+        connection.filter(|connection| !connection.requests.is_closed())
+    }
 }
 
 /// A node to call.
@@ -121,11 +141,16 @@ impl Peer {
     /// Returns the open connection of `lane`, or opens one.
     pub(crate) async fn connect(&self, lane: Lane) -> Result<Connection, PeerError> {
         let attempt = async {
-            let mut slot = self.endpoint.lanes[lane as usize].lock().await;
-            match &*slot {
-                Some(connection) if !connection.requests.is_closed() => Ok(connection.clone()),
-                _ => Ok(slot.insert(self.open(lane).await?).clone()),
+            let _guard = self.endpoint.connect_locks[lane as usize].lock().await;
+            if let Some(connection) = self.endpoint.find_connection(lane) {
+                return Ok(connection);
             }
+            let peer = self.clone();
+            let handshake =
+                (self.context.get_runtimes().network).spawn(async move { peer.open(lane).await });
+            let connection = AbortOnDropHandle::new(handshake).await??;
+            self.endpoint.connections.lock()[lane as usize] = Some(connection.clone());
+            Ok(connection)
         };
         let connection = tokio::time::timeout(HANDSHAKE_TIMEOUT, attempt)
             .await
@@ -163,7 +188,8 @@ impl Peer {
         let (requests, queue) = mpsc::unbounded_channel();
         let calls = Arc::new(Calls::default());
         let endpoint = self.endpoint.clone();
-        tokio::spawn(run_connection(link, socket, queue, calls.clone(), endpoint));
+        let runtime = self.context.get_runtimes().get_for_lane(lane);
+        runtime.spawn(run_connection(link, socket, queue, calls.clone(), endpoint));
         Ok(Connection {
             peer,
             peer_build,
@@ -212,6 +238,11 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
+    /// Queues a request that gets no response. It is lost if the connection closes.
+    pub(crate) fn send(&self, request: Request) {
+        drop(self.requests.send((u64::MAX, request)));
+    }
+
     /// Queues `request` at once, so that calls are sent in order, and returns its future response.
     ///
     /// If nothing at all arrives within `timeout`, the connection is closed: after a partition, a

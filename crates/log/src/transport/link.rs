@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use bytes::{Buf, Bytes};
 use futures::{Stream, StreamExt, TryStreamExt};
 use serde::Serialize;
-use serde::de::DeserializeOwned;
 use tidegate_core::{BuildVersion, ClusterVersion};
 use tidegate_store::exit_on_uninterpretable_entry;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -16,7 +16,7 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 
-use super::message::{Envelope, Greeting, GreetingTrailer, Lane};
+use super::message::{Envelope, Greeting, GreetingTrailer, Lane, Message};
 use crate::config::ReplicaId;
 use crate::context::Context;
 use crate::faults::LogFaults;
@@ -51,7 +51,7 @@ pub(super) async fn write_greeting(
         cluster_id: context.identity.get_cluster_id(),
     };
     let mut buffer = Vec::new();
-    encode_frame(&mut buffer, &(greeting, trailer))?;
+    encode_frame(&mut buffer, &(greeting, trailer), 0)?;
     socket.write_all(&buffer).await?;
     socket.flush().await
 }
@@ -120,7 +120,7 @@ pub(super) struct Link {
 
 impl Link {
     /// Returns the incoming messages, in order. The stream ends when the peer closes.
-    pub(super) fn receive<T: DeserializeOwned>(
+    pub(super) fn receive<T: Message>(
         &self,
         reader: impl AsyncRead,
     ) -> impl Stream<Item = io::Result<Envelope<T>>> {
@@ -129,7 +129,7 @@ impl Link {
             .new_codec();
         FramedRead::with_capacity(reader, codec, READ_BUFFER_BYTES)
             .map(move |frame| {
-                let envelope = frame.and_then(|frame| self.decode_envelope(&frame));
+                let envelope = frame.and_then(|frame| self.decode_envelope(&frame.freeze()));
                 let hold = self.hold_incoming();
                 async move {
                     hold.await;
@@ -141,7 +141,7 @@ impl Link {
     }
 
     /// Writes the messages from `queue` until it is closed.
-    pub(super) async fn send<T: Serialize>(
+    pub(super) async fn send<T: Message>(
         &self,
         writer: impl AsyncWrite,
         mut queue: mpsc::UnboundedReceiver<(u64, T)>,
@@ -152,19 +152,31 @@ impl Link {
             self.wait_while(|faults| faults.blocked_outbound.contains(&self.peer))
                 .await;
             let mut next = Some(first);
-            while let Some((id, body)) = next.take() {
+            let mut payload = Bytes::new();
+            while let Some((id, mut body)) = next.take() {
+                payload = body
+                    .get_payload_mut()
+                    .map(std::mem::take)
+                    .unwrap_or_default();
                 let version = check_peer_build(&self.context, &self.peer_build)?;
                 let envelope = self.wrap(id, body);
                 let alarms =
                     Vec::from_iter(envelope.gossip.iter().map(|item| item.report.space_alarm));
-                encode_frame(&mut buffer, &(envelope, version.to_number(), alarms))?;
-                if buffer.len() < WRITE_BUFFER_BYTES / 2 {
+                encode_frame(
+                    &mut buffer,
+                    &(envelope, version.to_number(), alarms),
+                    payload.len(),
+                )?;
+                if payload.is_empty() && buffer.len() < WRITE_BUFFER_BYTES / 2 {
                     next = queue.try_recv().ok();
                 }
             }
-            writer.write_all(&buffer).await?;
+            let size_bytes = buffer.len() + payload.len();
+            writer
+                .write_all_buf(&mut Buf::chain(&buffer[..], payload))
+                .await?;
             writer.flush().await?;
-            (self.context.sent_bytes).fetch_add(buffer.len() as u64, Ordering::Relaxed);
+            (self.context.sent_bytes).fetch_add(size_bytes as u64, Ordering::Relaxed);
             buffer.clear();
             buffer.shrink_to(WRITE_BUFFER_BYTES);
         }
@@ -179,13 +191,16 @@ impl Link {
 
     /// Decodes an envelope and adopts the sender's required version, which follows it with the space
     /// alarm of each gossip item. Release 0.1 sends neither, and ignores the bytes after an envelope.
-    fn decode_envelope<T: DeserializeOwned>(&self, frame: &[u8]) -> io::Result<Envelope<T>> {
+    fn decode_envelope<T: Message>(&self, frame: &Bytes) -> io::Result<Envelope<T>> {
         check_peer_build(&self.context, &self.peer_build)?;
         let (mut envelope, rest): (Envelope<T>, _) =
             postcard::take_from_bytes(frame).map_err(io::Error::other)?;
         if !rest.is_empty() && self.is_from_own_cluster(&envelope) {
-            let (number, alarms): (_, Vec<_>) =
-                postcard::from_bytes(rest).map_err(io::Error::other)?;
+            let ((number, alarms), rest): ((_, Vec<_>), _) =
+                postcard::take_from_bytes(rest).map_err(io::Error::other)?;
+            if let Some(payload) = envelope.body.get_payload_mut() {
+                *payload = frame.slice_ref(rest);
+            }
             for (item, alarm) in envelope.gossip.iter_mut().zip(alarms) {
                 item.report.space_alarm = alarm;
             }
@@ -244,11 +259,16 @@ impl Link {
     }
 }
 
-fn encode_frame(buffer: &mut Vec<u8>, message: &impl Serialize) -> io::Result<()> {
+/// Appends a frame, except for the `payload_bytes` that the caller sends after it.
+fn encode_frame(
+    buffer: &mut Vec<u8>,
+    message: &impl Serialize,
+    payload_bytes: usize,
+) -> io::Result<()> {
     let start = buffer.len();
     buffer.extend([0; LENGTH_BYTES]);
     postcard::to_io(message, &mut *buffer).map_err(io::Error::other)?;
-    let length = (buffer.len() - start - LENGTH_BYTES) as u32;
+    let length = (buffer.len() - start - LENGTH_BYTES + payload_bytes) as u32;
     buffer[start..][..LENGTH_BYTES].copy_from_slice(&length.to_be_bytes());
     Ok(())
 }

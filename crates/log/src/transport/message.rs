@@ -7,6 +7,7 @@ use bytes::Bytes;
 use openraft::raft::{
     AppendError, AppendResult, ConflictHint, TransferLeaderRequest, TransferLeaderResponse,
 };
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidegate_core::command::CommandOutcome;
 use tidegate_core::{BuildVersion, ClusterVersion, Error, Timestamp};
@@ -16,12 +17,13 @@ use crate::batch::CommandBatch;
 use crate::checksums::ChecksumReport;
 use crate::config::{Member, ReplicaId};
 use crate::gossip::GossipItem;
+use crate::health::NodeHealth;
 use crate::raft_types::{
     AppendRequest, CommandResults, Entry, LogId, StoredMembership, Types, Vote, VoteRequest,
     VoteResponse,
 };
 use crate::rejoin::{LogPosition, MemberReport, Waiver};
-use crate::relay::RelayedAppend;
+use crate::replication::{Fragment, FragmentRequest, RelayedAppend, StripedAppend};
 use crate::transfer::{CheckpointOffer, ChunkRequest};
 
 /// The kind of traffic on a connection. Each has its own, so bulk data never delays a heartbeat.
@@ -35,10 +37,12 @@ pub(crate) enum Lane {
     Forwarding,
     /// Checkpoints and entries that a node fetches.
     CatchUp,
+    /// Fragments of large entries. Needs cluster version 2.
+    Fragments,
 }
 
 impl Lane {
-    pub(super) const COUNT: usize = 4;
+    pub(super) const COUNT: usize = 5;
 }
 
 /// The first frame in each direction.
@@ -107,8 +111,31 @@ pub(crate) enum Request {
     },
     FetchCheckpointOffer,
     FetchChunk(ChunkRequest),
-    /// Needs cluster version 2.
+    /// This and the following requests need cluster version 2.
     FetchChecksums,
+    Ping,
+    StripedAppend(StripedAppend),
+    Fragment(Fragment),
+    FetchFragment(FragmentRequest),
+}
+
+/// The body of an envelope.
+pub(super) trait Message: Serialize + DeserializeOwned {
+    /// Returns the bytes that end the frame instead of being serialized.
+    fn get_payload_mut(&mut self) -> Option<&mut Bytes> {
+        None
+    }
+}
+
+impl Message for Result<Response, RequestError> {}
+
+impl Message for Request {
+    fn get_payload_mut(&mut self) -> Option<&mut Bytes> {
+        match self {
+            Self::Fragment(fragment) => Some(&mut fragment.bytes),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -141,6 +168,7 @@ pub(crate) enum Response {
         results: CommandResults,
     },
     Checksums(ChecksumReport),
+    Health(NodeHealth),
 }
 
 impl Response {

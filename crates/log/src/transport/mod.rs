@@ -8,6 +8,7 @@ mod client;
 mod link;
 mod message;
 mod server;
+mod threads;
 mod tls;
 
 pub(crate) use client::{CONTROL_TIMEOUT, Connection, Peer, PeerError, PeerPool};
@@ -15,6 +16,7 @@ pub(crate) use message::{
     Confirmation, Lane, MembershipChange, NodeDescription, Request, RequestError, Response,
 };
 pub(crate) use server::serve;
+pub(crate) use threads::{MovableStream, Runtimes};
 pub(crate) use tls::PeerTls;
 
 /// The first byte of a peer connection. No HTTP request or TLS record starts with it, so peers

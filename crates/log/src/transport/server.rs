@@ -16,10 +16,11 @@ use super::link::{self, HANDSHAKE_TIMEOUT, Link};
 use super::message::{Envelope, Lane, Request, RequestError, Response};
 use crate::context::Context;
 use crate::host::Socket;
-use crate::relay::RelayFetcher;
+use crate::replication::{RelayFetcher, assemble_append, receive_fragment};
 use crate::service;
 
-const MAX_RELAY_FETCHES: usize = 16;
+/// The most appends that wait for their entries at once.
+const MAX_INCOMPLETE_APPENDS: usize = 16;
 
 /// Serves `stream`, which comes from `address`, until the peer closes it. `handshake` is dropped
 /// when the handshake ends, and cancelling its token ends the handshake.
@@ -36,9 +37,13 @@ pub(crate) async fn serve(
     drop(handshake);
     match accepted.unwrap_or_else(|elapsed| Err(elapsed.into())) {
         Ok((link, socket)) => {
-            if let Err(error) = serve_requests(&link, socket).await {
-                tracing::debug!(%error, peer = link.peer, "peer connection failed");
-            }
+            let runtime = link.context.get_runtimes().get_for_lane(link.lane).clone();
+            runtime.spawn(async move {
+                if let Err(error) = serve_requests(&link, socket).await {
+                    tracing::debug!(%error, peer = link.peer, "peer connection failed");
+                }
+                link.context.detector.record_closed_connection(link.peer);
+            });
         }
         Err(error) => tracing::debug!(%error, ?address, "refused a peer connection"),
     }
@@ -62,7 +67,7 @@ async fn accept(
         peer: greeting.replica,
         peer_build,
         lane: greeting.lane,
-        is_receiving_log: greeting.lane == Lane::Replication,
+        is_receiving_log: matches!(greeting.lane, Lane::Replication | Lane::Fragments),
     };
     Ok((link, socket))
 }
@@ -73,8 +78,9 @@ async fn serve_requests(link: &Link, socket: Box<dyn Socket>) -> io::Result<()> 
     let fetcher = RelayFetcher::default();
     let dispatch = async {
         let requests = (link.receive::<Request>(reader))
-            .map_ok(|envelope| complete_relayed_append(link, &fetcher, envelope).map(Ok))
-            .try_buffered(MAX_RELAY_FETCHES);
+            .try_filter_map(|envelope| std::future::ready(Ok(intercept_request(link, envelope))))
+            .map_ok(|envelope| complete_append(link, &fetcher, envelope).map(Ok))
+            .try_buffered(MAX_INCOMPLETE_APPENDS);
         let mut requests = pin!(requests);
         let mut running = FuturesUnordered::new();
         loop {
@@ -107,16 +113,38 @@ async fn serve_requests(link: &Link, socket: Box<dyn Socket>) -> io::Result<()> 
     }
 }
 
-/// Fetches the entries of a relayed append. Later requests wait for it, and so stay in order.
-async fn complete_relayed_append(
+/// Does what must not wait behind earlier requests. Returns `envelope` unless it is a fragment.
+fn intercept_request(link: &Link, envelope: Envelope<Request>) -> Option<Envelope<Request>> {
+    match envelope.body {
+        _ if !link.is_from_own_cluster(&envelope) => {}
+        Request::Fragment(fragment) => {
+            receive_fragment(&link.context, link.peer, fragment);
+            return None;
+        }
+        Request::Append(_) | Request::RelayedAppend(_) | Request::StripedAppend(_) => {
+            link.context.detector.record_contact(link.peer);
+        }
+        _ => {}
+    }
+    Some(envelope)
+}
+
+/// Gathers the entries of a relayed or striped append. Later requests wait for it, and so stay in order.
+async fn complete_append(
     link: &Link,
     fetcher: &RelayFetcher,
     mut envelope: Envelope<Request>,
 ) -> Envelope<Request> {
-    if let Request::RelayedAppend(append) = &envelope.body
-        && link.is_from_own_cluster(&envelope)
-        && let Ok(request) = Box::pin(fetcher.complete(&link.context, append.clone())).await
-    {
+    let context = &link.context;
+    let completed = match &envelope.body {
+        _ if !link.is_from_own_cluster(&envelope) => return envelope,
+        Request::RelayedAppend(append) => Box::pin(fetcher.complete(context, append.clone())).await,
+        Request::StripedAppend(append) => {
+            Box::pin(assemble_append(context, link.peer, append)).await
+        }
+        _ => return envelope,
+    };
+    if let Ok(request) = completed {
         envelope.body = Request::Append(request);
     }
     envelope

@@ -76,6 +76,11 @@ pub trait GateSource: Sync {
         deadline: Instant,
     ) -> impl Future<Output = Result<Timestamp>> + Send;
 
+    /// Returns whether the replica knows that neither waiting nor forwarding can help a read.
+    fn is_cut_off(&self) -> bool {
+        false
+    }
+
     /// Returns a random number from 0 to 1, for jitter.
     fn draw_jitter(&self) -> f64;
 }
@@ -246,6 +251,10 @@ impl<S: GateSource> Gate<S> {
                 }
                 Err(reason) => reason,
             };
+            if self.source.is_cut_off() {
+                self.refused.increment();
+                return Err(self.build_refusal(requirements, reason));
+            }
             permit = permit.or_else(|| self.wait_queue.try_acquire());
             let is_unconfirmed = matches!(reason, NotReadyReason::Unconfirmed);
             if is_unconfirmed && permit.is_some() && !has_tried_confirming {

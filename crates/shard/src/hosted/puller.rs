@@ -113,6 +113,9 @@ async fn follow_log(
         if apply_result.is_err() {
             break apply_result;
         }
+        if let Some(delay) = writer.store.take_throttle_delay() {
+            tokio::time::sleep(delay).await;
+        }
     };
     shared.set_reader(None);
     let should_save = result.is_ok() && *directives.borrow() != Directive::Remove;

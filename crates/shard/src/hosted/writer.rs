@@ -37,7 +37,7 @@ struct PendingBatch {
 
 pub(super) struct ShardWriter {
     pub reader: Arc<ShardReader>,
-    store: StoreWriter,
+    pub store: StoreWriter,
     pending: PendingBatch,
     /// Continues the current snapshot, or is zero.
     cursor: u64,

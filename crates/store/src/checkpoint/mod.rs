@@ -53,7 +53,10 @@ const MIN_DELETED_BYTES: u64 = 1 << 20;
 const MAX_UNSAVED_VECTOR_BYTES: u64 = 128 << 20;
 /// The rate at twice that size.
 const THROTTLED_BYTES_PER_SECOND: f64 = (32 << 20) as f64;
-const MAX_THROTTLE_DELAY: Duration = Duration::from_millis(100);
+const MAX_THROTTLE_DELAY: Duration = Duration::from_secs(1);
+/// Shorter delays are below a timer's resolution, and accumulate.
+const MIN_THROTTLE_DELAY: Duration = Duration::from_millis(2);
+const BACKLOG_RETRY_AFTER_MS: u32 = 100;
 
 /// The durable state at one timestamp.
 #[derive(Debug)]
@@ -170,10 +173,7 @@ impl Store {
             .is_some_and(|shared| shared.has_backlog.load(Ordering::Relaxed))
         {
             let message = "vectors arrive faster than the disk stores them";
-            return Err(Error::overloaded(
-                message,
-                MAX_THROTTLE_DELAY.as_millis() as u32,
-            ));
+            return Err(Error::overloaded(message, BACKLOG_RETRY_AFTER_MS));
         }
         Ok(())
     }
@@ -193,6 +193,8 @@ pub(crate) struct Checkpointer {
     deleted_bytes: u64,
     /// The part of `written_bytes` that occupies the heap until the next checkpoint.
     external_vector_bytes: u64,
+    /// The pause that the writer's caller owes.
+    throttle_delay: Duration,
 }
 
 impl Checkpointer {
@@ -241,6 +243,7 @@ impl Checkpointer {
             written_bytes: 0,
             deleted_bytes: 0,
             external_vector_bytes: 0,
+            throttle_delay: Duration::ZERO,
         };
         checkpointer.start_interval(state.count_slots());
         Ok((checkpointer, state))
@@ -285,11 +288,14 @@ impl Checkpointer {
             // The rate falls as the excess grows, until it matches that of the disk.
             let bytes_per_second = THROTTLED_BYTES_PER_SECOND
                 * (MAX_UNSAVED_VECTOR_BYTES as f64 / excess_bytes as f64).powi(2);
-            thread::sleep(
-                Duration::from_secs_f64(external_vector_bytes as f64 / bytes_per_second)
-                    .min(MAX_THROTTLE_DELAY),
-            );
+            let delay = Duration::from_secs_f64(external_vector_bytes as f64 / bytes_per_second);
+            self.throttle_delay = (self.throttle_delay + delay).min(MAX_THROTTLE_DELAY);
         }
+    }
+
+    pub fn take_throttle_delay(&mut self) -> Option<Duration> {
+        (self.throttle_delay >= MIN_THROTTLE_DELAY)
+            .then(|| std::mem::take(&mut self.throttle_delay))
     }
 
     pub fn record_deletes(&mut self, changes: &ChangeBatch) {

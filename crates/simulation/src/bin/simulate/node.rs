@@ -65,6 +65,10 @@ impl GateSource for Source {
         self.log.confirm_commit_timestamp(deadline.into_std()).await
     }
 
+    fn is_cut_off(&self) -> bool {
+        self.log.is_cut_off()
+    }
+
     fn draw_jitter(&self) -> f64 {
         rand::random()
     }

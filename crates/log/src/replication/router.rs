@@ -1,0 +1,253 @@
+//! The leader's choice of the links that bring each entry to each follower.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use openraft::LogIdOptionExt;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::fragment::{Fragment, Layout, StripedAppend};
+use super::pull::RelayedAppend;
+use crate::config::ReplicaId;
+use crate::context::Context;
+use crate::raft_types::{AppendRequest, Entry, LogId, get_batch, get_batch_mut};
+use crate::transport::{Lane, Request};
+
+/// Smaller entries travel inside their appends: the extra messages would cost more than the copies.
+const MIN_STRIPED_BYTES: usize = 64 << 10;
+const MAX_FRAGMENT_BYTES: usize = 128 << 10;
+/// Fragments also go to the followers whose appends are at most this many entries behind.
+const MAX_RECIPIENT_ENTRY_LAG: u64 = 8;
+/// A follower that has owed a response for this long is no relay.
+const RESPONSE_TIMEOUT: Duration = Duration::from_millis(100);
+/// How long a relay is avoided after it has failed a follower.
+const AVOIDANCE_PERIOD: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+struct Follower {
+    /// Whether its stream of appends is open and has had a match.
+    is_streaming: bool,
+    /// The index after the last entry that was sent to it.
+    sent_index: u64,
+    /// The index after the last entry that it has acknowledged.
+    acknowledged_index: u64,
+    /// Since when it has owed a response and given none.
+    unanswered_since: Option<Instant>,
+    /// The entries whose fragments were pushed to it ahead of their appends.
+    pushed_layouts: BTreeMap<LogId, Layout>,
+    /// The relays that have failed it, and when.
+    failed_relays: BTreeMap<ReplicaId, Instant>,
+    pull_failed_at: Option<Instant>,
+}
+
+impl Follower {
+    fn is_responsive(&self) -> bool {
+        self.is_streaming
+            && (self.unanswered_since).is_none_or(|time| time.elapsed() < RESPONSE_TIMEOUT)
+    }
+
+    /// A follower that several relays have failed is more likely at fault itself, and blames none.
+    fn find_blamed_relay(&self) -> Option<ReplicaId> {
+        let mut failures =
+            (self.failed_relays.iter()).filter(|(_, time)| time.elapsed() < AVOIDANCE_PERIOD);
+        let (&relay, _) = failures.next()?;
+        failures.next().is_none().then_some(relay)
+    }
+}
+
+#[derive(Default)]
+struct State {
+    followers: BTreeMap<ReplicaId, Follower>,
+    /// Rotates the relays from which followers pull.
+    pull_count: usize,
+}
+
+#[derive(Default)]
+pub(crate) struct ReplicationRouter {
+    state: Mutex<State>,
+}
+
+impl ReplicationRouter {
+    pub(crate) fn record_match(&self, replica: ReplicaId, matched: Option<LogId>, is_idle: bool) {
+        let mut state = self.state.lock();
+        let follower = state.get_follower(replica);
+        follower.is_streaming = true;
+        follower.acknowledged_index = matched.next_index();
+        follower.unanswered_since = (!is_idle).then(Instant::now);
+    }
+
+    pub(crate) fn record_stream_end(&self, replica: ReplicaId) {
+        let mut state = self.state.lock();
+        let follower = state.get_follower(replica);
+        follower.is_streaming = false;
+        follower.pushed_layouts.clear();
+    }
+
+    pub(crate) fn record_failed_pull(&self, replica: ReplicaId) {
+        self.state.lock().get_follower(replica).pull_failed_at = Some(Instant::now());
+    }
+
+    pub(super) fn record_late_fragment(&self, replica: ReplicaId, relay: ReplicaId) {
+        (self.state.lock().get_follower(replica).failed_relays).insert(relay, Instant::now());
+    }
+
+    /// Returns the message that brings `request`, with `entry_bytes` of entries, to `target`, and
+    /// pushes the fragments that it refers to.
+    pub(crate) fn route_append(
+        &self,
+        context: &Context,
+        target: ReplicaId,
+        mut request: AppendRequest,
+        entry_bytes: usize,
+    ) -> Request {
+        let mut state = self.state.lock();
+        let first_index = request.prev_log_id.next_index();
+        let follower = state.get_follower(target);
+        follower.sent_index = first_index + request.entries.len() as u64;
+        follower.unanswered_since.get_or_insert_with(Instant::now);
+        if entry_bytes < MIN_STRIPED_BYTES || !follower.is_streaming {
+            return Request::Append(request);
+        }
+        let neighbors = state.list_neighbors(context, target);
+        if let Some(relay) = state.select_pull_relay(target, &neighbors)
+            && let Some(last_entry) = std::mem::take(&mut request.entries).pop()
+        {
+            let last_log_id = last_entry.log_id;
+            return Request::RelayedAppend(RelayedAppend {
+                request,
+                last_log_id,
+                relay,
+            });
+        }
+        let stripe_entry = |entry: &mut Entry| {
+            let layout = (state
+                .get_follower(target)
+                .pushed_layouts
+                .remove(&entry.log_id))
+            .or_else(|| state.push_fragments(context, target, &neighbors, first_index, entry))?;
+            get_batch_mut(entry)?.bytes = Bytes::new();
+            Some(layout)
+        };
+        let layouts = Vec::from_iter(request.entries.iter_mut().map(stripe_entry));
+        match layouts.iter().any(Option::is_some) {
+            true => Request::StripedAppend(StripedAppend { request, layouts }),
+            false => Request::Append(request),
+        }
+    }
+}
+
+impl State {
+    fn get_follower(&mut self, replica: ReplicaId) -> &mut Follower {
+        self.followers.entry(replica).or_default()
+    }
+
+    /// Returns the other streaming followers in the zone of `target`.
+    fn list_neighbors(&self, context: &Context, target: ReplicaId) -> Vec<ReplicaId> {
+        let view = context.view.borrow();
+        let get_zone = |replica| view.get_member(replica).map(|member| &member.zone);
+        let neighbors = self.followers.iter().filter(|&(&replica, follower)| {
+            context.config.is_zone_relay_enabled
+                && follower.is_streaming
+                && replica != target
+                && get_zone(replica) == get_zone(target)
+        });
+        neighbors.map(|(&replica, _)| replica).collect()
+    }
+
+    /// Returns a neighbor that has acknowledged all that is being sent to `target`.
+    fn select_pull_relay(
+        &mut self,
+        target: ReplicaId,
+        neighbors: &[ReplicaId],
+    ) -> Option<ReplicaId> {
+        let follower = &self.followers[&target];
+        let relays = Vec::from_iter(neighbors.iter().copied().filter(|replica| {
+            let neighbor = &self.followers[replica];
+            neighbor.is_responsive() && neighbor.acknowledged_index >= follower.sent_index
+        }));
+        if relays.is_empty()
+            || (follower.pushed_layouts.keys()).any(|log_id| log_id.index < follower.sent_index)
+            || (follower.pull_failed_at).is_some_and(|time| time.elapsed() < AVOIDANCE_PERIOD)
+        {
+            return None;
+        }
+        self.pull_count += 1;
+        Some(relays[self.pull_count % relays.len()])
+    }
+
+    /// Pushes `entry` to `target`, whose append starts at `first_index`, and to the neighbors that
+    /// will need it soon. The fragment lane is open only from cluster version 2.
+    fn push_fragments(
+        &mut self,
+        context: &Context,
+        target: ReplicaId,
+        neighbors: &[ReplicaId],
+        first_index: u64,
+        entry: &Entry,
+    ) -> Option<Layout> {
+        let log_id = entry.log_id;
+        let bytes =
+            Some(&get_batch(entry)?.bytes).filter(|bytes| bytes.len() >= MIN_STRIPED_BYTES)?;
+        let find_connection =
+            |replica| Some((replica, context.find_connection(replica, Lane::Fragments)?));
+        let mut connections = BTreeMap::from([find_connection(target)?]);
+        let sent_indexes = first_index.saturating_sub(MAX_RECIPIENT_ENTRY_LAG)..=log_id.index;
+        let needs_entry = |replica: &ReplicaId| {
+            let neighbor = &self.followers[replica];
+            sent_indexes.contains(&neighbor.sent_index)
+                && !neighbor.pushed_layouts.contains_key(&log_id)
+        };
+        connections
+            .extend((neighbors.iter().copied().filter(needs_entry)).filter_map(find_connection));
+        let recipients = Vec::from_iter(connections.keys().copied());
+        let layout = plan_layout(log_id.index, bytes.len(), &self.select_relays(&recipients));
+        for (relay, range) in layout.iter_fragments() {
+            connections[&relay].send(Request::Fragment(Fragment {
+                log_id,
+                offset: range.start,
+                recipients: (recipients.iter().copied())
+                    .filter(|&replica| replica != relay)
+                    .collect(),
+                bytes: bytes.slice(range),
+            }));
+        }
+        for replica in recipients.into_iter().filter(|&replica| replica != target) {
+            (self.get_follower(replica).pushed_layouts).insert(log_id, layout.clone());
+        }
+        Some(layout)
+    }
+
+    /// Returns the responsive `recipients` except the most blamed one, or all if none would remain.
+    fn select_relays(&self, recipients: &[ReplicaId]) -> Vec<ReplicaId> {
+        let mut relays = recipients.to_vec();
+        relays.retain(|replica| self.followers[replica].is_responsive());
+        let blamed = Vec::from_iter(
+            (relays.iter()).filter_map(|replica| self.followers[replica].find_blamed_relay()),
+        );
+        let count_blames =
+            |relay: &&ReplicaId| blamed.iter().filter(|other| other == relay).count();
+        let most_blamed = blamed.iter().max_by_key(count_blames);
+        relays.retain(|relay| Some(relay) != most_blamed);
+        if relays.is_empty() {
+            recipients.to_vec()
+        } else {
+            relays
+        }
+    }
+}
+
+/// Divides an entry evenly among as many of `relays` as its size justifies, starting with another
+/// one for each `entry_index`.
+fn plan_layout(entry_index: u64, size_bytes: usize, relays: &[ReplicaId]) -> Layout {
+    let relay_count = (size_bytes / MIN_STRIPED_BYTES).min(relays.len());
+    let fragment_count = size_bytes
+        .div_ceil(MAX_FRAGMENT_BYTES)
+        .next_multiple_of(relay_count);
+    let get_relay = |index| relays[(entry_index as usize + index % relay_count) % relays.len()];
+    Layout {
+        size_bytes,
+        relays: (0..fragment_count).map(get_relay).collect(),
+    }
+}
