@@ -20,7 +20,7 @@ use crate::vectors::Vectors;
 use crate::verify::{Monitor, WriteRecord, has_vector_of_version};
 
 const BATCH_BYTES: usize = 512 << 10;
-const CONCURRENT_BATCHES: usize = 8;
+const CONCURRENT_BATCHES: usize = 16;
 const BATCH_TIMEOUT_MS: u32 = 20_000;
 /// Retries of a batch end before its `request_id` leaves the deduplication window.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(90);
@@ -139,7 +139,7 @@ impl Collection {
             ..WriteRequest::default()
         };
         let response =
-            retry_until_timeout(|| self.client.write(request.clone(), &Route::Any)).await?;
+            retry_until_timeout(|| self.client.write(request.clone(), &Route::Balanced)).await?;
         let create_record =
             |version| WriteRecord::create_committed(version, response.commit_timestamp);
         Ok(versions.map(create_record).collect())

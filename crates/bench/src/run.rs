@@ -29,6 +29,8 @@ const WHOLE_RUN: Part = Part { index: 0, count: 1 };
 /// Requests per second for which one thread is started.
 const GRPC_RATE_PER_THREAD: f64 = 25_000.0;
 const HTTP_RATE_PER_THREAD: f64 = 8_000.0;
+/// Above this dimension, a thread's rate falls in proportion.
+const BASE_DIMENSION: f64 = 300.0;
 
 /// Bounds the latency that lingering adds when there are many workers.
 const MAX_LINGER_FACTOR: usize = 4;
@@ -87,12 +89,13 @@ fn get_peak_rate(args: &BenchArgs, rate: f64, part: Part) -> f64 {
     rate * args.burst.map_or(1.0, |burst| burst.factor.max(1.0)) / f64::from(part.count)
 }
 
-fn select_worker_count(args: &BenchArgs, part: Part) -> Result<usize> {
+fn select_worker_count(args: &BenchArgs, part: Part, dimension: u32) -> Result<usize> {
     let rate_per_thread = match args.protocol {
         Protocol::Grpc => GRPC_RATE_PER_THREAD,
         Protocol::Http => HTTP_RATE_PER_THREAD,
     };
     let rate = get_peak_rate(args, args.search_rate + args.write_rate, part);
+    let rate = rate * (f64::from(dimension) / BASE_DIMENSION).max(1.0);
     let default_count =
         ((rate / rate_per_thread).ceil() as usize).clamp(1, thread::available_parallelism()?.get());
     Ok(args.threads.map_or(default_count, usize::from))
@@ -237,7 +240,10 @@ fn run_workload(
         (1.1 * get_peak_rate(args, args.write_rate, part) * total_seconds) as usize,
     );
     let (mut connections, mut clients) = (Vec::new(), Vec::new());
-    let (worker_count, mut options) = (select_worker_count(args, part)?, options.clone());
+    let (worker_count, mut options) = (
+        select_worker_count(args, part, collection.vectors.settings.dimension)?,
+        options.clone(),
+    );
     // Together the workers then send a node as many frames as one shared client would.
     options.connection.linger *= worker_count.min(MAX_LINGER_FACTOR) as u32;
     for worker_index in 0..worker_count as u32 {

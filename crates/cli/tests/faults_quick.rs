@@ -160,6 +160,14 @@ async fn keeps_promises_through_heavy_writes_over_shards() -> Result<()> {
     check_sharded_faults(31, &[Fault::HeavyWrites]).await
 }
 
+/// With 6 replicas, the large entries pass through the relays of a zone.
+#[tokio::test]
+async fn keeps_promises_while_relays_and_leaders_fail_under_heavy_writes() -> Result<()> {
+    let faults = [Fault::Pause, Fault::RandomPartition, Fault::PeerDelay]
+        .map(|fault| [Fault::HeavyWrites, fault]);
+    check_faults(6, 32, faults.as_flattened()).await
+}
+
 #[tokio::test]
 async fn keeps_promises_through_partitions() -> Result<()> {
     let faults = [

@@ -232,7 +232,8 @@ impl<'a, O: Operation> Call<'a, O> {
                 self.select_node(&mut cluster, now)
             })
         } else if self.attempts.len() < MAX_CONCURRENT_ATTEMPTS
-            && (self.is_read() || cluster.should_fail_over(&self.tried_nodes, now))
+            && (self.is_read()
+                || cluster.should_fail_over(self.settings.route, &self.tried_nodes, now))
         {
             let node = (self.select_node(&mut cluster, now))
                 .filter(|_| !self.is_read() || cluster.budget.try_withdraw(now));

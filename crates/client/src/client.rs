@@ -56,12 +56,14 @@ pub enum Route {
     Only(String),
     /// Not the node with this id, unless no other node is reachable.
     Avoid(String),
+    /// Any ready node, also for a write, which that node forwards. A bulk load then uses many links.
+    Balanced,
 }
 
 impl Route {
     pub(crate) fn permits(&self, node_id: &str) -> bool {
         match self {
-            Self::Any => true,
+            Self::Any | Self::Balanced => true,
             Self::Only(selected) => selected == node_id,
             Self::Avoid(avoided) => avoided != node_id,
         }

@@ -293,6 +293,9 @@ impl Cluster {
             RequestKind::Read(minimum) | RequestKind::ForwardedRead(minimum) => self
                 .router
                 .select_for_read(minimum, is_allowed, &mut self.rng),
+            RequestKind::Write if *route == Route::Balanced => {
+                (self.router).select_for_read(Timestamp::ZERO, is_allowed, &mut self.rng)
+            }
             RequestKind::Write => self.router.select_for_write(is_allowed, &mut self.rng),
         };
         Some(Arc::clone(&self.members[index?].node))
@@ -311,11 +314,15 @@ impl Cluster {
 
     /// Returns whether a write that is pending on `nodes` should also be sent elsewhere: either
     /// another node has become the leader, or none of `nodes` is reachable.
-    pub fn should_fail_over(&mut self, nodes: &[Arc<Node>], now: Instant) -> bool {
+    pub fn should_fail_over(&mut self, route: &Route, nodes: &[Arc<Node>], now: Instant) -> bool {
         self.update_router_if_old(now);
         let is_pending =
             |index: usize| (nodes.iter()).any(|node| Arc::ptr_eq(node, &self.members[index].node));
-        match self.router.get_leader() {
+        match self
+            .router
+            .get_leader()
+            .filter(|_| *route != Route::Balanced)
+        {
             Some(leader) => !is_pending(leader),
             None => !(0..self.members.len())
                 .any(|index| is_pending(index) && self.router.is_reachable(index)),

@@ -25,9 +25,10 @@ use crate::raft_types::{LogId, Vote, VoteRequest, VoteResponse};
 use crate::transport::{Request, Response};
 
 /// The leader is pinged when its next message is overdue by this time.
-const PING_DELAY: Duration = Duration::from_millis(15);
-/// The ping's timeout, unless twice the longest recent round trip to the leader is more.
-const MIN_PING_TIMEOUT: Duration = Duration::from_millis(50);
+const PING_DELAY: Duration = Duration::from_millis(12);
+/// The ping's timeout, unless the interval between the leader's messages or twice the longest recent
+/// round trip is more.
+const MIN_PING_TIMEOUT: Duration = Duration::from_millis(35);
 const PRE_VOTE_RETRY_INTERVAL: Duration = Duration::from_millis(3);
 
 /// The longest log ranks highest, and then the lowest replica number.
@@ -149,7 +150,7 @@ async fn watch_leader(context: &Arc<Context>, consensus: &Consensus, leader: Rep
                 }
             }
         }
-        if is_leader_alive(context, leader).await {
+        if is_leader_alive(context, leader, message_interval.max(MIN_PING_TIMEOUT)).await {
             continue;
         }
         let suspicion_ended = detector.suspicion_ended.notified();
@@ -169,8 +170,8 @@ async fn watch_leader(context: &Arc<Context>, consensus: &Consensus, leader: Rep
 }
 
 /// The timeout starts with the ping, so a stall of this node before it is not held against the leader.
-async fn is_leader_alive(context: &Arc<Context>, leader: ReplicaId) -> bool {
-    let ping_timeout = MIN_PING_TIMEOUT.max(2 * context.health.get_max_round_trip(leader));
+async fn is_leader_alive(context: &Arc<Context>, leader: ReplicaId, min_timeout: Duration) -> bool {
+    let ping_timeout = min_timeout.max(2 * context.health.get_max_round_trip(leader));
     let sent_at = Instant::now();
     // A task of its own records a late answer too, which lengthens the next timeout.
     let ping = tokio::spawn(ping_peer(context.clone(), leader, sent_at));

@@ -34,6 +34,8 @@ use crate::transport::{
 const REPLICATION_TIMEOUT: Duration = Duration::from_secs(60);
 /// The unacknowledged bytes that one follower may have.
 const WINDOW_BYTES: usize = 32 << 20;
+/// Pulled bytes count this many times, so that catching up builds no long queues in the network.
+const PULL_WEIGHT: usize = 6;
 const REQUEST_OVERHEAD_BYTES: usize = 4096;
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -305,8 +307,6 @@ impl<S: Stream<Item = AppendRequest> + Unpin> Pipeline<'_, S> {
 
     fn send(&mut self, request: AppendRequest) {
         let entry_bytes: usize = request.entries.iter().map(estimate_entry_size).sum();
-        let size = REQUEST_OVERHEAD_BYTES + entry_bytes;
-        self.in_flight_bytes += size;
         let RaftClient {
             factory,
             target,
@@ -320,6 +320,13 @@ impl<S: Stream<Item = AppendRequest> + Unpin> Pipeline<'_, S> {
                 REPLICATION_TIMEOUT,
             ),
         };
+        let weight = if matches!(message, Request::RelayedAppend(_)) {
+            PULL_WEIGHT
+        } else {
+            1
+        };
+        let size = REQUEST_OVERHEAD_BYTES + weight * entry_bytes;
+        self.in_flight_bytes += size;
         let (follower, sent_at) = (target.replica, Instant::now());
         let is_relayed = !matches!(message, Request::Append(_));
         let response = self.connection.call(message, timeout).map(move |response| {

@@ -136,7 +136,7 @@ pub(crate) async fn write_with_retries(
     options.timeout_ms = Some(REQUEST_TIMEOUT_MS);
     retry_until_timeout(move || {
         let (client, request) = (client.clone(), request.clone());
-        async move { client.write(request, &Route::Any).await }
+        async move { client.write(request, &Route::Balanced).await }
     })
     .await
 }

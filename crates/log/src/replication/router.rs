@@ -20,6 +20,8 @@ const MIN_STRIPED_BYTES: usize = 64 << 10;
 const MAX_FRAGMENT_BYTES: usize = 128 << 10;
 /// Fragments also go to the followers whose appends are at most this many entries behind.
 const MAX_RECIPIENT_ENTRY_LAG: u64 = 8;
+/// A follower pulls from other zones only if it is this many entries behind them.
+const MIN_CATCH_UP_ENTRY_LAG: u64 = 32;
 /// A follower that has owed a response for this long is no relay.
 const RESPONSE_TIMEOUT: Duration = Duration::from_millis(100);
 /// How long a relay is avoided after it has failed a follower.
@@ -156,17 +158,33 @@ impl State {
         neighbors.map(|(&replica, _)| replica).collect()
     }
 
-    /// Returns a neighbor that has acknowledged all that is being sent to `target`.
+    /// Returns a neighbor that has acknowledged all that is being sent to `target`. If the whole zone
+    /// is far behind, one follower pulls from other zones and the rest from it, which spares the leader.
     fn select_pull_relay(
         &mut self,
         target: ReplicaId,
         neighbors: &[ReplicaId],
     ) -> Option<ReplicaId> {
         let follower = &self.followers[&target];
-        let relays = Vec::from_iter(neighbors.iter().copied().filter(|replica| {
-            let neighbor = &self.followers[replica];
-            neighbor.is_responsive() && neighbor.acknowledged_index >= follower.sent_index
-        }));
+        let end_index = follower.sent_index;
+        let list_relays = |is_any_zone: bool, has_entries: &dyn Fn(&Follower) -> bool| {
+            let relays = self.followers.iter().filter(|(replica, relay)| {
+                (is_any_zone || neighbors.contains(replica))
+                    && relay.is_responsive()
+                    && has_entries(relay)
+            });
+            Vec::from_iter(relays.map(|(&replica, _)| replica))
+        };
+        let mut relays = list_relays(false, &|relay| relay.acknowledged_index >= end_index);
+        if relays.is_empty() {
+            relays = list_relays(true, &|relay| {
+                relay.acknowledged_index >= end_index + MIN_CATCH_UP_ENTRY_LAG
+            });
+            let receiving = list_relays(false, &|relay| relay.sent_index >= end_index);
+            if !relays.is_empty() && !receiving.is_empty() {
+                relays = receiving;
+            }
+        }
         if relays.is_empty()
             || (follower.pushed_layouts.keys()).any(|log_id| log_id.index < follower.sent_index)
             || (follower.pull_failed_at).is_some_and(|time| time.elapsed() < AVOIDANCE_PERIOD)

@@ -24,6 +24,9 @@ pub(super) const BLOCK_BYTES: usize = 4096;
 const MAGIC: [u8; 4] = *b"TGWL";
 const FORMAT_VERSION: u32 = 1;
 const HEADER_BYTES: usize = 24;
+/// Upper bounds on the header with an empty table, and on one encoded [`EntryRecord`].
+const MAX_FIXED_PREFIX_BYTES: usize = 256;
+const MAX_RECORD_BYTES: usize = 32;
 const CHECKED_HEADER_BYTES: usize = HEADER_BYTES - size_of::<u32>();
 
 /// The state besides entries. Every frame repeats it, so any prefix of segments can be deleted.
@@ -74,16 +77,19 @@ pub(super) struct Frame {
 }
 
 impl Frame {
-    /// Replaces the contents of `buffer` with a frame.
+    /// Encodes a frame at the end of `buffer`, and also returns the offset of its start.
     pub(super) fn encode(
         buffer: &mut Vec<u8>,
         salt: u64,
         hard_state: HardState,
         previous: Option<LogId>,
         entries: &[Entry],
-    ) -> io::Result<Self> {
+    ) -> io::Result<(Self, usize)> {
         let mut records = Vec::with_capacity(entries.len());
+        // Room for the header and the table, so that the entries need not move afterwards.
+        let reserved_bytes = MAX_FIXED_PREFIX_BYTES + MAX_RECORD_BYTES * entries.len();
         buffer.clear();
+        buffer.resize(reserved_bytes, 0);
         for entry in entries {
             let start = buffer.len();
             postcard::to_io(entry, &mut *buffer).map_err(io::Error::other)?;
@@ -106,12 +112,19 @@ impl Frame {
         prefix.put_u32_le(compute_checksum(&prefix, &table_bytes));
         prefix.extend(table_bytes);
         let entries_offset = prefix.len();
-        buffer.splice(..0, prefix);
-        buffer.resize(buffer.len().next_multiple_of(BLOCK_BYTES), 0);
-        Ok(Self {
-            table,
-            entries_offset,
-        })
+        let start = reserved_bytes - entries_offset;
+        buffer[start..reserved_bytes].copy_from_slice(&prefix);
+        buffer.resize(
+            start + (buffer.len() - start).next_multiple_of(BLOCK_BYTES),
+            0,
+        );
+        Ok((
+            Self {
+                table,
+                entries_offset,
+            },
+            start,
+        ))
     }
 
     /// Returns the length of the header and table if `block` may start a frame with `salt`.

@@ -141,10 +141,12 @@ impl Writer {
             (state.hard_state, state.fence, state.index.get_unflushed())
         };
         let salt = self.active.salt;
-        let frame = Frame::encode(&mut self.buffer, salt, hard_state, previous, &entries)?;
+        let (frame, start) = Frame::encode(&mut self.buffer, salt, hard_state, previous, &entries)?;
         let offset = self.active_length;
         let started_at = Instant::now();
-        self.active.file.write_all_at(&self.buffer, offset)?;
+        self.active
+            .file
+            .write_all_at(&self.buffer[start..], offset)?;
         self.active.sync()?;
         if let Some(record_file) = &mut self.record_file {
             let last_log_id = entries.last().map(|entry| entry.log_id).or(previous);

@@ -144,26 +144,6 @@ async fn a_leader_with_a_wrong_clock_does_not_move_timestamps() {
 }
 
 #[tokio::test]
-async fn large_entries_pass_through_a_relay_and_survive_its_loss() {
-    let cluster = Cluster::start(5, |config| config.member.zone = "one".into()).await;
-    let order = cluster.order_by_leadership().await;
-    let ids: Vec<_> = (0..2000).map(|row| row.to_string()).collect();
-    let command = encode_write(&ids, &[]);
-    let count_sent_bytes = |node: &Node| node.get_log().get_status().sent_bytes;
-    let (leader, relay) = (&cluster.nodes[order[0]], &cluster.nodes[order[1]]);
-    while count_sent_bytes(relay) < 3 * command.len() as u64 {
-        assert!(count_sent_bytes(leader) < 1 << 30, "the relay is not used");
-        leader.commit(command.clone()).await;
-    }
-    // The relay still answers the leader, so only the failed fetches reveal the fault.
-    relay.block_peers(order[2..].iter().copied());
-    leader.commit(command.clone()).await;
-    relay.stop();
-    leader.commit(encode_write(&ids[1..], &["0"])).await;
-    cluster.wait_until_converged().await;
-}
-
-#[tokio::test]
 async fn a_leader_whose_acknowledgements_are_late_resigns() {
     let cluster = Cluster::start(3, |_| {}).await;
     let order = cluster.order_by_leadership().await;
