@@ -31,23 +31,6 @@ pub fn get_next_tick(peer_interval: Duration) -> Option<Instant> {
     Some(*FIRST_TICK + find_next_multiple(FIRST_TICK.elapsed(), interval))
 }
 
-/// Returns an experimental setting from the environment variable `name`.
-pub fn read_experiment(name: &str) -> Option<u32> {
-    std::env::var(name).ok()?.parse().ok()
-}
-
-/// Returns when an I/O thread that has run out of work should next wake, if that is limited.
-pub fn get_next_wake() -> Option<Instant> {
-    static WAKE_MS: LazyLock<u32> =
-        LazyLock::new(|| read_experiment("EXPERIMENT_WAKE_MS").unwrap_or(0));
-    // Timers fire up to a millisecond after their tick.
-    const OFFSET: Duration = Duration::from_micros(1100);
-    let interval = get_interval().min(Duration::from_millis((*WAKE_MS).into()));
-    let interval = Some(interval).filter(|interval| !interval.is_zero())?;
-    let start = *FIRST_TICK + OFFSET;
-    Some(start + find_next_multiple(start.elapsed(), interval))
-}
-
 /// Returns the lowest multiple of `interval` above `elapsed`.
 fn find_next_multiple(elapsed: Duration, interval: Duration) -> Duration {
     let remainder = elapsed.as_nanos() % interval.as_nanos();

@@ -51,10 +51,7 @@ impl LoadMonitor {
         };
         #[cfg(not(target_os = "linux"))]
         let time = parse_cpu_time(&text, |_| true);
-        let interval_ms = self.record_sample(time);
-        coalescing::set_interval_ms(
-            coalescing::read_experiment("EXPERIMENT_TICK_MS").unwrap_or(interval_ms),
-        );
+        coalescing::set_interval_ms(self.record_sample(time));
     }
 
     pub fn get_busy_percent(&self) -> u32 {

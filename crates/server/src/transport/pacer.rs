@@ -34,8 +34,6 @@ pub(super) fn record_message() {
 /// Runs when the thread has no work, before it waits for I/O.
 pub(super) fn delay_next_wake() {
     let delay = PACER.with_borrow_mut(|pacer| pacer.get_delay(Instant::now()));
-    let delay = tidegate_core::coalescing::get_next_wake()
-        .map_or(delay, |time| time.saturating_duration_since(Instant::now()));
     if !delay.is_zero() {
         std::thread::sleep(delay);
     }
