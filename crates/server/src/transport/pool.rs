@@ -43,9 +43,24 @@ pub(super) fn get_current_thread_index() -> Option<usize> {
     CURRENT_THREAD_INDEX.get()
 }
 
-struct UtilizationSample {
-    taken_at: Instant,
-    busy_durations: Vec<Duration>,
+/// The time that an I/O thread has spent parked since the last sample. Tokio publishes its own busy
+/// time only when a thread parks, so by that measure a saturated thread is idle.
+#[derive(Default)]
+struct IdleTime {
+    total: Duration,
+    parked_at: Option<Instant>,
+}
+
+impl IdleTime {
+    fn set_parked(&mut self, is_parked: bool, now: Instant) {
+        self.total += self.parked_at.map_or(Duration::ZERO, |time| now - time);
+        self.parked_at = is_parked.then_some(now);
+    }
+
+    fn take_sample(&mut self, now: Instant) -> Duration {
+        self.set_parked(self.parked_at.is_some(), now);
+        std::mem::take(&mut self.total)
+    }
 }
 
 /// The I/O threads and the compute pool.
@@ -56,7 +71,8 @@ pub(crate) struct ThreadPool {
     handshake_handle: Handle,
     active_count: AtomicUsize,
     connection_count: AtomicUsize,
-    last_sample: Mutex<UtilizationSample>,
+    idle_times: Vec<Arc<Mutex<IdleTime>>>,
+    sampled_at: Mutex<Instant>,
 }
 
 /// Stops the threads of a [`ThreadPool`], and cancels their tasks, when dropped.
@@ -81,10 +97,21 @@ impl ThreadPool {
             io::Result::Ok(handle)
         };
 
-        let mut io_threads = Vec::new();
+        let (mut io_threads, mut idle_times) = (Vec::new(), Vec::new());
         for index in 0..thread_count {
             let mut builder = Builder::new_current_thread();
-            builder.on_thread_park(pacer::delay_next_wake);
+            let idle_time = Arc::<Mutex<IdleTime>>::default();
+            let create_hook = |is_parked| {
+                let idle_time = Arc::clone(&idle_time);
+                move || idle_time.lock().set_parked(is_parked, Instant::now())
+            };
+            let record_park = create_hook(true);
+            builder.on_thread_park(move || {
+                record_park();
+                pacer::delay_next_wake();
+            });
+            builder.on_thread_unpark(create_hook(false));
+            idle_times.push(idle_time);
             // Commits and pooled reads wake their tasks from other threads. By default such a task
             // gets one turn in 31, so on a busy thread they queue behind newer requests.
             builder.global_queue_interval(1);
@@ -122,10 +149,8 @@ impl ThreadPool {
             handshake_handle,
             active_count: AtomicUsize::new(1),
             connection_count: AtomicUsize::new(0),
-            last_sample: Mutex::new(UtilizationSample {
-                taken_at: Instant::now(),
-                busy_durations: vec![Duration::ZERO; thread_count],
-            }),
+            idle_times,
+            sampled_at: Mutex::new(Instant::now()),
         };
         let guard = ThreadPoolGuard {
             _stop_senders: stop_senders,
@@ -193,21 +218,18 @@ impl ThreadPool {
 
     /// Runs as part of serving connections, so that an idle node needs no timer.
     fn update_active_count(&self) {
-        let Some(mut sample) = self.last_sample.try_lock() else {
+        let Some(mut sampled_at) = self.sampled_at.try_lock() else {
             return;
         };
-        let elapsed = sample.taken_at.elapsed();
+        let elapsed = sampled_at.elapsed();
         if elapsed < SAMPLE_INTERVAL {
             return;
         }
-        sample.taken_at += elapsed;
-        let mut utilizations = Vec::with_capacity(self.io_threads.len());
-        for (thread, previous) in self.io_threads.iter().zip(&mut sample.busy_durations) {
-            let busy_duration = thread.metrics().worker_total_busy_duration(0);
-            let utilization = (busy_duration - *previous).div_duration_f64(elapsed);
-            *previous = busy_duration;
-            utilizations.push(utilization);
-        }
+        *sampled_at += elapsed;
+        let utilizations = Vec::from_iter(self.idle_times.iter().map(|idle_time| {
+            let idle_duration = idle_time.lock().take_sample(*sampled_at);
+            (elapsed.saturating_sub(idle_duration)).div_duration_f64(elapsed)
+        }));
         let active_count = choose_active_count(self.get_active_count(), &utilizations);
         self.active_count.store(active_count, Ordering::Relaxed);
     }
@@ -260,10 +282,25 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_thread_that_never_parks_is_saturated() {
+        let (pool, _guard) = ThreadPool::start(2).unwrap();
+        let (sender, receiver) = oneshot::channel();
+        let connection_pool = pool.clone();
+        pool.spawn_connection(Box::pin(async move {
+            for _ in 0..2 {
+                std::thread::sleep(SAMPLE_INTERVAL);
+                connection_pool.update_active_count();
+            }
+            sender.send(connection_pool.get_active_count()).unwrap();
+        }));
+        assert_eq!(receiver.await, Ok(2));
+    }
+
+    #[tokio::test]
     async fn connection_keeps_its_byte_stream_across_migrations() {
         let (pool, _guard) = ThreadPool::start(2).unwrap();
         // Holding the sample disables automatic changes of `active_count`.
-        std::mem::forget(pool.last_sample.lock());
+        std::mem::forget(pool.sampled_at.lock());
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let mut client = TcpStream::connect(listener.local_addr().unwrap())
             .await
