@@ -20,8 +20,6 @@ pub(crate) struct BatchContext {
     /// Whether the current job has waited too long in a standing queue.
     pub(crate) should_shed: bool,
     pub(crate) views: ViewCache,
-    /// Whether another worker has replaced this thread.
-    pub(super) has_left_pool: bool,
 }
 
 impl BatchContext {
@@ -30,13 +28,7 @@ impl BatchContext {
             now,
             should_shed: false,
             views: ViewCache::default(),
-            has_left_pool: false,
         }
-    }
-
-    pub(super) fn execute_next(&mut self, job: &mut dyn Job) {
-        job.execute_next(self);
-        self.now = Instant::now();
     }
 }
 

@@ -1,15 +1,14 @@
 //! Chooses the thread on which an admitted read runs, and sheds reads under overload.
 //!
-//! A cheap read queues on the I/O thread that received it, which runs its reads in batches. Those
-//! that it does not reach in time move to a pool. Every queue sheds by the rule in [`codel`], and
-//! while one does, new searches are refused before any work is spent on them.
+//! A cheap read joins the [`queue`] of the thread that received it, which runs its reads in batches.
+//! That queue sheds by the rule in [`codel`], and while it does, new searches are refused before any
+//! work is spent on them.
 //!
 //! No read keeps a thread from the others for much more than a time slice: a cheap one then starts
 //! again as an expensive one, and an expensive one joins the [`long_reads`].
 
 mod codel;
 mod job;
-mod local;
 mod long_reads;
 mod pool;
 mod preemption;
@@ -17,29 +16,28 @@ mod queue;
 mod throttle;
 mod view_cache;
 
+use std::io;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use std::{io, iter};
 
 use thread_local::ThreadLocal;
 use tidegate_core::{Error, Result};
-use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::sync::oneshot;
 
 pub(crate) use self::codel::Arrival;
 use self::job::SingleRead;
 pub(crate) use self::job::{BatchContext, Job};
-use self::local::LocalQueue;
 use self::long_reads::LongReads;
 use self::pool::Pool;
-use self::preemption::ExpensiveRead;
-pub(crate) use self::preemption::end_cheap_time_slice;
+use self::preemption::{ExpensiveRead, run_preemptibly};
+pub(crate) use self::preemption::{end_cheap_time_slice, run_for_time_slice};
+use self::queue::JobQueue;
 pub(crate) use self::throttle::Throttle;
 pub(crate) use self::view_cache::{ViewCache, ViewOrigin};
 use crate::counters::Counter;
 
 const SHED_RETRY_AFTER_MS: std::ops::Range<u32> = 20..100;
-const CHEAP_QUEUE_CAPACITY: usize = 8192;
 const EXPENSIVE_QUEUE_CAPACITY: usize = 1024;
 /// A read may queue and run for this long even if it has used up its timeout in the gate.
 const MIN_TIMEOUT: Duration = Duration::from_millis(100);
@@ -70,33 +68,31 @@ pub(crate) struct ReadSchedule {
 pub(crate) struct Executor {
     node_id: String,
     pub(crate) shed_reads: Counter,
-    local_queues: ThreadLocal<LocalQueue>,
+    queues: ThreadLocal<Arc<JobQueue>>,
     cheap_pool: Pool,
     /// Separate, so that exact scans do not delay ordinary searches.
     expensive_pool: Pool,
+    long_reads: Arc<LongReads>,
 }
 
 impl Executor {
     /// Starts `thread_count` workers for each class of read.
     pub(crate) fn start(node_id: String, thread_count: usize) -> io::Result<Self> {
-        let long_reads = Some(LongReads::new(thread_count));
         Ok(Self {
             node_id,
             shed_reads: Counter::default(),
-            local_queues: ThreadLocal::new(),
-            cheap_pool: Pool::start(None, thread_count, CHEAP_QUEUE_CAPACITY)?,
-            expensive_pool: Pool::start(long_reads, thread_count, EXPENSIVE_QUEUE_CAPACITY)?,
+            queues: ThreadLocal::new(),
+            // It holds at most one task for each queue.
+            cheap_pool: Pool::start("read", thread_count, usize::MAX)?,
+            expensive_pool: Pool::start("read-expensive", thread_count, EXPENSIVE_QUEUE_CAPACITY)?,
+            long_reads: Arc::new(LongReads::new(thread_count)),
         })
     }
 
-    /// Adds `job` to the next batch of the calling I/O thread, or else to the pool.
+    /// Adds `job` to the next batch of the calling thread.
     pub(crate) fn push_job(&self, job: Box<dyn Job>) {
-        let pool = self.cheap_pool.get_handle();
-        if Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread {
-            self.local_queues.get_or_default().push_job(job, pool);
-        } else {
-            pool.push_jobs(iter::once(job));
-        }
+        let create_queue = || JobQueue::new(self.cheap_pool.0.clone());
+        self.queues.get_or(create_queue).push_job(job);
     }
 
     /// Queues `read` as a job, and returns the future of its output. Dropping that cancels it.
@@ -104,8 +100,14 @@ impl Executor {
         &self,
         read: impl FnOnce(&mut BatchContext) -> T + Send + 'static,
     ) -> impl Future<Output = Result<T>> {
-        let (job, receiver) = create_job(read);
-        self.push_job(job);
+        let (sender, receiver) = oneshot::channel();
+        let execute = move |context: &mut BatchContext| {
+            if !sender.is_closed() {
+                // The caller may have been cancelled since the read started.
+                let _ = sender.send(read(context));
+            }
+        };
+        self.push_job(Box::new(SingleRead(Some(execute))));
         async { receiver.await.map_err(|_| self.shed_read()) }
     }
 
@@ -116,19 +118,23 @@ impl Executor {
         read: impl FnOnce() -> T + Send + 'static,
     ) -> impl Future<Output = Result<T>> {
         schedule.deadline = schedule.deadline.max(Instant::now() + MIN_TIMEOUT);
-        let (pool, caller) = (self.expensive_pool.get_handle(), Arc::new(()));
+        let (pool, caller) = (&self.expensive_pool.0, Arc::new(()));
         let expensive = ExpensiveRead {
             schedule,
             pool: pool.clone(),
+            long_reads: Arc::clone(&self.long_reads),
             caller: Arc::downgrade(&caller),
         };
-        let (job, receiver) = create_job(move |context| {
-            if context.now > schedule.deadline {
-                return Err(Shed::Overloaded);
+        let (sender, receiver) = oneshot::channel();
+        pool.push_task(Box::new(move || {
+            let now = Instant::now();
+            if sender.is_closed() || now > schedule.deadline {
+                return ControlFlow::Continue(());
             }
-            context.run_preemptibly(Some(expensive), read)
-        });
-        pool.push_jobs(iter::once(job));
+            let (output, flow) = run_preemptibly(now, Some(expensive), read);
+            let _ = sender.send(output);
+            flow
+        }));
         async move {
             let _caller = caller;
             let output = receiver.await.unwrap_or(Err(Shed::Overloaded));
@@ -155,34 +161,27 @@ impl Executor {
 
     /// Returns the number of reads that wait for a worker.
     pub(crate) fn get_queue_length(&self) -> usize {
-        self.cheap_pool.get_queue_length() + self.expensive_pool.get_queue_length()
+        let now = Instant::now();
+        let counts = self
+            .queues
+            .iter()
+            .map(|queue| queue.count_delayed_reads(now));
+        counts.sum::<usize>() + self.expensive_pool.0.get_queue_length()
     }
 
-    /// Returns whether to shed a new ordinary read at once, because the calling I/O thread or the
-    /// pool is overloaded.
+    /// Returns whether to shed a new search at once, because the calling thread or the workers are
+    /// overloaded.
     pub(crate) fn should_refuse_read(&self, arrival: Arrival) -> bool {
         let now = Instant::now();
-        (self.local_queues.get()).is_some_and(|queue| queue.should_refuse(now, arrival))
-            || self.cheap_pool.should_refuse(now, arrival)
+        (self.queues.get()).is_some_and(|queue| queue.should_refuse(now, arrival))
+            || (self.queues.iter()).any(|queue| queue.are_workers_overloaded(now))
     }
 
-    /// Returns whether ordinary reads are being shed.
+    /// Returns whether cheap reads are being shed.
     pub(crate) fn is_overloaded(&self) -> bool {
-        self.cheap_pool.is_shedding(Instant::now())
+        let now = Instant::now();
+        self.queues.iter().any(|queue| queue.is_shedding(now))
     }
-}
-
-fn create_job<T: Send + 'static>(
-    read: impl FnOnce(&mut BatchContext) -> T + Send + 'static,
-) -> (Box<dyn Job>, oneshot::Receiver<T>) {
-    let (sender, receiver) = oneshot::channel();
-    let execute = move |context: &mut BatchContext| {
-        if !sender.is_closed() {
-            // The caller may have been cancelled since the read started.
-            let _ = sender.send(read(context));
-        }
-    };
-    (Box::new(SingleRead(Some(execute))), receiver)
 }
 
 #[cfg(test)]

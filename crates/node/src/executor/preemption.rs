@@ -1,19 +1,21 @@
 //! Suspends or cancels a running read at the end of its time slice.
 
 use std::cell::RefCell;
-use std::sync::Weak;
+use std::ops::ControlFlow;
+use std::sync::{Arc, Weak};
 use std::time::Instant;
 
 use tidegate_core::preemption::{Cancelled, set_scheduler};
 
-use super::long_reads::LongRead;
+use super::long_reads::{LongRead, LongReads};
 use super::pool::PoolHandle;
-use super::{BatchContext, ReadSchedule, Shed, TIME_SLICE};
+use super::{ReadSchedule, Shed, TIME_SLICE};
 
 /// What a read needs to continue after its first time slice.
 pub(super) struct ExpensiveRead {
     pub(super) schedule: ReadSchedule,
     pub(super) pool: PoolHandle,
+    pub(super) long_reads: Arc<LongReads>,
     /// The caller holds the only strong reference.
     pub(super) caller: Weak<()>,
 }
@@ -29,32 +31,30 @@ thread_local! {
     static RUNNING_READ: RefCell<Option<RunningRead>> = const { RefCell::new(None) };
 }
 
-impl BatchContext {
-    /// Returns the output of `read`, or `None` if it was cancelled at the end of its time slice.
-    pub(crate) fn run_for_time_slice<T>(&mut self, read: impl FnOnce() -> T) -> Option<T> {
-        self.run_preemptibly(None, read).ok()
-    }
+/// Returns the output of `read`, which starts at `now`, or `None` if it outlasts its time slice.
+pub(crate) fn run_for_time_slice<T>(now: Instant, read: impl FnOnce() -> T) -> Option<T> {
+    run_preemptibly(now, None, read).0.ok()
+}
 
-    pub(super) fn run_preemptibly<T>(
-        &mut self,
-        expensive: Option<ExpensiveRead>,
-        read: impl FnOnce() -> T,
-    ) -> Result<T, Shed> {
-        set_scheduler(|| {
-            RUNNING_READ
-                .with_borrow_mut(|read| read.as_mut().map_or(Ok(()), RunningRead::yield_thread))
-        });
-        RUNNING_READ.set(Some(RunningRead {
-            slice_end: self.now + TIME_SLICE,
-            expensive,
-            long_read: None,
-            cancellation: None,
-        }));
-        let output = read();
-        let running = RUNNING_READ.take().expect("the read was running");
-        self.has_left_pool = running.long_read.is_some();
-        running.cancellation.map_or(Ok(output), Err)
-    }
+/// Also returns `Break` if another worker has replaced the calling one.
+pub(super) fn run_preemptibly<T>(
+    now: Instant,
+    expensive: Option<ExpensiveRead>,
+    read: impl FnOnce() -> T,
+) -> (Result<T, Shed>, ControlFlow<()>) {
+    set_scheduler(|| {
+        RUNNING_READ.with_borrow_mut(|read| read.as_mut().map_or(Ok(()), RunningRead::yield_thread))
+    });
+    RUNNING_READ.set(Some(RunningRead {
+        slice_end: now + TIME_SLICE,
+        expensive,
+        long_read: None,
+        cancellation: None,
+    }));
+    let output = read();
+    let running = RUNNING_READ.take().expect("the read was running");
+    let flow = (running.long_read).map_or(ControlFlow::Continue(()), |_| ControlFlow::Break(()));
+    (running.cancellation.map_or(Ok(output), Err), flow)
 }
 
 /// Cancels the calling read if it runs in a batch, so that it starts again as an expensive one.
@@ -80,7 +80,9 @@ impl RunningRead {
         read.check_caller(now)?;
         self.long_read = match self.long_read.take() {
             Some(long_read) => Some(long_read.wait_for_turn(now)),
-            None => read.pool.leave(read.schedule.collection_hash),
+            None => {
+                (read.long_reads).enter(read.schedule.collection_hash, || read.pool.start_worker())
+            }
         };
         let now = Instant::now();
         self.slice_end = now + TIME_SLICE;

@@ -69,7 +69,7 @@ async fn a_running_read_stops_at_its_deadline() {
 #[tokio::test]
 async fn a_read_in_a_batch_is_cancelled_at_the_end_of_its_time_slice() {
     let executor = start_executor(1);
-    let output = executor.run_cheap(|context| context.run_for_time_slice(run_until_cancelled));
+    let output = executor.run_cheap(|context| run_for_time_slice(context.now, run_until_cancelled));
     assert_eq!(output.await, Ok(None));
 }
 
@@ -106,8 +106,25 @@ async fn a_full_queue_and_an_expired_timeout_shed_the_read() {
     }
 }
 
-/// Reads that each outlast the local delay, and report their threads.
-struct SlowReads(usize, mpsc::UnboundedSender<thread::ThreadId>);
+#[tokio::test]
+async fn workers_take_the_reads_that_their_thread_does_not_reach_in_time() {
+    let (executor, barrier) = (start_executor(2), Arc::new(Barrier::new(3)));
+    let slow_read = executor.run_cheap(|_| {
+        thread::sleep(2 * queue::MAX_LOCAL_DELAY);
+        thread::current().id()
+    });
+    // They finish only if this thread and both workers each take one.
+    let reads = Vec::from_iter(vec![barrier; 3].into_iter().map(|barrier| {
+        executor.run_cheap(move |_| {
+            barrier.wait();
+        })
+    }));
+    assert_eq!(slow_read.await, Ok(thread::current().id()));
+    try_join_all(reads).await.unwrap();
+}
+
+/// Reads that each take a time slice, and report how many remain.
+struct SlowReads(usize, mpsc::UnboundedSender<usize>);
 
 impl Job for SlowReads {
     fn get_remaining_count(&self) -> usize {
@@ -115,23 +132,21 @@ impl Job for SlowReads {
     }
 
     fn execute_next(&mut self, _: &mut BatchContext) {
-        thread::sleep(2 * local::MAX_LOCAL_DELAY);
+        thread::sleep(TIME_SLICE);
         self.0 -= 1;
-        self.1.send(thread::current().id()).unwrap();
+        self.1.send(self.0).unwrap();
     }
 }
 
-#[tokio::test]
-async fn reads_that_their_thread_does_not_reach_in_time_move_to_the_pool() {
-    let executor = start_executor(1);
-    let (sender, mut receiver) = mpsc::unbounded_channel();
-    for job_sizes in [&[1, 1][..], &[2]] {
-        for &size in job_sizes {
-            executor.push_job(Box::new(SlowReads(size, sender.clone())));
-        }
-        assert_eq!(receiver.recv().await, Some(thread::current().id()));
-        assert_ne!(receiver.recv().await, Some(thread::current().id()));
-    }
+#[test]
+fn a_job_yields_its_thread_and_outlives_its_runtime() {
+    let (executor, (sender, mut receiver)) = (start_executor(1), mpsc::unbounded_channel());
+    let runtime = tokio::runtime::Builder::new_current_thread().build();
+    runtime.unwrap().block_on(async {
+        executor.push_job(Box::new(SlowReads(8, sender)));
+        assert_eq!(receiver.recv().await, Some(7));
+    });
+    assert!(std::iter::from_fn(|| receiver.blocking_recv()).eq((0..7).rev()));
 }
 
 #[tokio::test]

@@ -12,7 +12,7 @@ use tidegate_index::ReadView;
 
 use super::admit_response;
 use crate::ResponseCharge;
-use crate::executor::{BatchContext, Executor, ReadSchedule, ViewCache};
+use crate::executor::{BatchContext, Executor, ReadSchedule, ViewCache, run_for_time_slice};
 use crate::gate::GateOutcome;
 
 /// A validated read, bound to the node that answers it.
@@ -68,7 +68,7 @@ pub(super) fn try_read<R: Read, T>(
         return Ok(ControlFlow::Continue(Deferral::Lagging));
     };
     if !read.is_expensive(&view)
-        && let Some(result) = context.run_for_time_slice(|| respond(read, &view))
+        && let Some(result) = run_for_time_slice(context.now, || respond(read, &view))
     {
         return result.map(ControlFlow::Break);
     }
