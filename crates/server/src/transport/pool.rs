@@ -1,8 +1,8 @@
 //! The threads that serve client connections.
 //!
 //! Waking a thread costs about as much as a search, so connections are packed onto as few I/O
-//! threads as the load needs. Each I/O thread runs a single-threaded runtime. Connection `n`
-//! belongs to thread `n % active_count`, and moves when `active_count` changes. Large payloads
+//! threads as the load needs. Each I/O thread runs a single-threaded runtime. Connections are spread
+//! evenly over the active threads, and move when that assignment changes. Large payloads
 //! would occupy an I/O thread for long, so they are handled on a work-stealing runtime, the compute pool.
 //! Bulk payloads, which take up to a second, have another at a lower priority.
 //!
@@ -11,6 +11,7 @@
 
 use std::cell::Cell;
 use std::future::{Future, poll_fn};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -70,6 +71,8 @@ pub(crate) struct ThreadPool {
     bulk_handle: Handle,
     handshake_handle: Handle,
     active_count: AtomicUsize,
+    /// Changes when the active threads are unevenly loaded.
+    assignment_seed: AtomicUsize,
     connection_count: AtomicUsize,
     idle_times: Vec<Arc<Mutex<IdleTime>>>,
     sampled_at: Mutex<Instant>,
@@ -148,6 +151,7 @@ impl ThreadPool {
             bulk_handle,
             handshake_handle,
             active_count: AtomicUsize::new(1),
+            assignment_seed: AtomicUsize::new(0),
             connection_count: AtomicUsize::new(0),
             idle_times,
             sampled_at: Mutex::new(Instant::now()),
@@ -194,17 +198,27 @@ impl ThreadPool {
         self.active_count.load(Ordering::Relaxed)
     }
 
+    /// Each block of `active_count` consecutive connections covers all active threads, in a rotation
+    /// that depends on the seed.
+    fn select_thread(&self, connection_number: usize) -> usize {
+        let active_count = self.get_active_count();
+        let seed = self.assignment_seed.load(Ordering::Relaxed);
+        let rotation = BuildHasherDefault::<DefaultHasher>::new()
+            .hash_one((seed, connection_number / active_count));
+        (connection_number + rotation as u32 as usize) % active_count
+    }
+
     fn assign_connection(
         self: Arc<Self>,
         connection_number: usize,
         mut connection: BoxFuture<'static, ()>,
     ) {
-        let thread_index = connection_number % self.get_active_count();
+        let thread_index = self.select_thread(connection_number);
         let handle = self.io_threads[thread_index].clone();
         handle.spawn(async move {
             let is_finished = poll_fn(|context| {
                 self.update_active_count();
-                if connection_number % self.get_active_count() != thread_index {
+                if self.select_thread(connection_number) != thread_index {
                     return Poll::Ready(false);
                 }
                 connection.as_mut().poll(context).map(|()| true)
@@ -230,6 +244,10 @@ impl ThreadPool {
             let idle_duration = idle_time.lock().take_sample(*sampled_at);
             (elapsed.saturating_sub(idle_duration)).div_duration_f64(elapsed)
         }));
+        // A client reuses the connection that answered last, so its load drifts to one thread.
+        if is_unbalanced(&utilizations[..self.get_active_count()]) {
+            self.assignment_seed.fetch_add(1, Ordering::Relaxed);
+        }
         let active_count = choose_active_count(self.get_active_count(), &utilizations);
         self.active_count.store(active_count, Ordering::Relaxed);
     }
@@ -248,6 +266,14 @@ where
             Err(_) => std::future::pending().await,
         }
     }
+}
+
+/// Returns whether one thread is saturated while another has room.
+fn is_unbalanced(utilizations: &[f64]) -> bool {
+    utilizations
+        .iter()
+        .any(|&value| value > SATURATED_UTILIZATION)
+        && utilizations.iter().any(|&value| value < PACKED_UTILIZATION)
 }
 
 /// Doubles the active threads when one is saturated, and releases one when the rest have room.
@@ -279,6 +305,20 @@ mod tests {
         assert_eq!(choose_active_count(2, &[1.0, 0.1, 0.0]), 3);
         assert_eq!(choose_active_count(2, &[0.5, 0.5, 0.0]), 2);
         assert_eq!(choose_active_count(3, &[0.3, 0.3, 0.3]), 2);
+    }
+
+    #[test]
+    fn a_new_seed_spreads_the_connections_of_one_thread() {
+        assert!(is_unbalanced(&[1.0, 0.1]));
+        assert!(!is_unbalanced(&[1.0, 0.9]) && !is_unbalanced(&[0.8, 0.1]));
+        let (pool, _guard) = ThreadPool::start(2).unwrap();
+        pool.active_count.store(2, Ordering::Relaxed);
+        let is_on_first_thread = |number: &usize| pool.select_thread(*number) == 0;
+        let mut connections = Vec::from_iter((0..400).filter(is_on_first_thread));
+        assert_eq!(connections.len(), 200);
+        pool.assignment_seed.fetch_add(1, Ordering::Relaxed);
+        connections.retain(is_on_first_thread);
+        assert!((70..130).contains(&connections.len()));
     }
 
     #[tokio::test]
@@ -319,10 +359,12 @@ mod tests {
         for byte in 0..200 {
             let active_count = 1 + usize::from(byte / 4 % 2);
             pool.active_count.store(active_count, Ordering::Relaxed);
+            pool.assignment_seed
+                .store((byte / 8).into(), Ordering::Relaxed);
             client.write_u8(byte).await.unwrap();
             assert_eq!(client.read_u8().await.unwrap(), byte);
             let thread_index = usize::from(client.read_u8().await.unwrap());
-            assert_eq!(thread_index, 1 % active_count);
+            assert_eq!(thread_index, pool.select_thread(1));
         }
     }
 }
