@@ -3,7 +3,7 @@
 //! | Event | Read | Write | Uses the budget |
 //! |---|---|---|---|
 //! | Connection lost or refused | Another node | Another node | No |
-//! | No answer | Hedge on another node | Copy to a new leader | Reads only |
+//! | No answer | Hedge on a node that is not slow | Copy to a new leader | Reads only |
 //! | `NOT_READY` | Another node | | Yes |
 //! | `OVERLOADED` | Another node, then after the hint | Retry after the hint | Yes |
 //! | `UNAVAILABLE`, `OUTCOME_UNKNOWN` | Another node | Retry after a backoff | Reads only |
@@ -11,15 +11,14 @@
 //! All copies of a write carry one `request_id`, so at most one applies. Once a copy may have
 //! applied, no error that implies "not applied" is returned.
 
-use std::future::poll_fn;
-use std::pin::{Pin, pin};
+use std::ops::Deref;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use smallvec::SmallVec;
+use tidegate_core::retry::Attempts;
 use tidegate_core::validation::quote;
 use tidegate_core::{Error, ErrorCode, Result};
 use tidegate_proto::Operation;
@@ -37,15 +36,22 @@ const FAILOVER_CHECK_INTERVALS: (Duration, Duration) =
 const RESUMPTION_CHECK_INTERVAL: Duration = Duration::from_millis(1);
 const INITIAL_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_millis(320);
-const MAX_CONCURRENT_ATTEMPTS: usize = 3;
 
-struct Attempt<O> {
+/// The node of an attempt, whose `reads_in_flight` counts it if it is a read.
+struct Target {
     node: Arc<Node>,
-    response: PendingResponse<O>,
     is_read: bool,
 }
 
-impl<O> Drop for Attempt<O> {
+impl Deref for Target {
+    type Target = Node;
+
+    fn deref(&self) -> &Node {
+        &self.node
+    }
+}
+
+impl Drop for Target {
     fn drop(&mut self) {
         if self.is_read {
             self.node.reads_in_flight.fetch_sub(1, Ordering::Relaxed);
@@ -68,7 +74,7 @@ pub(crate) struct Call<'a, O> {
     settings: CallSettings<'a, O>,
     started_at: Instant,
     deadline: Instant,
-    attempts: SmallVec<[Attempt<O>; 1]>,
+    attempts: Attempts<Target, PendingResponse<O>>,
     /// Nodes that the next attempt avoids.
     tried_nodes: NodeList,
     backoff: Duration,
@@ -85,7 +91,7 @@ impl<'a, O: Operation> Call<'a, O> {
             started_at,
             deadline: started_at + Duration::from_millis(settings.timeout_ms.into()),
             settings,
-            attempts: SmallVec::new(),
+            attempts: Attempts::default(),
             tried_nodes: NodeList::new(),
             backoff: INITIAL_BACKOFF,
             last_error: None,
@@ -97,23 +103,25 @@ impl<'a, O: Operation> Call<'a, O> {
         let check_time = self.send_first_attempt(self.started_at).await?;
         let mut timer = pin!(tokio::time::sleep_until(self.limit_wait(check_time)));
         loop {
-            let event = poll_fn(|context| match self.poll_attempts(context) {
-                Poll::Ready(completed) => Poll::Ready(Some(completed)),
-                Poll::Pending => timer.as_mut().poll(context).map(|()| None),
-            })
-            .await;
+            let event = self.attempts.wait_for_response(timer.as_mut()).await;
             let now = Instant::now();
             let next_time = match event {
-                Some((_, Ok(response))) => {
+                Some((attempt, Ok(response))) => {
                     if self.is_read() {
-                        (self.cluster.lock().hedge_delay).record_latency(now - self.started_at);
+                        let policy = &mut self.cluster.lock().retry_policy;
+                        (self.attempts).record_latencies(
+                            Some(&attempt),
+                            policy.get_hedge_delay(),
+                            now,
+                        );
+                        policy.record_latency(now - self.started_at);
                     }
                     return Ok(response);
                 }
                 Some((_, Err(error))) if !error.code.is_retryable() => {
                     return Err(self.convert_refusal(error));
                 }
-                Some((node, Err(error))) => self.handle_failure(&node, error, now),
+                Some((attempt, Err(error))) => self.handle_failure(&attempt.target, error, now),
                 None if now >= self.deadline => None,
                 None => Some(self.send_next_attempt(now)).filter(|_| !self.attempts.is_empty()),
             };
@@ -134,27 +142,35 @@ impl<'a, O: Operation> Call<'a, O> {
         if is_before_deadline { time } else { final_time }.into()
     }
 
-    fn poll_attempts(
-        &mut self,
-        context: &mut Context<'_>,
-    ) -> Poll<(Arc<Node>, Result<O::Response>)> {
-        for index in 0..self.attempts.len() {
-            if let Poll::Ready(result) = Pin::new(&mut self.attempts[index].response).poll(context)
-            {
-                return Poll::Ready((Arc::clone(&self.attempts.remove(index).node), result));
-            }
-        }
-        Poll::Pending
+    fn select_node(&self, cluster: &mut Cluster, now: Instant) -> Option<Target> {
+        self.select_node_except(&self.tried_nodes, cluster, now)
     }
 
-    fn select_node(&self, cluster: &mut Cluster, now: Instant) -> Option<Arc<Node>> {
-        let settings = &self.settings;
-        cluster.select_node(settings.kind, settings.route, &self.tried_nodes, now)
+    fn select_node_except(
+        &self,
+        excluded: &[Arc<Node>],
+        cluster: &mut Cluster,
+        now: Instant,
+    ) -> Option<Target> {
+        let node = cluster.select_node(self.settings.kind, self.settings.route, excluded, now)?;
+        let is_read = self.is_read();
+        (node.reads_in_flight).fetch_add(is_read.into(), Ordering::Relaxed);
+        Some(Target { node, is_read })
+    }
+
+    fn select_hedge_target(&self, cluster: &mut Cluster, now: Instant) -> Option<Target> {
+        let excluded = cluster.iter_slow_nodes(now).chain(&self.tried_nodes);
+        let excluded: NodeList = excluded.cloned().collect();
+        let candidate = self.select_node_except(&excluded, cluster, now);
+        let delay = cluster.retry_policy.get_hedge_delay();
+        let try_admit = || cluster.retry_policy.try_admit_attempt(now);
+        (self.attempts).select_hedge_target(candidate, delay, now, try_admit)
     }
 
     fn get_check_delay(&self, cluster: &Cluster) -> Duration {
         if self.is_read() {
-            cluster.hedge_delay.get_delay() * self.attempts.len().max(1) as u32
+            cluster.retry_policy.get_hedge_delay()
+                * self.attempts.iter_targets().len().max(1) as u32
         } else if self.attempts.is_empty() {
             FIRST_FAILOVER_CHECK_DELAY
         } else {
@@ -163,18 +179,10 @@ impl<'a, O: Operation> Call<'a, O> {
         }
     }
 
-    fn send_to(&mut self, node: Arc<Node>, request: O) {
-        let is_read = self.is_read();
-        if is_read {
-            node.reads_in_flight.fetch_add(1, Ordering::Relaxed);
-        }
-        self.tried_nodes.push(Arc::clone(&node));
-        let response = node.connection.call(request);
-        self.attempts.push(Attempt {
-            node,
-            response,
-            is_read,
-        });
+    fn send_to(&mut self, target: Target, request: O, now: Instant) {
+        self.tried_nodes.push(Arc::clone(&target.node));
+        let response = target.connection.call(request);
+        self.attempts.push(target, response, now);
     }
 
     /// Returns the time of the next check.
@@ -184,7 +192,7 @@ impl<'a, O: Operation> Call<'a, O> {
             let (node, check_delay, is_resuming) = {
                 let mut cluster = self.cluster.lock();
                 if now == start {
-                    cluster.budget.record_request();
+                    cluster.retry_policy.record_request();
                     cluster.statistics.requests += 1;
                 }
                 let node = self.select_node(&mut cluster, now);
@@ -192,7 +200,7 @@ impl<'a, O: Operation> Call<'a, O> {
                 (node, self.get_check_delay(&cluster), is_resuming)
             };
             if let Some(node) = node {
-                self.send_to(node, self.request.clone());
+                self.send_to(node, self.request.clone(), now);
                 return Ok(now + check_delay);
             }
             if !is_resuming || now >= self.deadline {
@@ -222,7 +230,7 @@ impl<'a, O: Operation> Call<'a, O> {
         let mut cluster = self.cluster.lock();
         let is_retry = self.attempts.is_empty();
         if !self.is_read() {
-            let pending = self.attempts.iter().map(|attempt| &attempt.node);
+            let pending = self.attempts.iter_targets().map(|target| &target.node);
             self.tried_nodes = pending.cloned().collect();
         }
         let node = if is_retry {
@@ -231,24 +239,23 @@ impl<'a, O: Operation> Call<'a, O> {
                 self.tried_nodes.clear();
                 self.select_node(&mut cluster, now)
             })
-        } else if self.attempts.len() < MAX_CONCURRENT_ATTEMPTS
-            && (self.is_read()
-                || cluster.should_fail_over(self.settings.route, &self.tried_nodes, now))
-        {
-            let node = (self.select_node(&mut cluster, now))
-                .filter(|_| !self.is_read() || cluster.budget.try_withdraw(now));
-            cluster.statistics.hedges += u64::from(node.is_some());
-            node
+        } else if self.attempts.is_full() {
+            None
+        } else if self.is_read() {
+            self.select_hedge_target(&mut cluster, now)
+        } else if cluster.should_fail_over(self.settings.route, &self.tried_nodes, now) {
+            self.select_node(&mut cluster, now)
         } else {
             None
         };
+        cluster.statistics.hedges += u64::from(!is_retry && node.is_some());
         let check_delay = self.get_check_delay(&cluster);
         drop(cluster);
         if let Some(node) = node {
             let mut request = self.request.clone();
             let remaining_ms = (self.deadline - now).as_millis().max(1) as u32;
             (self.settings.set_timeout_ms)(&mut request, remaining_ms);
-            self.send_to(node, request);
+            self.send_to(node, request, now);
         }
         now + check_delay
     }
@@ -286,7 +293,7 @@ impl<'a, O: Operation> Call<'a, O> {
         self.backoff = MAX_BACKOFF.min(self.backoff * 2);
         // A write without a leader and a request to a dead node put no load on the cluster.
         let is_free = is_disconnected || (!self.is_read() && code != ErrorCode::Overloaded);
-        (now + delay < self.deadline && (is_free || cluster.budget.try_withdraw(now)))
+        (now + delay < self.deadline && (is_free || cluster.retry_policy.try_admit_attempt(now)))
             .then_some(now + delay)
     }
 
@@ -317,12 +324,12 @@ impl<'a, O: Operation> Call<'a, O> {
 
     fn into_error(mut self) -> Error {
         let is_read = self.is_read();
-        let error = match (self.attempts.first(), self.last_error.take()) {
+        let error = match (self.attempts.iter_targets().next(), self.last_error.take()) {
             (None, Some(error)) => error,
             (Some(_), Some(error)) if is_read && error.code == ErrorCode::NotReady => error,
             (attempt, _) => Error::outcome_unknown(format!(
                 "no response from {} within timeout_ms {}",
-                attempt.map_or("any node", |attempt| attempt.node.connection.get_url()),
+                attempt.map_or("any node", |target| target.connection.get_url()),
                 self.settings.timeout_ms
             )),
         };

@@ -9,7 +9,8 @@ use std::time::{Duration, Instant};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use smallvec::SmallVec;
-use tidegate_core::{HedgeDelay, Result, RetryBudget, Timestamp};
+use tidegate_core::retry::{RetryPolicy, TargetLatency};
+use tidegate_core::{Result, Timestamp};
 use tidegate_proto::MemberStatus;
 
 use crate::router::{Report, Router};
@@ -41,6 +42,13 @@ pub(crate) enum RequestKind {
 pub(crate) struct Node {
     pub connection: Connection,
     pub reads_in_flight: AtomicU32,
+    latency: TargetLatency,
+}
+
+impl AsRef<TargetLatency> for Node {
+    fn as_ref(&self) -> &TargetLatency {
+        &self.latency
+    }
 }
 
 struct Member {
@@ -64,8 +72,7 @@ pub(crate) struct Cluster {
     router: Router,
     router_updated_at: Option<Instant>,
     rng: SmallRng,
-    pub hedge_delay: HedgeDelay,
-    pub budget: RetryBudget,
+    pub retry_policy: RetryPolicy,
     /// When a write last got `OVERLOADED`.
     pub write_refused_at: Option<Instant>,
     pub statistics: ClientStatistics,
@@ -83,8 +90,7 @@ impl Cluster {
             router: Router::new(std::iter::empty(), now),
             router_updated_at: None,
             rng: SmallRng::from_rng(&mut rand::rng()),
-            hedge_delay: HedgeDelay::default(),
-            budget: RetryBudget::new(now),
+            retry_policy: RetryPolicy::new(now),
             write_refused_at: None,
             statistics: ClientStatistics::default(),
             next_discovery_time: now,
@@ -106,6 +112,7 @@ impl Cluster {
             node: Arc::new(Node {
                 connection,
                 reads_in_flight: AtomicU32::new(0),
+                latency: TargetLatency::default(),
             }),
             node_id: String::new(),
             zone: String::new(),
@@ -169,6 +176,12 @@ impl Cluster {
     pub fn get_nodes(&self) -> Vec<Arc<Node>> {
         let nodes = self.members.iter().map(|member| Arc::clone(&member.node));
         nodes.collect()
+    }
+
+    /// Returns the nodes to which no hedge is sent.
+    pub fn iter_slow_nodes(&self, now: Instant) -> impl Iterator<Item = &Arc<Node>> {
+        let nodes = self.members.iter().map(|member| &member.node);
+        nodes.filter(move |node| node.latency.is_slow(now))
     }
 
     /// Returns the id and connection of each member whose id is known.

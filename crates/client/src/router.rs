@@ -10,9 +10,9 @@ use smallvec::SmallVec;
 use tidegate_core::Timestamp;
 
 /// A node that has left a frame unanswered for this long gets no reads.
-const READ_SILENCE_LIMIT: Duration = Duration::from_millis(20);
+const READ_RESPONSE_TIMEOUT: Duration = Duration::from_millis(20);
 /// A leader that has left a frame unanswered for this long gets no writes.
-const WRITE_SILENCE_LIMIT: Duration = Duration::from_secs(1);
+const WRITE_RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A node within this lag reaches any token soon enough to wait for it.
 const CURRENT_LAG_MS: i64 = 20;
 /// A node that has not reached another's watermark after this time gets only tokens that it covers.
@@ -78,7 +78,7 @@ struct Node {
 impl Node {
     fn get_serving_report(&self) -> Option<&Report> {
         (self.report.as_ref())
-            .filter(|report| report.is_ready && report.silence < READ_SILENCE_LIMIT)
+            .filter(|report| report.is_ready && report.silence < READ_RESPONSE_TIMEOUT)
     }
 
     fn is_eligible(&self, minimum: Timestamp) -> bool {
@@ -170,7 +170,7 @@ impl Router {
         let reports = self.nodes.iter().filter_map(|node| node.report);
         self.leader = reports
             .filter(|report| report.leader.is_some())
-            .max_by_key(|report| (report.silence < READ_SILENCE_LIMIT, report.watermark))
+            .max_by_key(|report| (report.silence < READ_RESPONSE_TIMEOUT, report.watermark))
             .and_then(|report| report.leader);
         self.update_spill_fraction(elapsed);
     }
@@ -271,7 +271,8 @@ impl Router {
         allowed.min_by_key(|&index| {
             let node = &self.nodes[index];
             let rank = node.report.map(|report| {
-                let silence_class = report.silence.div_duration_f32(4 * READ_SILENCE_LIMIT) as u32;
+                let silence_class =
+                    report.silence.div_duration_f32(4 * READ_RESPONSE_TIMEOUT) as u32;
                 (silence_class, !report.is_ready, node.lag_ms / MAX_LAG_MS)
             });
             (rank.is_none(), rank, rng.random::<u32>())
@@ -291,14 +292,14 @@ impl Router {
 
     /// Returns whether the node is connected and has answered recently enough to get writes.
     pub fn is_reachable(&self, index: usize) -> bool {
-        (self.nodes[index].report).is_some_and(|report| report.silence < WRITE_SILENCE_LIMIT)
+        (self.nodes[index].report).is_some_and(|report| report.silence < WRITE_RESPONSE_TIMEOUT)
     }
 
     /// Returns whether the known leader is disconnected or slow to answer, so that another node may
     /// be about to replace it.
     pub fn is_leader_silent(&self) -> bool {
         self.leader.is_some_and(|index| {
-            (self.nodes[index].report).is_none_or(|report| report.silence >= READ_SILENCE_LIMIT)
+            (self.nodes[index].report).is_none_or(|report| report.silence >= READ_RESPONSE_TIMEOUT)
         })
     }
 
@@ -461,7 +462,7 @@ mod tests {
         let mut reports = [900, 0, 1].map(|lag_ms| create_report(now, lag_ms));
         reports[1].leader = Some(2);
         assert_eq!(create_router(&reports.map(Some), now).get_leader(), Some(2));
-        reports[2].silence = WRITE_SILENCE_LIMIT;
+        reports[2].silence = WRITE_RESPONSE_TIMEOUT;
         let mut router = create_router(&reports.map(Some), now);
         let target = router.select_for_write(|_| true, &mut SmallRng::seed_from_u64(1));
         assert!(matches!(target, Some(0 | 1)));

@@ -5,19 +5,17 @@
 //! | Connection lost or refused | The next node | No |
 //! | `NOT_READY` | The next node, up to a limit | No |
 //! | `OVERLOADED` | The next node, up to a limit | Yes |
-//! | No answer to a cheap search | Hedge on the next node | Yes |
+//! | No answer to a cheap search | Hedge on the next node, unless that is slow too | Yes |
 //! | The same on a busy node | Hedge once, early; again if the nodes have sent nothing else either | Yes |
 //! | No answer to a costly search | Ping, and hedge if that is unanswered too | Yes |
 
-use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
-use std::task::Poll;
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::future::BoxFuture;
 use smallvec::SmallVec;
+use tidegate_core::retry::{self, Attempts, RetryPolicy};
 use tidegate_core::{Error, ErrorCode, Result};
 use tidegate_proto::{PartialQuery, PartialResult};
 use tokio::time::{Instant, sleep_until};
@@ -27,7 +25,6 @@ use super::peer::{Peer, SubqueryTarget};
 
 /// After this many nodes have refused, the cause is more likely the watermark than the nodes.
 const MAX_REFUSALS: usize = 3;
-const MAX_CONCURRENT_REQUESTS: usize = 3;
 /// A busy coordinator uses this many nodes for a subquery, apart from those that are down. Each further
 /// one would add a stream, whose packets make still more nodes slow.
 const MAX_BUSY_CANDIDATES: usize = 2;
@@ -46,11 +43,6 @@ const STALL_RECOVERY_TIME: Duration = Duration::from_millis(5);
 /// After the deadline, a call ends when its nodes have been silent for this long.
 const FINAL_RESPONSE_TIMEOUT: Duration = Duration::from_millis(100);
 
-struct PendingRequest<'a> {
-    peer: &'a Peer,
-    response: BoxFuture<'static, Result<PartialResult>>,
-}
-
 struct Call<'a> {
     attempt: &'a Attempt<'a>,
     target: SubqueryTarget,
@@ -60,7 +52,7 @@ struct Call<'a> {
     first_index: usize,
     /// Indexes into `candidates`.
     tried: SmallVec<[usize; 4]>,
-    pending: SmallVec<[PendingRequest<'a>; 1]>,
+    pending: Attempts<&'a Peer, BoxFuture<'static, Result<PartialResult>>>,
     refusal_count: usize,
     /// The most informative failure so far.
     failure: Option<(&'a Peer, Error)>,
@@ -92,7 +84,7 @@ impl Attempt<'_> {
             candidates,
             first_index,
             tried: SmallVec::new(),
-            pending: SmallVec::new(),
+            pending: Attempts::default(),
             refusal_count: 0,
             failure: None,
         };
@@ -107,28 +99,19 @@ impl<'a> Call<'a> {
         self.send_request(started_at);
         let (mut pinged_at, mut has_extended) = (None, false);
         let mut early_delay = self.get_early_hedge_delay();
-        let mut timer = pin!(sleep_until(
-            started_at + early_delay.unwrap_or(check_interval)
-        ));
+        let hedge_delay = early_delay.unwrap_or(check_interval);
+        let mut timer = pin!(sleep_until(started_at + hedge_delay));
         while !self.pending.is_empty() {
-            let event = poll_fn(|context| {
-                for index in 0..self.pending.len() {
-                    if let Poll::Ready(result) = self.pending[index].response.poll_unpin(context) {
-                        return Poll::Ready(Some((self.pending.remove(index).peer, result)));
-                    }
-                }
-                timer.as_mut().poll(context).map(|()| None)
-            })
-            .await;
+            let event = self.pending.wait_for_response(timer.as_mut()).await;
             let now = Instant::now();
             match event {
-                Some((peer, Ok(result))) => {
-                    self.record_answer(peer, started_at, now);
+                Some((answered, Ok(result))) => {
+                    self.record_answer(&answered, hedge_delay, started_at, now);
                     return Ok(result);
                 }
                 Some((_, Err(error))) if is_answer(&error) => return Err(error),
-                Some((peer, Err(error))) => {
-                    if !self.handle_failure(peer, error, now) {
+                Some((failed, Err(error))) => {
+                    if !self.handle_failure(failed.target, error, now) {
                         continue;
                     }
                     (pinged_at, early_delay) = (None, None);
@@ -141,7 +124,7 @@ impl<'a> Call<'a> {
                     continue;
                 }
                 None if early_delay.take().is_some() => {
-                    self.send_early_hedge(now);
+                    self.send_hedge(hedge_delay, now, RetryPolicy::try_admit_early_hedge);
                     timer.as_mut().reset(now.max(started_at + check_interval));
                     continue;
                 }
@@ -150,7 +133,7 @@ impl<'a> Call<'a> {
                 {
                     break;
                 }
-                None => self.handle_delay(pinged_at.replace(now), now),
+                None => self.handle_delay(pinged_at.replace(now), hedge_delay, now),
             }
             timer.as_mut().reset(now + check_interval);
         }
@@ -177,13 +160,12 @@ impl<'a> Call<'a> {
     /// Counts the call, and returns the interval at which to check on its nodes.
     fn record_call(&self) -> Duration {
         let mut state = self.attempt.coordinator.state.lock();
-        state.budget.record_request();
-        state.early_hedge_budget.record_request();
+        state.retry_policy.record_request();
         match self.target {
             SubqueryTarget::Shard(_) => state.metrics.shard_requests += 1,
             SubqueryTarget::OwnRows => state.metrics.row_requests += 1,
         }
-        (state.hedge_delay.get_delay())
+        (state.retry_policy.get_hedge_delay())
             .max(self.attempt.wait + REFUSAL_TRANSIT_TIME + self.get_frame_interval())
     }
 
@@ -191,26 +173,43 @@ impl<'a> Call<'a> {
     /// the latency target if each step waits for a tick.
     fn get_early_hedge_delay(&self) -> Option<Duration> {
         (self.is_cheap() && self.is_busy() && self.candidates.len() > 1).then(|| {
-            let usual_delay = (self.attempt.coordinator.state.lock().hedge_delay).get_delay();
+            let usual_delay =
+                (self.attempt.coordinator.state.lock().retry_policy).get_hedge_delay();
             (self.get_frame_interval() + EARLY_HEDGE_MARGIN).max(usual_delay * 2 / 3)
         })
     }
 
-    fn send_early_hedge(&mut self, now: Instant) {
-        let state = &self.attempt.coordinator.state;
-        let has_retry_budget = state.lock().early_hedge_budget.try_withdraw(now.into_std());
-        if has_retry_budget && self.send_request(now) {
+    fn send_hedge(
+        &mut self,
+        hedge_delay: Duration,
+        now: Instant,
+        try_admit: fn(&mut RetryPolicy, std::time::Instant) -> bool,
+    ) {
+        let (state, index) = (&self.attempt.coordinator.state, self.select_candidate(now));
+        let candidate = index.map(|index| &*self.candidates[index]);
+        let try_admit = || try_admit(&mut state.lock().retry_policy, now.into_std());
+        let target =
+            (self.pending).select_hedge_target(candidate, hedge_delay, now.into_std(), try_admit);
+        if let Some(index) = target.and(index) {
             state.lock().metrics.hedges += 1;
+            self.send_to(index, now);
         }
     }
 
-    /// Learns from the answer of `peer`, and from the nodes that it has overtaken.
-    fn record_answer(&self, peer: &Peer, started_at: Instant, now: Instant) {
-        let first_peer = &*self.candidates[self.tried[0]];
+    /// Learns from the node that has `answered`, and from the nodes that it has overtaken.
+    fn record_answer(
+        &self,
+        answered: &retry::Attempt<&'a Peer>,
+        hedge_delay: Duration,
+        started_at: Instant,
+        now: Instant,
+    ) {
+        (self.pending).record_latencies(Some(answered), hedge_delay, now.into_std());
+        let (peer, first_peer) = (answered.target, &*self.candidates[self.tried[0]]);
         let is_first = std::ptr::eq(peer, first_peer);
         if self.is_cheap() && (is_first || !self.pending.is_empty()) {
             let mut state = self.attempt.coordinator.state.lock();
-            state.hedge_delay.record_latency(now - started_at);
+            state.retry_policy.record_latency(now - started_at);
         }
         if is_first || self.pending.is_empty() || !self.is_busy() {
             return;
@@ -254,9 +253,11 @@ impl<'a> Call<'a> {
 
     /// Sends the query to the next candidate. Returns false if there is none.
     fn send_request(&mut self, now: Instant) -> bool {
-        let Some(index) = self.select_candidate(now) else {
-            return false;
-        };
+        let index = self.select_candidate(now);
+        index.map(|index| self.send_to(index, now)).is_some()
+    }
+
+    fn send_to(&mut self, index: usize, now: Instant) {
         let remaining = self.attempt.batch.deadline.saturating_duration_since(now);
         let query = PartialQuery {
             wait_ms: self.attempt.wait.min(remaining).as_millis() as u32,
@@ -266,8 +267,7 @@ impl<'a> Call<'a> {
         let peer = &*self.candidates[index];
         let response = peer.link.call(self.target, query);
         self.tried.push(index);
-        self.pending.push(PendingRequest { peer, response });
-        true
+        self.pending.push(peer, response, now.into_std());
     }
 
     /// Returns whether another node was asked.
@@ -294,34 +294,28 @@ impl<'a> Call<'a> {
             self.is_busy() && (is_overloaded || (is_current && !self.attempt.is_retry));
         let has_sent = self.refusal_count < MAX_REFUSALS
             && !should_skip_failover
-            && (!is_overloaded || state.lock().budget.try_withdraw(now.into_std()))
+            && (!is_overloaded || (state.lock().retry_policy).try_admit_attempt(now.into_std()))
             && self.send_request(now);
         state.lock().metrics.failovers += u64::from(has_sent);
         has_sent
     }
 
     /// Pings the nodes that have not answered, and hedges if that is justified.
-    fn handle_delay(&mut self, pinged_at: Option<Instant>, now: Instant) {
+    fn handle_delay(&mut self, pinged_at: Option<Instant>, hedge_delay: Duration, now: Instant) {
         // On busy nodes a hedge to another copy opens a stream whose frames add to the load.
         let should_hedge = if self.is_cheap() {
-            !self.is_busy() || self.is_silent_since(now - BUSY_RESPONSE_TIMEOUT)
+            !self.is_busy() || self.are_unanswered_since(now - BUSY_RESPONSE_TIMEOUT)
         } else {
-            pinged_at.is_some_and(|time| self.is_silent_since(time))
+            pinged_at.is_some_and(|time| self.are_unanswered_since(time))
         };
-        for PendingRequest { peer, .. } in &self.pending {
+        for peer in self.pending.iter_targets() {
             peer.link.send_ping();
             if should_hedge {
                 peer.suspect();
             }
         }
-        let state = &self.attempt.coordinator.state;
-        if should_hedge
-            && self.pending.len() < MAX_CONCURRENT_REQUESTS
-            && self.select_candidate(now).is_some()
-            && state.lock().budget.try_withdraw(now.into_std())
-        {
-            state.lock().metrics.hedges += 1;
-            self.send_request(now);
+        if should_hedge {
+            self.send_hedge(hedge_delay, now, RetryPolicy::try_admit_attempt);
         }
     }
 
@@ -329,34 +323,32 @@ impl<'a> Call<'a> {
     /// them, and asks again those that refused.
     fn are_peers_unresponsive(&self, pinged_at: Option<Instant>, now: Instant) -> bool {
         let is_exhausted = self.failure.is_some() && self.select_candidate(now).is_none();
-        (is_exhausted || self.pending.len() == MAX_CONCURRENT_REQUESTS)
-            && pinged_at.is_some_and(|time| self.is_silent_since(time))
+        (is_exhausted || self.pending.is_full())
+            && pinged_at.is_some_and(|time| self.are_unanswered_since(time))
     }
 
-    fn is_silent_since(&self, time: Instant) -> bool {
-        (self.pending.iter()).all(|request| !request.peer.has_answered_since(time))
+    fn are_unanswered_since(&self, time: Instant) -> bool {
+        (self.pending.iter_targets()).all(|peer| !peer.has_answered_since(time))
     }
 
     /// A node enforces the timeouts of waiting itself. So one that still answers pings after the
     /// deadline is executing the search, which a single node would finish too.
     fn has_expired(&self, started_at: Instant, now: Instant) -> bool {
-        let interval = self
+        let interval = (self.attempt.coordinator.state.lock().retry_policy).get_hedge_delay();
+        let response_timeout = FINAL_RESPONSE_TIMEOUT.max(2 * interval.max(self.attempt.wait));
+        now >= self
             .attempt
-            .coordinator
-            .state
-            .lock()
-            .hedge_delay
-            .get_delay();
-        let silence = FINAL_RESPONSE_TIMEOUT.max(2 * interval.max(self.attempt.wait));
-        now >= self.attempt.batch.deadline.max(started_at + silence)
-            && self.is_silent_since(now - silence)
+            .batch
+            .deadline
+            .max(started_at + response_timeout)
+            && self.are_unanswered_since(now - response_timeout)
     }
 
     fn into_error(self) -> Error {
-        let (cause, error) = match (self.failure, self.pending.first()) {
+        let (cause, error) = match (self.failure, self.pending.iter_targets().next()) {
             (Some((peer, error)), _) => (format!("{}: {}", peer.node_id, error.message), error),
-            (None, Some(request)) => (
-                format!("{} did not answer", request.peer.node_id),
+            (None, Some(peer)) => (
+                format!("{} did not answer", peer.node_id),
                 Error::unavailable(""),
             ),
             (None, None) => ("the map lists none".to_owned(), Error::unavailable("")),

@@ -31,10 +31,8 @@ use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
 use parking_lot::{Mutex, RwLock};
-use tidegate_core::{
-    ClusterIdentity, Error, ErrorCode, HedgeDelay, Result, RetryBudget, RowKey, Timestamp,
-    Watermark,
-};
+use tidegate_core::retry::RetryPolicy;
+use tidegate_core::{ClusterIdentity, Error, ErrorCode, Result, RowKey, Timestamp, Watermark};
 use tidegate_index::SearchQuery;
 use tidegate_proto::Hit;
 use tokio::time::Instant;
@@ -132,10 +130,7 @@ pub struct CoordinatorMetrics {
 }
 
 struct State {
-    budget: RetryBudget,
-    /// Separate, so that slow nodes leave credit for failed ones.
-    early_hedge_budget: RetryBudget,
-    hedge_delay: HedgeDelay,
+    retry_policy: RetryPolicy,
     watermarks: WatermarkChooser,
     metrics: CoordinatorMetrics,
 }
@@ -154,9 +149,7 @@ impl Default for Coordinator {
             routes: ArcSwapOption::empty(),
             collections: RwLock::default(),
             state: Mutex::new(State {
-                budget: RetryBudget::new(Instant::now().into_std()),
-                early_hedge_budget: RetryBudget::new(Instant::now().into_std()),
-                hedge_delay: HedgeDelay::default(),
+                retry_policy: RetryPolicy::new(Instant::now().into_std()),
                 watermarks: WatermarkChooser::new(Instant::now()),
                 metrics: CoordinatorMetrics::default(),
             }),

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use tidegate_core::retry::TargetLatency;
 use tidegate_core::{Result, Timestamp, Watermark};
 use tidegate_proto::{PartialQuery, PartialResult};
 use tokio::time::Instant;
@@ -39,7 +40,7 @@ pub struct Report {
 
 /// The way to one node, which may be this one.
 pub trait Link: Send + Sync {
-    /// Makes one attempt to get `part`. The future has no timeout.
+    /// Makes one attempt at a subquery. The future has no timeout.
     fn call(
         &self,
         target: SubqueryTarget,
@@ -65,10 +66,17 @@ struct Ping {
 pub(super) struct Peer {
     pub node_id: String,
     pub link: Arc<dyn Link>,
+    latency: TargetLatency,
     is_suspected: AtomicBool,
     /// Whether it has failed, in a way that load does not explain, since it was last healthy.
     has_failed: AtomicBool,
     last_ping: Mutex<Option<Ping>>,
+}
+
+impl AsRef<TargetLatency> for Peer {
+    fn as_ref(&self) -> &TargetLatency {
+        &self.latency
+    }
 }
 
 impl Peer {
@@ -76,13 +84,14 @@ impl Peer {
         Self {
             node_id,
             link,
+            latency: TargetLatency::default(),
             is_suspected: AtomicBool::new(false),
             has_failed: AtomicBool::new(false),
             last_ping: Mutex::default(),
         }
     }
 
-    /// Makes searches avoid the node until it has answered a later ping.
+    /// Makes searches avoid the node until it has answered a later ping and is not slow.
     pub fn suspect(&self) {
         if !self.is_suspected.swap(true, Ordering::Relaxed)
             && let Some(ping) = &mut *self.last_ping.lock()
@@ -122,6 +131,9 @@ impl Peer {
                         .expected
                         .is_some_and(|value| report.watermark.covers(value))
             });
+            if has_recovered && self.latency.is_slow(now.into_std()) {
+                return false;
+            }
             if has_recovered || now < ping.sent_at + PING_INTERVAL {
                 self.is_suspected.store(!has_recovered, Ordering::Relaxed);
                 self.has_failed.fetch_and(!has_recovered, Ordering::Relaxed);

@@ -233,6 +233,48 @@ async fn a_slow_search_on_live_nodes_is_neither_hedged_nor_abandoned() {
     assert_eq!(cluster.coordinator.get_metrics().hedges, 0);
 }
 
+/// Starts a search after each `interval`, and returns the number of hedges at the end of each.
+async fn count_hedges(
+    cluster: &Cluster,
+    request: &Request,
+    search_count: u32,
+    interval: Duration,
+) -> Vec<u64> {
+    let searches = (0..search_count).map(async |index| {
+        sleep(interval * index).await;
+        search_and_check(cluster, request).await;
+        cluster.coordinator.get_metrics().hedges
+    });
+    futures::future::join_all(searches).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_slow_copy_causes_no_further_hedges_after_its_first_answers() {
+    let cluster = Cluster::start_hashed(2);
+    cluster.set_behavior("replica0-shard0", Behavior::Slow(Duration::from_millis(40)));
+    let hedge_counts = count_hedges(
+        &cluster,
+        &create_busy_request(),
+        20,
+        Duration::from_millis(5),
+    )
+    .await;
+    assert_eq!(hedge_counts[8], hedge_counts[19]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn hedges_stop_once_every_copy_has_been_slow() {
+    for request in [create_busy_request(), Request::default()] {
+        let cluster = Cluster::start_hashed(1);
+        cluster.set_shard_behavior(0, Behavior::Slow(Duration::from_millis(40)));
+        let hedge_counts = count_hedges(&cluster, &request, 3000, Duration::from_millis(1)).await;
+        // Every copy is known to be slow from 80 ms until the first such state expires.
+        assert_eq!(hedge_counts[40], hedge_counts[78]);
+        // By then the hedge delay has followed the latency.
+        assert_eq!(hedge_counts[200], hedge_counts[2999]);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_busy_coordinator_hedges_early_around_one_slow_copy_but_seldom_if_all_are_slow() {
     let cluster = Cluster::start_hashed(1);
@@ -245,16 +287,9 @@ async fn a_busy_coordinator_hedges_early_around_one_slow_copy_but_seldom_if_all_
     assert!(started_at.elapsed() < Duration::from_millis(20));
 
     cluster.set_shard_behavior(0, slow);
-    let searches = (0..3000).map(|index| {
-        let (cluster, request) = (&cluster, &request);
-        async move {
-            sleep(Duration::from_micros(200) * index).await;
-            cluster.search(request).await.unwrap();
-        }
-    });
-    futures::future::join_all(searches).await;
-    let hedge_count = cluster.coordinator.get_metrics().hedges;
-    assert!(hedge_count < 600, "{hedge_count} hedges");
+    let hedge_count =
+        count_hedges(&cluster, &request, 3000, Duration::from_micros(200)).await[2999];
+    assert!(hedge_count < 100, "{hedge_count} hedges");
 }
 
 #[tokio::test(start_paused = true)]

@@ -31,16 +31,16 @@ impl RetryBudget {
         self.credit = (self.credit + CREDIT_PER_REQUEST).min(MAX_CREDIT);
     }
 
-    /// Pays for one extra attempt. Returns false if the budget is exhausted.
-    pub fn try_withdraw(&mut self, now: Instant) -> bool {
+    /// Pays for one extra attempt. Returns false if less than `reserved_credit` would remain.
+    pub fn try_withdraw(&mut self, now: Instant, reserved_credit: f64) -> bool {
         let refill = (now - self.refilled_at).as_secs_f64() * CREDIT_PER_SECOND;
         self.refilled_at = self.refilled_at.max(now);
         self.credit = self.credit.max((self.credit + refill).min(INITIAL_CREDIT));
-        let is_affordable = self.credit >= 1.0;
-        if is_affordable {
+        let has_credit = self.credit >= reserved_credit + 1.0;
+        if has_credit {
             self.credit -= 1.0;
         }
-        is_affordable
+        has_credit
     }
 }
 
@@ -57,7 +57,7 @@ mod tests {
         let retry_count = (0..100_000)
             .filter(|_| {
                 budget.record_request();
-                budget.try_withdraw(now)
+                budget.try_withdraw(now, 0.0)
             })
             .count();
         assert!((10_000..=10_100).contains(&retry_count), "{retry_count}");
@@ -67,7 +67,7 @@ mod tests {
     fn exhausted_budget_refills_with_time() {
         let now = Instant::now();
         let mut budget = RetryBudget::new(now);
-        while budget.try_withdraw(now) {}
-        assert!(budget.try_withdraw(now + Duration::from_millis(100)));
+        while budget.try_withdraw(now, 0.0) {}
+        assert!(budget.try_withdraw(now + Duration::from_millis(100), 0.0));
     }
 }
