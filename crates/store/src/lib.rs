@@ -26,6 +26,8 @@ pub mod file;
 mod filter_matcher;
 mod metadata;
 mod parallel;
+#[cfg(test)]
+mod pin_model;
 mod pins;
 mod resolved;
 mod schedule;
@@ -35,6 +37,10 @@ mod store;
 mod table;
 mod write;
 mod writer;
+
+use std::sync::atomic::AtomicU64;
+
+use parking_lot::Mutex;
 
 pub use catalog::Collection;
 pub use changes::{

@@ -12,13 +12,14 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::Ordering;
 
-use parking_lot::Mutex;
 use slab::Slab;
 use smallvec::SmallVec;
 use tidegate_core::Timestamp;
 
+// `crate::pin_model` compiles this file again, with those of loom.
+use super::{AtomicU64, Mutex};
 use crate::catalog::Catalog;
 use crate::changes::ChangeListener;
 use crate::table::Lifetime;

@@ -17,6 +17,7 @@
 
 mod allocation;
 mod external;
+mod lifetime;
 mod read_ahead;
 mod text;
 
@@ -29,6 +30,7 @@ use allocation::Allocation;
 use bytemuck::Zeroable;
 use external::{ExternalMemory, Garbage, MAPPED_FLAG};
 pub(crate) use external::{MappedFile, MappedVector};
+use lifetime::AtomicLifetime;
 use parking_lot::Mutex;
 use text::{TextPool, read_checksum, read_text, take_text};
 use tidegate_core::Timestamp;
@@ -56,8 +58,7 @@ pub fn has_external_vectors(dimension: usize) -> bool {
 #[derive(Zeroable)]
 #[repr(C, align(32))]
 struct Version {
-    commit_timestamp: AtomicU64,
-    expiry_timestamp: AtomicU64,
+    lifetime: AtomicLifetime,
     /// Header, id and attributes. It is null in a vacant slot.
     text: AtomicPtr<u8>,
     links: Links,
@@ -87,17 +88,8 @@ impl Link {
     }
 }
 
-impl Version {
-    #[inline]
-    fn load_lifetime(&self) -> Lifetime {
-        let expiry_timestamp = Timestamp(self.expiry_timestamp.load(Ordering::Acquire));
-        let commit_timestamp = Timestamp(self.commit_timestamp.load(Ordering::Acquire));
-        Lifetime {
-            commit_timestamp,
-            expiry_timestamp,
-        }
-    }
-}
+// SAFETY: it consists of two atomic integers.
+unsafe impl Zeroable for AtomicLifetime {}
 
 #[derive(Zeroable)]
 struct ExternalVector {
@@ -190,13 +182,7 @@ impl SlotMemory {
     /// Makes the data in `slot` a live version from `timestamp` on.
     #[inline]
     fn start_lifetime(&self, slot: u32, timestamp: Timestamp) {
-        let version = self.get_version(slot);
-        version
-            .commit_timestamp
-            .store(timestamp.0, Ordering::Release);
-        version
-            .expiry_timestamp
-            .store(Timestamp::MAX.0, Ordering::Release);
+        self.get_version(slot).lifetime.start(timestamp);
     }
 
     /// # Safety
@@ -230,7 +216,7 @@ impl SlotMemory {
         // SAFETY: guaranteed by the caller.
         let ((id, attributes), content_checksum, vector) =
             unsafe { (read_text(text), read_checksum(text), self.get_vector(slot)) };
-        let commit_timestamp = Timestamp(version.commit_timestamp.load(Ordering::Relaxed));
+        let commit_timestamp = version.lifetime.load().commit_timestamp;
         Row {
             id,
             vector,
@@ -304,7 +290,7 @@ impl Slots {
     pub fn get_lifetime(&self, slot: u32) -> Lifetime {
         self.memory
             .find_version(slot)
-            .map_or(Lifetime::default(), Version::load_lifetime)
+            .map_or(Lifetime::default(), |version| version.lifetime.load())
     }
 
     #[inline]
@@ -316,7 +302,7 @@ impl Slots {
     fn find_covered_version(&self, slot: u32, pin: &Pin) -> Option<&Version> {
         self.memory
             .find_version(slot)
-            .filter(|version| pin.covers(version.load_lifetime()))
+            .filter(|version| pin.covers(version.lifetime.load()))
     }
 
     #[inline]
@@ -485,7 +471,7 @@ impl SlotWriter {
         let text = self.text_pool.create(row);
         let memory = &self.slots.memory;
         // `move_vectors` recognizes a reused slot by its commit timestamp.
-        (memory.get_version(slot).commit_timestamp).store(Timestamp::MAX.0, Ordering::Release);
+        memory.get_version(slot).lifetime.stage();
         // SAFETY: the slot is vacant, and `&mut self` is the only writer.
         unsafe { memory.write(slot, text, row.vector, None) };
         StagedSlot {
@@ -511,8 +497,8 @@ impl SlotWriter {
         self.slots
             .memory
             .get_version(slot)
-            .expiry_timestamp
-            .store(timestamp.0, Ordering::Release);
+            .lifetime
+            .expire(timestamp);
     }
 
     /// Returns the version in `slot`, expired or not, unless the slot is vacant.
