@@ -101,14 +101,20 @@ impl ReplicatedLog {
     }
 
     /// Like [`Self::submit`] for several commands, with one queue operation and one completion.
-    /// It returns their results in order; the outer error applies to all of them.
+    /// It returns their results in order; the outer error applies to all of them. Each command must
+    /// come from [`tidegate_core::Command::encode`].
     pub fn submit_batch(
         &self,
         batch: CommandBatch,
         deadline: Instant,
     ) -> impl Future<Output = Result<Vec<Result<CommandOutcome>>>> + Send + use<> {
         let receiver = (batch.get_command_count() > 0).then(|| {
-            self.check_commands(batch.get_size(), batch.iter())?;
+            // This build encodes no command that its own version lacks.
+            let is_upgrading = self.context.required_version.get() < ClusterVersion::CURRENT;
+            let commands = batch
+                .iter()
+                .take_while(|_| is_upgrading || cfg!(debug_assertions));
+            self.check_commands(batch.get_size(), commands)?;
             (self.context.queue).push(BatchPart::Batch(batch), deadline, Waiter::LocalBatch)
         });
         async move {
