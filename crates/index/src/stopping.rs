@@ -8,7 +8,7 @@
 //! The rule does not depend on how lists are stored or ranked. Both distances are squared Euclidean
 //! distances from the point for which the lists were ranked: to the hit, and to the list's centroid.
 
-const DISTANCE_RATIO_EXPONENT: i32 = 12;
+const DISTANCE_RATIO_EXPONENT: f32 = 12.0;
 /// At effort 1, a search scans the typical number of lists if the ratio of the distances is this.
 const TYPICAL_DISTANCE_RATIO: f32 = 0.72;
 /// The lists typically scanned for 10 hits at effort 1, per fourth root of the number of lists.
@@ -16,6 +16,8 @@ const LIST_COUNT_FACTOR: f32 = 4.0;
 const MIN_LIST_COUNT: usize = 16;
 /// A round multiplies the scanned lists by at most this, since it may find nearer hits.
 const MAX_ROUND_GROWTH: usize = 8;
+/// These find the length of a round to 2%.
+const BISECTION_STEP_COUNT: usize = 7;
 
 #[derive(Clone, Copy)]
 pub(crate) struct StoppingRule {
@@ -34,37 +36,41 @@ impl StoppingRule {
         }
     }
 
-    /// Returns about how many lists a search for 10 hits scans on typical embeddings.
-    pub fn get_typical_list_count(self) -> f32 {
-        self.typical_list_count.max(MIN_LIST_COUNT as f32)
-    }
-
     /// Returns the number of lists in the first round.
     pub fn get_first_round_length(self) -> usize {
-        ((self.typical_list_count / 2.0) as usize).max(MIN_LIST_COUNT)
+        ((self.typical_list_count * 0.5) as usize).max(MIN_LIST_COUNT)
+    }
+
+    /// Returns the distance from which no list is scanned after `scanned_count`.
+    pub fn compute_distance_limit(self, scanned_count: usize, hit_distance: f32) -> f32 {
+        // The ratio falls as the rank grows, so the square makes the work about linear in the effort.
+        let scale = self.typical_list_count * self.effort / scanned_count.max(1) as f32;
+        hit_distance.max(0.0) / TYPICAL_DISTANCE_RATIO * scale.powf(DISTANCE_RATIO_EXPONENT.recip())
     }
 
     /// Returns how many more lists to scan after `scanned_count`. Zero ends the search.
     ///
-    /// `list_distances` are those of the unscanned lists, roughly ascending. `hit_distance` is
-    /// infinite while there are fewer than `k` hits.
+    /// `count_lists(distance)` returns how many unscanned lists are nearer than `distance`.
+    /// `hit_distance` is infinite while there are fewer than `k` hits.
     pub fn compute_round_length(
         self,
         scanned_count: usize,
         hit_distance: f32,
-        list_distances: impl IntoIterator<Item = f32>,
+        count_lists: impl Fn(f32) -> usize,
     ) -> usize {
-        // The ratio falls as the rank grows, so the square makes the work about linear in the effort.
-        let scale = self.typical_list_count * self.effort;
-        let ranks = scanned_count..MAX_ROUND_GROWTH * scanned_count.max(1);
-        (ranks.zip(list_distances))
-            .take_while(|&(rank, list_distance)| {
-                // An estimated distance can be negative.
-                let ratio = hit_distance.max(0.0) / list_distance.max(f32::MIN_POSITIVE);
-                (rank as f32)
-                    < scale * (ratio / TYPICAL_DISTANCE_RATIO).powi(DISTANCE_RATIO_EXPONENT)
-            })
-            .count()
+        let mut limit = self.compute_distance_limit(scanned_count, hit_distance);
+        let (mut rank, mut count) = (scanned_count.max(1) as f32, count_lists(limit));
+        // Find the highest rank whose distance limit admits at least that many lists.
+        let mut rank_factor = MAX_ROUND_GROWTH as f32;
+        let mut limit_factor = rank_factor.powf(-DISTANCE_RATIO_EXPONENT.recip());
+        for _ in 0..BISECTION_STEP_COUNT {
+            (rank_factor, limit_factor) = (rank_factor.sqrt(), limit_factor.sqrt());
+            let next_count = count_lists(limit * limit_factor);
+            if (scanned_count + next_count) as f32 >= rank * rank_factor {
+                (rank, limit, count) = (rank * rank_factor, limit * limit_factor, next_count);
+            }
+        }
+        count.min((rank * rank_factor) as usize - scanned_count)
     }
 }
 
@@ -77,8 +83,9 @@ mod tests {
         let rule = StoppingRule::new(effort, distances.len());
         let mut count = rule.get_first_round_length();
         loop {
-            let unscanned = distances[count..].iter().copied();
-            match rule.compute_round_length(count, unit * hit_distance, unscanned) {
+            let count_lists =
+                |limit| distances[count..].partition_point(|&distance| distance < limit);
+            match rule.compute_round_length(count, unit * hit_distance, count_lists) {
                 0 => return count,
                 length => count += length,
             }

@@ -18,6 +18,9 @@ const MAX_BUCKET_LENGTH: u32 = 16;
 /// Bisection steps before selection falls back to a comparison algorithm, as it must for ties.
 const MAX_BISECTION_STEPS: usize = 16;
 
+/// Up to this many of the best scores are nearly all among the best two of their lanes.
+pub(crate) const MAX_LANE_SELECTION_COUNT: usize = 24;
+
 /// A list of items with scores, lower being better, that accepts only scores below its limit.
 #[derive(Debug)]
 pub struct Candidates {
@@ -59,7 +62,12 @@ impl Appender<'_> {
     }
 
     #[inline(always)]
-    fn append_masked<L: Lanes>(&mut self, scores: L, items: [u32; LANE_COUNT], mask: u16) {
+    pub(crate) fn append_masked<L: Lanes>(
+        &mut self,
+        scores: L,
+        items: [u32; LANE_COUNT],
+        mask: u16,
+    ) {
         L::compress(
             cast(scores.to_array()),
             mask,
@@ -126,7 +134,13 @@ impl Candidates {
         vectorize!(InstructionSet::get_active(), keep_below(self, limit));
     }
 
+    /// Returns how many scores are below `limit`.
+    pub fn count_below(&self, limit: f32) -> usize {
+        vectorize!(InstructionSet::get_active(), count_below(self, limit))
+    }
+
     /// Adds one candidate if `score` is below the limit.
+    #[inline]
     pub fn push(&mut self, score: f32, item: u32) {
         self.reserve(1);
         (self.scores[self.length], self.items[self.length]) = (score, item);
@@ -291,14 +305,7 @@ impl Candidates {
         self.pairs.resize(self.length, (0.0, 0));
         let groups = keys.as_chunks::<{ 2 * LANE_COUNT }>().0;
         for (group, start) in groups.iter().zip((0..self.length).step_by(2 * LANE_COUNT)) {
-            let mut ranks = [0u32; 2 * LANE_COUNT];
-            for &other in &keys[..self.length] {
-                // The barrier keeps LLVM from vectorizing across `other` instead of across the group.
-                let other = std::hint::black_box(other);
-                for (rank, &key) in ranks.iter_mut().zip(group) {
-                    *rank += u32::from(other < key);
-                }
-            }
+            let ranks = count_lower_keys(group, &keys[..self.length]);
             for (index, rank) in (start..self.length).zip(ranks) {
                 self.pairs[rank as usize] = (self.scores[index], self.items[index]);
             }
@@ -307,25 +314,58 @@ impl Candidates {
     }
 }
 
+/// Returns the highest of the 32 values in `vectors` that at most `count` of them are below.
+#[inline(always)]
+pub(crate) fn select_from_lanes<L: Lanes>(vectors: [L; 2], count: usize) -> f32 {
+    let values: [i32; 2 * LANE_COUNT] = cast([vectors[0].to_array(), vectors[1].to_array()]);
+    let keys: [i32; 2 * LANE_COUNT] = std::array::from_fn(|index| get_ordered_bits(values[index]));
+    let ranks = count_lower_keys(&keys, &keys);
+    let mut best_key = i32::MIN;
+    for (key, rank) in keys.into_iter().zip(ranks) {
+        best_key = best_key.max(if rank <= count as u32 { key } else { i32::MIN });
+    }
+    f32::from_bits(get_ordered_bits(best_key) as u32)
+}
+
+/// Returns for each of `group` how many of `keys` are lower.
+#[inline(always)]
+fn count_lower_keys(group: &[i32; 2 * LANE_COUNT], keys: &[i32]) -> [u32; 2 * LANE_COUNT] {
+    let mut ranks = [0; 2 * LANE_COUNT];
+    for &other in keys {
+        // The barrier keeps LLVM from vectorizing across `other` instead of across the group.
+        let other = std::hint::black_box(other);
+        for (rank, &key) in ranks.iter_mut().zip(group) {
+            *rank += u32::from(other < key);
+        }
+    }
+    ranks
+}
+
 /// Returns a limit below which lie between `count` and `count + count / 4` of the scores.
 ///
 /// `vectors` holds the `length` scores and NaN padding.
 #[inline(always)]
 fn find_limit<L: Lanes>(vectors: &[[f32; LANE_COUNT]], length: usize, count: usize) -> Option<f32> {
-    let (mut lows, mut highs) = (L::splat(vectors[0][0]), L::splat(vectors[0][0]));
+    let infinity = L::splat(f32::INFINITY);
+    let (mut lows, mut second_lows, mut highs) = (infinity, infinity, L::splat(vectors[0][0]));
     for &vector in vectors {
         // `min` and `max` return their second operand when the first is NaN.
-        (lows, highs) = (L::load(vector).min(lows), L::load(vector).max(highs));
+        let scores = L::load(vector).min(infinity);
+        second_lows = scores.max(lows).min(second_lows);
+        (lows, highs) = (scores.min(lows), L::load(vector).max(highs));
     }
     let (mut low, mut high) = (lows.reduce(L::min), highs.reduce(L::max));
     let (mut low_count, mut high_count) = (0, length);
     let target = ((count + count / 8) as f32 + 1.0).sqrt().sqrt();
-    for _ in 0..MAX_BISECTION_STEPS {
-        // Counts grow like a power of the distance, so their fourth roots interpolate well.
-        let [low_root, high_root] =
-            [low_count, high_count].map(|count| (count as f32 + 1.0).sqrt().sqrt());
-        let fraction = ((target - low_root) / (high_root - low_root)).clamp(0.1, 0.9);
-        let limit = low + fraction * (high - low);
+    for step in 0..MAX_BISECTION_STEPS {
+        let limit = if step == 0 && count <= MAX_LANE_SELECTION_COUNT {
+            select_from_lanes([lows, second_lows], count).min(high)
+        } else {
+            // Counts grow like a power of the distance, so their fourth roots interpolate well.
+            let [low_root, high_root] =
+                [low_count, high_count].map(|count| (count as f32 + 1.0).sqrt().sqrt());
+            low + ((target - low_root) / (high_root - low_root)).clamp(0.1, 0.9) * (high - low)
+        };
         let mut below_count = 0;
         for &vector in vectors {
             below_count += L::load(vector).compare_below(L::splat(limit)).count_ones() as usize;
@@ -339,6 +379,21 @@ fn find_limit<L: Lanes>(vectors: &[[f32; LANE_COUNT]], length: usize, count: usi
         }
     }
     None
+}
+
+#[inline(always)]
+fn count_below<L: Lanes>(candidates: &Candidates, limit: f32) -> usize {
+    let (vectors, full_count) = (
+        candidates.scores.as_chunks().0,
+        candidates.length / LANE_COUNT,
+    );
+    let last_mask = (1 << (candidates.length % LANE_COUNT)) - 1;
+    let mut count =
+        (L::load(vectors[full_count]).compare_below(L::splat(limit)) & last_mask).count_ones();
+    for &vector in &vectors[..full_count] {
+        count += L::load(vector).compare_below(L::splat(limit)).count_ones();
+    }
+    count as usize
 }
 
 #[inline(always)]

@@ -27,15 +27,23 @@ impl CentroidCode {
     pub fn quantize(vector: &[f32]) -> Self {
         let magnitude = find_max_magnitude(vector).max(1e-30);
         let candidates = [1.0, 0.85, 0.7, 0.55].map(|fraction| {
-            let step = fraction * magnitude / CODE_OFFSET;
-            let encode = |value: f32| (value / step + CODE_OFFSET + 0.5).min(MAX_CODE) as u8;
-            let encode_pair = |pair: &[f32]| encode(pair[0]) | encode(pair[pair.len() - 1]) << BITS;
-            let bytes = vector.chunks(2).map(encode_pair).collect();
-            let code = Self { step, bytes };
+            let code = Self::quantize_with_step(vector, fraction * magnitude / CODE_OFFSET);
             (compute_squared_l2(vector, &code.decode(vector.len())), code)
         });
         let best = candidates.into_iter().min_by(|a, b| a.0.total_cmp(&b.0));
         best.expect("there are candidates").1
+    }
+
+    /// Quantizes `vector` faster than [`Self::quantize`], with a slightly larger error.
+    pub fn quantize_unclipped(vector: &[f32]) -> Self {
+        Self::quantize_with_step(vector, find_max_magnitude(vector).max(1e-30) / CODE_OFFSET)
+    }
+
+    fn quantize_with_step(vector: &[f32], step: f32) -> Self {
+        let encode = |value: f32| (value / step + CODE_OFFSET + 0.5).min(MAX_CODE) as u8;
+        let encode_pair = |pair: &[f32]| encode(pair[0]) | encode(pair[pair.len() - 1]) << BITS;
+        let bytes = vector.chunks(2).map(encode_pair).collect();
+        Self { step, bytes }
     }
 
     fn iter_codes(&self, dimension: usize) -> impl Iterator<Item = u8> {
@@ -78,6 +86,15 @@ impl CentroidScan {
             InstructionSet::get_active(),
             select_below(self, limit.next_up())
         );
+    }
+
+    /// Returns the nearest centroid, after multiplying the distance of one centroid by a factor if
+    /// `weighted_centroid` names both.
+    pub fn find_nearest(&mut self, weighted_centroid: Option<(usize, f32)>) -> usize {
+        if let Some((centroid, factor)) = weighted_centroid {
+            self.distances.as_flattened_mut()[centroid] *= factor;
+        }
+        vectorize!(InstructionSet::get_active(), find_minimum(&self.distances))
     }
 
     /// Returns the selected centroids, in ascending order.
@@ -168,6 +185,21 @@ fn scan_table<L: Lanes>(table: &CentroidTable, vector: &[f32], scan: &mut Centro
         *output = distances.to_array();
     }
     scan.min_distance = minimum.reduce(L::min);
+}
+
+#[inline(always)]
+fn find_minimum<L: Lanes>(vectors: &[[f32; LANE_COUNT]]) -> usize {
+    let mut minimum = L::splat(f32::MAX);
+    for &values in vectors {
+        minimum = L::load(values).min(minimum);
+    }
+    let (limit, mut index) = (L::splat(minimum.reduce(L::min).next_up()), 0);
+    for (block, &values) in vectors.iter().enumerate() {
+        let mask = L::load(values).compare_below(limit);
+        let first_index = block * LANE_COUNT + mask.trailing_zeros() as usize;
+        index = std::hint::select_unpredictable(mask != 0, first_index, index);
+    }
+    index
 }
 
 #[inline(always)]

@@ -4,6 +4,16 @@
 //! code can be *split*: a scan reads the signs of the first dimensions, and the other signs, the
 //! *refinement*, are read only for the few entries that the scan does not rule out.
 
+/// Returns the uniform step that minimizes the squared error for a standard normal variable, and
+/// the mean product of that variable and its code minus the offset.
+pub(crate) const fn get_gaussian_quantizer(bits: usize) -> (f32, f32) {
+    match bits {
+        1 => (1.0, 0.3989),
+        2 => (0.9957, 0.8849),
+        _ => (0.3352, 2.9489),
+    }
+}
+
 /// The number of bits that encode one dimension.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CodeWidth {
@@ -77,13 +87,22 @@ impl CodeFormat {
     /// Returns the 32-bit words of a refinement, which are none unless the format is split.
     #[inline]
     pub fn get_refinement_word_count(self) -> usize {
-        (self.dimension - self.scanned_dimension) / 32
+        let sign_word_count = (self.dimension - self.scanned_dimension) / 32;
+        sign_word_count + usize::from(sign_word_count > 0)
     }
 
     /// Returns the words that [`Residual::encode`](crate::Residual::encode) appends for an entry.
     #[inline]
     pub fn get_word_count(self) -> usize {
-        1 + self.dimension * self.width as usize / 32
+        1 + self.get_scanned_word_count() + self.get_refinement_word_count()
+    }
+
+    /// A code times this and the norm estimates a value of the residual, scaled up to stand for the
+    /// values that are not scanned.
+    #[inline]
+    pub(crate) fn get_level_scale(self) -> f32 {
+        let mean_product = get_gaussian_quantizer(self.width as usize).1;
+        (self.dimension as f32).sqrt() / (self.scanned_dimension as f32 * mean_product)
     }
 
     /// Returns the standard error of the dot product of two unit vectors, estimated from a whole code.

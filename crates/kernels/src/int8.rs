@@ -13,7 +13,7 @@ use crate::{
 const MAX_CODE: f32 = 127.0;
 
 /// Adding 1.5 * 2^23 leaves a small float's nearest integer in the low bits of the sum.
-const ROUNDING_OFFSET: f32 = 12_582_912.0;
+pub(crate) const ROUNDING_OFFSET: f32 = 12_582_912.0;
 
 /// One cache line of codes in `-127..=127`, padded with zeros.
 #[derive(Clone, Copy, Debug, Pod, Zeroable)]
@@ -180,7 +180,7 @@ impl QuantizedRows {
     #[inline]
     pub fn prefetch_row(&self, index: usize) {
         self.codes.prefetch_row(index);
-        self.factors.prefetch_row(index);
+        self.factors.prefetch_row_start(index);
     }
 
     /// Estimates the distance from `query` to each of the rows `indexes`. It does not prefetch.

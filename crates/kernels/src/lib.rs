@@ -10,32 +10,39 @@
 #![allow(unsafe_code)]
 
 mod arch;
+mod block_stream;
 mod candidates;
+mod centroid;
 mod centroid_table;
 mod code_format;
 mod entry_layout;
 mod float;
 mod ground_truth;
 mod int8;
+mod list_scan;
 mod matrix;
 mod memory;
 mod refinement;
 mod residual;
 mod rotation;
+mod score_sink;
 
 pub use arch::lanes::LANE_COUNT;
 pub use arch::{INSTRUCTION_SET_VARIABLE, InstructionSet, run_vectorized};
 pub use candidates::Candidates;
+pub use centroid::Centroid;
 pub use centroid_table::{CentroidCode, CentroidScan, CentroidTable};
 pub use code_format::{CodeFormat, CodeWidth};
 pub use entry_layout::EntryLayout;
 pub use float::{ExactQuery, compute_dot, compute_dot_matrix, compute_squared_l2, normalize};
 pub use ground_truth::{GroundTruth, Neighbor};
 pub use int8::{QuantizedQuery, QuantizedRows};
+pub use list_scan::{ListQuery, MAX_LIST_BLOCK_COUNT, ScannedList, VACANT_WORD, get_entry_norm};
 pub use matrix::Matrix;
 pub use memory::{
     AlignedBuffer, AtomicLine, CACHE_LINE_BYTES, CachedMiMalloc, HybridAllocator, SegmentedArray,
-    prefetch, prefetch_address, prefetch_pages, release_free_memory, use_small_arenas,
+    get_segment_end, prefetch, prefetch_address, prefetch_pages, release_free_memory,
+    use_small_arenas,
 };
-pub use residual::{Centroid, Residual, ScoreFormula};
+pub use residual::{Residual, ScoreFormula};
 pub use rotation::Rotation;

@@ -12,12 +12,9 @@ use std::array::from_fn;
 use tidegate_core::limits::MAX_DIMENSION;
 
 use crate::arch::lanes::{CodeSums, Lanes, QueryBuffer, vectorize};
-use crate::int8::{find_max_magnitude, round_to_integer};
-use crate::refinement::encode_refinement;
-use crate::{AtomicLine, Candidates, CodeFormat, CodeWidth, InstructionSet, LANE_COUNT};
-
-/// The 16-bit centroid values in one line.
-const CENTROID_VALUES_PER_LINE: usize = 2 * LANE_COUNT;
+use crate::code_format::get_gaussian_quantizer;
+use crate::int8::ROUNDING_OFFSET;
+use crate::{AtomicLine, Candidates, Centroid, CodeFormat, CodeWidth, InstructionSet, LANE_COUNT};
 
 /// Calls `vectorize!` with the bit count of `$width` as a constant.
 macro_rules! vectorize_for_width {
@@ -30,83 +27,7 @@ macro_rules! vectorize_for_width {
     };
 }
 
-/// A centroid stored as 16-bit integers times a scale.
-#[derive(Clone, Copy, Debug)]
-pub struct Centroid<'a> {
-    /// The integers.
-    pub lines: &'a [AtomicLine],
-    /// The value of the integer 1.
-    pub scale: f32,
-}
-
-impl<'a> Centroid<'a> {
-    /// Returns the lines that a centroid of `dimension` values occupies.
-    pub fn get_line_count(dimension: usize) -> usize {
-        dimension / CENTROID_VALUES_PER_LINE
-    }
-
-    /// Rounds `values` into `lines`.
-    pub fn write(values: &[f32], lines: &'a [AtomicLine]) -> Self {
-        assert_eq!(
-            values.len(),
-            lines.len() * CENTROID_VALUES_PER_LINE,
-            "values must fill lines"
-        );
-        let scale = (find_max_magnitude(values) / f32::from(i16::MAX)).max(f32::MIN_POSITIVE);
-        for (line, values) in lines
-            .iter()
-            .zip(values.as_chunks::<CENTROID_VALUES_PER_LINE>().0)
-        {
-            line.store(values.map(|value| round_to_integer(value / scale) as i16));
-        }
-        Self { lines, scale }
-    }
-
-    /// Writes the centroid's values to `values`.
-    pub fn read(self, values: &mut [f32]) {
-        vectorize!(InstructionSet::get_active(), read_centroid(self, values));
-    }
-
-    /// Returns the dot product of the centroid and `vector`.
-    #[inline]
-    pub fn compute_dot(self, vector: &[f32]) -> f32 {
-        vectorize!(
-            InstructionSet::get_active(),
-            compute_centroid_dot(self, vector)
-        )
-    }
-}
-
-#[inline(always)]
-fn compute_centroid_dot<L: Lanes>(centroid: Centroid, vector: &[f32]) -> f32 {
-    let pairs = vector.as_chunks::<LANE_COUNT>().0.as_chunks::<2>().0;
-    let mut sums = L::splat(0.0);
-    for (line, pair) in centroid.lines.iter().zip(pairs) {
-        let [low, high] = load_centroid_line::<L>(line);
-        sums = sums.add(low.mul_add(L::load(pair[0]), high.mul(L::load(pair[1]))));
-    }
-    sums.reduce_sum() * centroid.scale
-}
-
-#[inline(always)]
-fn load_centroid_line<L: Lanes>(line: &AtomicLine) -> [L; 2] {
-    let [low, high]: [[i16; LANE_COUNT]; 2] = line.load_as();
-    [L::convert_i16(low), L::convert_i16(high)]
-}
-
-#[inline(always)]
-fn read_centroid<L: Lanes>(centroid: Centroid, values: &mut [f32]) {
-    let pairs = values
-        .as_chunks_mut::<LANE_COUNT>()
-        .0
-        .as_chunks_mut::<2>()
-        .0;
-    for (line, pair) in centroid.lines.iter().zip(pairs) {
-        for (integers, output) in load_centroid_line::<L>(line).into_iter().zip(pair) {
-            *output = integers.mul(L::splat(centroid.scale)).to_array();
-        }
-    }
-}
+pub(crate) use vectorize_for_width;
 
 /// The coefficients of a scan's score: `constant + norm * (linear + quadratic * norm) +
 /// dot_factor * dot`, where `norm` is an entry's residual norm and `dot` is the estimated dot
@@ -144,7 +65,35 @@ pub struct Residual {
     sum: f32,
 }
 
+/// A quantized [`Residual`], in the form that the sums `S` take.
+pub(crate) struct PreparedResidual<'a, S: CodeSums> {
+    pub values: &'a [f32],
+    pub groups: &'a [S::Query],
+    /// The value of the integer 1.
+    pub step: f32,
+    /// The sum of the scanned values.
+    pub sum: f32,
+}
+
 impl Residual {
+    /// Quantizes the values that a scan in `format` reads, unless that has been done.
+    #[inline(always)]
+    pub(crate) fn prepare_scan<L: Lanes, S: CodeSums>(
+        &mut self,
+        format: CodeFormat,
+    ) -> PreparedResidual<'_, S> {
+        if self.quantized_dimension != format.scanned_dimension {
+            quantize_residual::<L>(self, format.scanned_dimension);
+        }
+        let integers = &self.integers[..format.scanned_dimension / LANE_COUNT];
+        PreparedResidual {
+            values: self.values.as_flattened(),
+            groups: S::prepare_query(bytemuck::cast_slice(integers), &mut self.query_buffer),
+            step: self.step,
+            sum: self.sum,
+        }
+    }
+
     /// Sets the residual to `vector - centroid`.
     #[inline]
     pub fn set(&mut self, vector: &[f32], centroid: Centroid) {
@@ -156,10 +105,9 @@ impl Residual {
 
     /// Sets the residual to `vector` itself.
     pub fn set_uncentered(&mut self, vector: &[f32]) {
-        static ZERO_LINES: [AtomicLine; MAX_DIMENSION / CENTROID_VALUES_PER_LINE] =
-            bytemuck::zeroed();
+        static ZERO_LINES: [AtomicLine; MAX_DIMENSION / LANE_COUNT] = bytemuck::zeroed();
         let lines = &ZERO_LINES[..Centroid::get_line_count(vector.len())];
-        self.set(vector, Centroid { lines, scale: 0.0 });
+        self.set(vector, Centroid { lines });
     }
 
     /// Returns the squared distance between the vector and the centroid.
@@ -174,8 +122,7 @@ impl Residual {
         self.values.as_flattened()
     }
 
-    /// Appends this residual's entry to `words`: the bits of its norm, the scanned codes, then
-    /// the refinement.
+    /// Appends this residual's entry to `words`: the bits of its norm, then the scanned codes.
     pub fn encode(&self, format: CodeFormat, words: &mut Vec<u32>) {
         vectorize_for_width!(
             InstructionSet::get_active(),
@@ -212,10 +159,10 @@ impl Residual {
 }
 
 #[inline(always)]
-fn set_residual<L: Lanes>(residual: &mut Residual, vector: &[f32], centroid: Centroid) {
+pub(crate) fn set_residual<L: Lanes>(residual: &mut Residual, vector: &[f32], centroid: Centroid) {
     assert_eq!(
         vector.len(),
-        centroid.lines.len() * CENTROID_VALUES_PER_LINE,
+        centroid.lines.len() * LANE_COUNT,
         "dimensions differ"
     );
     let inputs = vector.as_chunks::<LANE_COUNT>().0;
@@ -229,10 +176,9 @@ fn set_residual<L: Lanes>(residual: &mut Residual, vector: &[f32], centroid: Cen
         .0
         .iter()
         .zip(residual.values.as_chunks_mut::<2>().0);
-    for (line, (inputs, outputs)) in centroid.lines.iter().zip(pairs) {
-        let integers = load_centroid_line::<L>(line);
-        let low = integers[0].mul_add(L::splat(-centroid.scale), L::load(inputs[0]));
-        let high = integers[1].mul_add(L::splat(-centroid.scale), L::load(inputs[1]));
+    for (lines, (inputs, outputs)) in centroid.lines.as_chunks::<2>().0.iter().zip(pairs) {
+        let low = L::load(inputs[0]).sub(L::load(lines[0].load_as()));
+        let high = L::load(inputs[1]).sub(L::load(lines[1].load_as()));
         *outputs = [low.to_array(), high.to_array()];
         squares = squares.add(low.mul_add(low, high.mul(high)));
     }
@@ -262,44 +208,62 @@ fn quantize_residual<L: Lanes>(residual: &mut Residual, dimension: usize) {
 }
 
 /// Returns the code that stands for zero. Codes are unsigned, and levels are symmetric around it.
-const fn get_code_offset(bits: usize) -> f32 {
+pub(crate) const fn get_code_offset(bits: usize) -> f32 {
     ((1 << bits) - 1) as f32 / 2.0
 }
 
-/// Returns the uniform step that minimizes the squared error for a standard normal variable, and
-/// the mean product of that variable and its code minus the offset.
-pub(crate) const fn get_gaussian_quantizer(bits: usize) -> (f32, f32) {
-    match bits {
-        1 => (1.0, 0.3989),
-        2 => (0.9957, 0.8849),
-        _ => (0.3352, 2.9489),
+/// Converts the values of one residual to their codes.
+#[derive(Clone, Copy)]
+pub(crate) struct CodeLevels<L> {
+    inverse_step: L,
+    offset: L,
+}
+
+impl<L: Lanes> CodeLevels<L> {
+    #[inline(always)]
+    pub fn new<const BITS: usize>(residual: &Residual, format: CodeFormat) -> Self {
+        let step = get_gaussian_quantizer(BITS).0 * residual.squared_norm.sqrt().max(1e-30);
+        Self {
+            inverse_step: L::splat((format.dimension as f32).sqrt() / step),
+            offset: L::splat(get_code_offset(BITS)),
+        }
+    }
+
+    /// Returns the codes before rounding.
+    #[inline(always)]
+    fn compute_levels(self, values: [f32; LANE_COUNT]) -> L {
+        let levels = L::load(values).mul_add(self.inverse_step, self.offset);
+        levels.max(L::splat(0.0)).min(self.offset.add(self.offset))
+    }
+
+    /// Returns the codes minus the code that stands for zero.
+    #[inline(always)]
+    pub fn compute_signed_codes(self, values: [f32; LANE_COUNT]) -> L {
+        let rounding_offset = L::splat(ROUNDING_OFFSET);
+        (self
+            .compute_levels(values)
+            .add(rounding_offset)
+            .sub(rounding_offset))
+        .sub(self.offset)
     }
 }
 
 #[inline(always)]
-fn encode_entry<L: Lanes, const BITS: usize>(
+pub(crate) fn encode_entry<L: Lanes, const BITS: usize>(
     residual: &Residual,
     format: CodeFormat,
     words: &mut Vec<u32>,
 ) {
     let norm = residual.squared_norm.sqrt();
-    let step = get_gaussian_quantizer(BITS).0 * norm.max(1e-30);
-    let inverse_step = L::splat((format.dimension as f32).sqrt() / step);
-    let offset = L::splat(get_code_offset(BITS));
+    let levels = CodeLevels::<L>::new::<BITS>(residual, format);
     let start = words.len();
     words.resize(start + format.get_word_count(), 0);
-    let (code_words, refinement) = words[start + 1..].split_at_mut(format.get_scanned_word_count());
-    encode_refinement::<L>(residual, format, refinement);
+    let code_words = &mut words[start + 1..][..format.get_scanned_word_count()];
     let pairs = residual.values.as_chunks::<2>().0;
     for (pair, code_words) in pairs.iter().zip(code_words.as_chunks_mut::<BITS>().0) {
         let mut codes = [[0; LANE_COUNT]; 2];
         for (codes, &values) in codes.iter_mut().zip(pair) {
-            let values = L::load(values);
-            let levels = values
-                .mul_add(inverse_step, offset)
-                .max(L::splat(0.0))
-                .min(offset.add(offset));
-            *codes = levels.round_to_i8();
+            *codes = levels.compute_levels(values).round_to_i8();
         }
         let fields: [u32; 8] = bytemuck::cast(codes);
         for (word, fields) in code_words.iter_mut().zip(fields.chunks_exact(8 / BITS)) {
@@ -327,17 +291,16 @@ fn scan_blocks<L: Lanes, const BITS: usize>(
     first_item: u32,
     candidates: &mut Candidates,
 ) {
-    if residual.quantized_dimension != format.scanned_dimension {
-        quantize_residual::<L>(residual, format.scanned_dimension);
-    }
-    if BITS == 1 {
-        scan_with_sums::<L, L::SignSums, BITS>(
+    match BITS {
+        1 => scan_with_sums::<L, L::SignSums, BITS>(
             residual, format, formula, lines, first_item, candidates,
-        );
-    } else {
-        scan_with_sums::<L, L::Sums, BITS>(
+        ),
+        2 => scan_with_sums::<L, L::PairSums, BITS>(
             residual, format, formula, lines, first_item, candidates,
-        );
+        ),
+        _ => scan_with_sums::<L, L::Sums, BITS>(
+            residual, format, formula, lines, first_item, candidates,
+        ),
     }
 }
 
@@ -350,17 +313,11 @@ fn scan_with_sums<L: Lanes, S: CodeSums, const BITS: usize>(
     first_item: u32,
     candidates: &mut Candidates,
 ) {
-    let query = S::prepare_query(
-        bytemuck::cast_slice(&residual.integers[..format.scanned_dimension / LANE_COUNT]),
-        &mut residual.query_buffer,
-    );
+    let residual = residual.prepare_scan::<L, S>(format);
+    let query = residual.groups;
     let block_length = query.len() * BITS;
     let limit = L::splat(candidates.get_limit());
-    // A code times this and the norm estimates a value of the residual, scaled up to stand for the
-    // values that are not scanned.
-    let level_scale = (format.dimension as f32).sqrt()
-        / (format.scanned_dimension as f32 * get_gaussian_quantizer(BITS).1);
-    let dot_factor = formula.dot_factor * level_scale;
+    let dot_factor = formula.dot_factor * format.get_level_scale();
     let sum_factor = L::splat(dot_factor * residual.step);
     let linear = L::splat(formula.linear - dot_factor * get_code_offset(BITS) * residual.sum);
     let mut items: [u32; LANE_COUNT] = from_fn(|lane| first_item + lane as u32);
@@ -487,8 +444,12 @@ mod tests {
                     (0.3..2.0).contains(&variance),
                     "{width:?}, {dimension}: {variance}"
                 );
-                // AVX2 rounds the query further for 1-bit codes.
-                let tolerance = if width == CodeWidth::One { 0.4 } else { 0.05 };
+                // The lookup tables for narrower codes round the query further.
+                let tolerance = match width {
+                    CodeWidth::One => 0.4,
+                    CodeWidth::Two => 0.5,
+                    CodeWidth::Four => 0.05,
+                };
                 for set in sets {
                     let errors = measure_errors(set, format);
                     let is_close = errors

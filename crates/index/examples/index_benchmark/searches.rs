@@ -17,6 +17,8 @@ const K: usize = 10;
 pub struct SearchReport {
     pub effort: f32,
     pub recall: f64,
+    /// The share of searches with a recall under 0.5.
+    pub low_recall_share: f64,
     pub search_us: f64,
 }
 
@@ -126,13 +128,16 @@ pub fn measure_searches(
             )
         });
         let query_count = queries.get_row_count() as f64;
-        let recall = recalls.sum::<f64>() / query_count;
+        let recalls: Vec<f64> = recalls.collect();
+        let low_recall_count = recalls.iter().filter(|&&recall| recall < 0.5).count();
         SearchReport {
             effort,
-            recall,
+            recall: recalls.iter().sum::<f64>() / query_count,
+            low_recall_share: low_recall_count as f64 / query_count,
             search_us: start_time.elapsed().as_secs_f64() * 1e6 / query_count,
         }
     };
+
     measure(effort.unwrap_or_else(|| {
         let (mut low, mut high) = (0.125f32, 64.0);
         while high > 1.02 * low {

@@ -32,7 +32,6 @@ pub(super) struct Quantizer {
     rotation: Rotation,
     format: CodeFormat,
     centroid_lines: Vec<AtomicLine>,
-    centroid_scale: f32,
 }
 
 /// Buffers for [`Quantizer::encode`].
@@ -58,16 +57,15 @@ impl Quantizer {
         let rotation = Rotation::new(settings.dimension);
         let dimension = rotation.get_padded_dimension();
         let format = CodeFormat::for_rows(dimension);
-        let mut quantizer = Self {
+        let quantizer = Self {
             layout: EntryLayout::new(format),
             metric: settings.metric,
             rotation,
             format,
             centroid_lines: bytemuck::zeroed_vec(Centroid::get_line_count(dimension)),
-            centroid_scale: 0.0,
         };
         let mean = compute_mean(&quantizer.sample_rows(table), dimension);
-        quantizer.centroid_scale = Centroid::write(&mean, &quantizer.centroid_lines).scale;
+        Centroid::write(&mean, &quantizer.centroid_lines);
         quantizer
     }
 
@@ -102,7 +100,6 @@ impl Quantizer {
     fn get_centroid(&self) -> Centroid<'_> {
         Centroid {
             lines: &self.centroid_lines,
-            scale: self.centroid_scale,
         }
     }
 

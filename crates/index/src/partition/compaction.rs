@@ -1,14 +1,38 @@
-//! Moves the last entries of a list into its vacancies, so that scans read fewer blocks.
+//! Keeps the blocks of a list close to its size, so that scans read and the layer holds few vacancies.
 
 use tidegate_kernels::LANE_COUNT;
 
 use super::layer::Location;
-use super::writer::Writer;
+use super::writer::{DeferredStep, Writer};
 
 /// The vacancies that must remain, so that the next insert does not begin the block again.
 const MIN_VACANCY_COUNT: usize = 1;
 
+/// A list with this many unused blocks moves to a shorter run.
+const MAX_UNUSED_BLOCK_COUNT: usize = 3;
+
 impl Writer<'_> {
+    /// Moves `list` to another run of blocks if its own is too short or too long for `length`.
+    #[inline]
+    pub fn fit_capacity(&mut self, level: usize, list: u32, length: usize) {
+        let layer = &self.tree.layers[level];
+        let (old_blocks, used_count) = (
+            layer.get_summary(list).get_blocks(),
+            length.div_ceil(LANE_COUNT),
+        );
+        if !(used_count..used_count + MAX_UNUSED_BLOCK_COUNT).contains(&old_blocks.len()) {
+            let block_count = used_count.max(1) as u32;
+            layer.move_list(
+                list,
+                self.state.layers[level].allocator.allocate_run(block_count),
+            );
+            self.state.deferred_steps.push(DeferredStep::FreeBlocks {
+                level,
+                blocks: old_blocks,
+            });
+        }
+    }
+
     /// Empties the last block of each of the `lists` of rows whose other blocks have room for it.
     pub fn compact_lists(&mut self, lists: impl Iterator<Item = u32>) {
         let (layer, state) = (&self.tree.layers[0], &self.state.layers[0]);
@@ -17,27 +41,28 @@ impl Writer<'_> {
             let list_state = &state.lists[list as usize];
             let end = list_state.occupied.get_end();
             let block_start = end.saturating_sub(1) / LANE_COUNT * LANE_COUNT;
-            // Entries that wait for a grace period occupy positions that `size` does not count.
-            if list_state.size + MIN_VACANCY_COUNT <= block_start
-                && list_state.current == list_state.occupied
+
+            if list_state.get_size() + MIN_VACANCY_COUNT <= block_start
+                && list_state.retired_count == 0
                 && !list_state.is_small
             {
-                layer.prefetch_entry(Location::new(list, block_start));
-                layer.prefetch_entry(Location::new(list, list_state.occupied.find_first_absent()));
-                let locations = (block_start..end).map(|position| Location::new(list, position));
-                sources.extend(locations.filter(|&location| state.is_current(location)));
+                let summary = layer.get_summary(list);
+                layer.prefetch_entry(summary.get_entry(block_start));
+                layer.prefetch_entry(summary.get_entry(list_state.occupied.find_first_absent()));
+                let positions =
+                    (block_start..end).filter(|&position| list_state.occupied.contains(position));
+                sources.extend(positions.map(|position| Location::new(list, position)));
             }
         }
         for &source in &sources {
-            state.prefetch_locations(layer.get_item(source));
+            state.prefetch_locations(layer.get_item(layer.locate_entry(source)));
         }
         let mut words = Vec::new();
         for source in sources {
             // A list can be named twice.
-            if self.state.layers[0].is_current(source) {
-                layer.read_entry(source, &mut words);
-                let is_added =
-                    self.add_entry(0, source.get_list(), layer.get_item(source), source, &words);
+            if let Some(slot) = self.get_current_item(0, source) {
+                layer.read_entry(layer.locate_entry(source), &mut words);
+                let is_added = self.add_entry(0, source.get_list(), slot, source, &words);
                 assert!(is_added, "list {} has no vacancy", source.get_list());
                 self.retire_entry(0, source);
             }

@@ -1,8 +1,8 @@
 //! Finds a row from a hash of its vector.
 //!
-//! A search by centroids misses about one row in 10,000 when given the row's own vector, and more
-//! beside masses of identical vectors. This table covers those cases at any effort. It may drop a
-//! row whose bucket is full, because the two ways of failing are independent.
+//! A search by centroids misses about one row in 10,000 when given the row's own vector. This table
+//! covers those cases at any effort, and finds the earlier copies of a new row. A full bucket drops an
+//! older row, which is acceptable because the two ways of failing are independent.
 
 use std::sync::Arc;
 
@@ -68,18 +68,25 @@ impl MatchTable {
     /// Returns the slots that may hold a vector with `hash`.
     pub fn find_slots(&self, hash: VectorHash) -> impl Iterator<Item = u32> {
         let (bucket, tag) = self.locate(hash);
-        let words = (0..LANE_COUNT).map(|lane| bucket.get_word(lane));
-        words
-            .filter(move |&word| word != 0 && word & !self.slot_mask == tag)
-            .map(|word| (word & self.slot_mask) - 1)
+        let mut lanes = bucket.match_words(!self.slot_mask, tag);
+        let words = std::iter::from_fn(move || {
+            let lane = (lanes != 0).then(|| lanes.trailing_zeros())?;
+            lanes &= lanes - 1;
+            Some(bucket.get_word(lane as usize))
+        });
+        words.filter_map(|word| (word & self.slot_mask).checked_sub(1))
     }
 
     fn set_presence(&self, hash: VectorHash, slot: u32, is_present: bool) {
         let (bucket, tag) = self.locate(hash);
         let word = tag | (slot + 1);
-        let (old, new) = if is_present { (0, word) } else { (word, 0) };
-        if let Some(lane) = bucket.find_word(old) {
-            bucket.set_word(lane, new);
+        if is_present {
+            bucket.set_word(
+                bucket.find_word(0).unwrap_or(slot as usize % LANE_COUNT),
+                word,
+            );
+        } else if let Some(lane) = bucket.find_word(word) {
+            bucket.set_word(lane, 0);
         }
     }
 }
@@ -101,33 +108,70 @@ impl SlotHashes {
         );
     }
 
-    /// Gives each slot a new hash, or removes it for the default hash.
-    pub fn update(&mut self, shared_table: &ArcSwap<MatchTable>, changes: &[(u32, VectorHash)]) {
-        let Some(max_slot) = changes.iter().map(|change| change.0).max() else {
-            return;
-        };
+    /// Makes room for the slots through `max_slot`.
+    pub fn reserve_slots(&mut self, shared_table: &ArcSwap<MatchTable>, max_slot: u32) {
         grow_to_index(&mut self.0, max_slot as usize, VectorHash::default());
         if self.0.len() > shared_table.load().buckets.len() * SLOTS_PER_BUCKET {
             shared_table.store(Arc::new(self.build_table()));
         }
-        let table = shared_table.load();
-        for changes in changes.chunks(32) {
-            changes
-                .iter()
-                .for_each(|&(slot, _)| self.prefetch_slot(slot));
-            for &(slot, hash) in changes {
+    }
+
+    /// Gives each slot that has no hash its own, unless the table has a slot with that hash for which `is_equal`
+    /// holds. Returns each slot that was skipped together with the equal one.
+    pub fn insert_distinct(
+        &mut self,
+        shared_table: &ArcSwap<MatchTable>,
+        hashes: &[(u32, VectorHash)],
+        is_equal: impl Fn(u32, u32) -> bool,
+    ) -> Vec<(u32, u32)> {
+        self.reserve_slots(
+            shared_table,
+            hashes.iter().fold(0, |max, pair| pair.0.max(max)),
+        );
+        let (table, mut copies) = (shared_table.load(), Vec::new());
+        for hashes in hashes.chunks(32) {
+            for &(slot, hash) in hashes {
+                self.prefetch_slot(slot);
                 table.prefetch_bucket(hash);
-                table.prefetch_bucket(self.0[slot as usize]);
             }
-            for &(slot, hash) in changes {
-                let old_hash = std::mem::replace(&mut self.0[slot as usize], hash);
-                for (hash, is_present) in [(old_hash, false), (hash, true)] {
-                    if hash != VectorHash::default() {
-                        table.set_presence(hash, slot, is_present);
-                    }
+            for &(slot, hash) in hashes {
+                if self.0[slot as usize] == hash {
+                    continue;
+                }
+                let is_match =
+                    |&other: &u32| self.0[other as usize] == hash && is_equal(slot, other);
+                if let Some(other) = table.find_slots(hash).find(is_match) {
+                    copies.push((slot, other));
+                } else {
+                    self.0[slot as usize] = hash;
+                    table.set_presence(hash, slot, true);
                 }
             }
         }
+        copies
+    }
+
+    /// Removes those of `slots` that have a hash.
+    pub fn remove_slots(&mut self, shared_table: &ArcSwap<MatchTable>, slots: &[u32]) {
+        let table = shared_table.load();
+        let hashes = slots.iter().filter_map(|&slot| self.0.get(slot as usize));
+        hashes.for_each(|&hash| table.prefetch_bucket(hash));
+        for &slot in slots {
+            let hash = self.0.get_mut(slot as usize).map(std::mem::take);
+            if let Some(hash) = hash.filter(|&hash| hash != VectorHash::default()) {
+                table.set_presence(hash, slot, false);
+            }
+        }
+    }
+
+    /// Moves the hash of the slot `source` to the slot `target`, which has none.
+    pub fn move_hash(&mut self, shared_table: &ArcSwap<MatchTable>, source: u32, target: u32) {
+        self.insert_distinct(
+            shared_table,
+            &[(target, self.0[source as usize])],
+            |_, _| false,
+        );
+        self.remove_slots(shared_table, &[source]);
     }
 
     fn build_table(&self) -> MatchTable {

@@ -4,7 +4,8 @@
 //! filter, for as many more candidates as a sample of the nearest lists calls for, and only the best
 //! candidates are tested.
 
-use super::layer::{Layer, Location};
+use super::copies::COPY_SET_FLAG;
+use super::layer::{Entry, Layer};
 use crate::slot_filter::SlotFilter;
 
 /// The sample takes one in this many entries of a list.
@@ -15,11 +16,19 @@ const LIST_BATCH_LENGTH: usize = 4;
 const MIN_PASS_COUNT: usize = 16;
 const MAX_LIST_COUNT: usize = 48;
 
-/// Appends the slots of the entries at `locations`.
-pub(super) fn read_slots(layer: &Layer, locations: &[u32], slots: &mut Vec<u32>) {
-    let iter_locations = || locations.iter().map(|&location| Location(location));
-    iter_locations().for_each(|location| layer.prefetch_item(location));
-    slots.extend(iter_locations().map(|location| layer.get_item(location)));
+/// Sets `slots` to those of `entries`, and returns the items of the entries that name copy sets.
+pub(super) fn read_slots(layer: &Layer, entries: &[u32], slots: &mut Vec<u32>) -> Vec<u32> {
+    entries
+        .iter()
+        .for_each(|&entry| layer.prefetch_item(Entry(entry)));
+    slots.clear();
+    slots.extend(entries.iter().map(|&entry| layer.get_item(Entry(entry))));
+    if slots.iter().fold(0, |bits, item| bits | item) < COPY_SET_FLAG {
+        return Vec::new();
+    }
+    slots
+        .extract_if(.., |item| *item >= COPY_SET_FLAG)
+        .collect()
 }
 
 /// Estimates the share of the entries of the first `lists` that pass `filter`. It is positive.
@@ -28,18 +37,17 @@ pub(super) fn estimate_local_fraction(
     lists: &[u32],
     filter: &dyn SlotFilter,
 ) -> f32 {
-    let (mut locations, mut slots) = (Vec::with_capacity(128), Vec::with_capacity(128));
+    let (mut entries, mut slots) = (Vec::with_capacity(128), Vec::with_capacity(128));
     let (mut tested_count, mut pass_count) = (0, 0);
     for lists in lists[..lists.len().min(MAX_LIST_COUNT)].chunks(LIST_BATCH_LENGTH) {
-        locations.clear();
-        slots.clear();
+        entries.clear();
         for &list in lists {
-            let positions = (0..layer.get_length(list)).step_by(SAMPLE_STEP);
-            locations.extend(positions.map(|position| Location::new(list, position).0));
+            let sample = layer.get_summary(list).iter_entries().step_by(SAMPLE_STEP);
+            entries.extend(sample.map(|entry| entry.0));
         }
-        read_slots(layer, &locations, &mut slots);
+        read_slots(layer, &entries, &mut slots);
         filter.retain_slots(&mut slots);
-        tested_count += locations.len();
+        tested_count += entries.len();
         pass_count += slots.len();
         if pass_count >= MIN_PASS_COUNT {
             break;

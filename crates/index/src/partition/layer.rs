@@ -1,20 +1,25 @@
 //! The lists of one layer, as searches see them.
 //!
-//! A list is a fixed run of cache lines: its centroid, its blocks of entries, the item of each entry,
-//! then any refinements. A scan reads only the centroid and the blocks in use, which are adjacent. Entries never
-//! move within a list; a removed entry leaves a vacancy for a later one.
+//! A list is a run of adjacent *blocks* of 16 entries, which is all that a scan reads. A list that
+//! outgrows its run is copied to a longer one, and searches in progress go on reading the old one.
+//! A removed entry leaves a vacancy for a later one.
 
 use std::f32::consts::SQRT_2;
-use std::sync::atomic::{AtomicU32, Ordering, fence};
+use std::ops::Range;
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering, fence};
 
+use bytemuck::{Pod, Zeroable};
 use tidegate_core::Metric;
 use tidegate_kernels::{
-    AtomicLine, Centroid, CodeFormat, EntryLayout, LANE_COUNT, SegmentedArray, compute_dot,
-    prefetch, prefetch_pages,
+    AtomicLine, Centroid, CodeFormat, LANE_COUNT, MAX_LIST_BLOCK_COUNT, QuantizedRows,
+    SegmentedArray, VACANT_WORD, compute_dot, get_entry_norm, prefetch,
 };
 
 /// The most entries that a list of any layer can hold.
-pub(super) const MAX_CAPACITY: usize = 256;
+pub(super) const MAX_LIST_LENGTH: usize = 448;
+
+/// The values of a [`Location`] for each list.
+const LOCATION_STRIDE: usize = MAX_LIST_BLOCK_COUNT * LANE_COUNT;
 
 /// A list and a position in it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,15 +30,15 @@ impl Location {
     pub const NONE: Self = Self(u32::MAX);
 
     pub fn new(list: u32, position: usize) -> Self {
-        Self(list * MAX_CAPACITY as u32 + position as u32)
+        Self(list * LOCATION_STRIDE as u32 + position as u32)
     }
 
     pub fn get_list(self) -> u32 {
-        self.0 / MAX_CAPACITY as u32
+        self.0 / LOCATION_STRIDE as u32
     }
 
     pub fn get_position(self) -> usize {
-        self.0 as usize % MAX_CAPACITY
+        self.0 as usize % LOCATION_STRIDE
     }
 }
 
@@ -41,81 +46,103 @@ impl Location {
 ///
 /// Under `dot`, a long row that shared a list with short ones would hide behind their centroid, so
 /// each factor of 2 in squared norm is a band. The other metrics have a single band.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Band(u32);
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Pod, Zeroable)]
+#[repr(transparent)]
+pub(super) struct Band(u8);
 
 impl Band {
+    const EXPONENT_SHIFT: u32 = f32::MANTISSA_DIGITS - 1;
+
     pub fn from_vector(metric: Metric, vector: &[f32]) -> Self {
         if metric != Metric::Dot {
             return Self(0);
         }
         // Rounding to the nearest power of two puts unit vectors in the middle of a band.
-        Self((compute_dot(vector, vector) * SQRT_2).to_bits() & f32::INFINITY.to_bits())
+        Self(((compute_dot(vector, vector) * SQRT_2).to_bits() >> Self::EXPONENT_SHIFT) as u8)
     }
 
     /// Returns the norm in the middle of the band.
     #[inline]
     pub fn get_norm(self) -> f32 {
-        f32::from_bits(self.0).sqrt()
+        f32::from_bits(u32::from(self.0) << Self::EXPONENT_SHIFT).sqrt()
     }
 }
 
-/// What a search needs to know of a list before it reads the list. Floats are stored as bits.
-#[derive(bytemuck::Zeroable)]
-#[repr(C, align(16))]
-struct Summary {
-    /// One past the last position in use; zero for a list that searches must ignore.
-    length: AtomicU32,
-    centroid_scale: AtomicU32,
-    band: AtomicU32,
+/// A block of a layer and a lane in it. It stays readable until the reader's epoch ends.
+#[derive(Clone, Copy)]
+pub(super) struct Entry(pub u32);
+
+impl Entry {
+    fn get_block(self) -> usize {
+        self.0 as usize / LANE_COUNT
+    }
+
+    fn get_lane(self) -> usize {
+        self.0 as usize % LANE_COUNT
+    }
 }
 
-/// One list, borrowed for a scan.
-#[derive(Clone, Copy)]
-pub(super) struct ListView<'a> {
-    /// The centroid followed by the blocks.
-    pub lines: &'a [AtomicLine],
-    pub centroid: Centroid<'a>,
-    pub blocks: &'a [AtomicLine],
-    pub length: usize,
+/// Where a list is stored. It is read and replaced atomically.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub(super) struct Summary {
+    first_block: u32,
+    /// One past the last position in use.
+    length: u16,
+    /// Zero for a list that searches must ignore.
+    block_count: u8,
+    pub band: Band,
+}
+
+impl Summary {
+    pub fn is_visible(self) -> bool {
+        self.block_count > 0
+    }
+
+    pub fn get_blocks(self) -> Range<u32> {
+        self.first_block..self.first_block + u32::from(self.block_count)
+    }
+
+    pub fn get_capacity(self) -> usize {
+        usize::from(self.block_count) * LANE_COUNT
+    }
+
+    #[inline]
+    pub fn get_entry(self, position: usize) -> Entry {
+        Entry(self.first_block * LANE_COUNT as u32 + position as u32)
+    }
+
+    /// Returns the entries in use and the vacancies among them.
+    pub fn iter_entries(self) -> impl Iterator<Item = Entry> {
+        (0..self.length.into()).map(move |position| self.get_entry(position))
+    }
 }
 
 /// The storage of one layer. Only the writer may call the methods that modify it.
 pub(super) struct Layer {
     pub format: CodeFormat,
     /// The entries that a list can hold; a multiple of the block size.
-    pub capacity: usize,
-    layout: EntryLayout,
-    centroid_line_count: usize,
-    /// Where the items and the refinements begin among the words of a list.
-    item_offset: usize,
-    refinement_offset: usize,
-    lines: SegmentedArray<AtomicLine>,
-    summaries: SegmentedArray<Summary>,
+    pub max_length: usize,
+    /// For squared distances to centroids at a quarter of the memory traffic.
+    pub quantized_centroids: QuantizedRows,
+    centroids: SegmentedArray<AtomicLine>,
+    summaries: SegmentedArray<AtomicU64>,
+    blocks: SegmentedArray<AtomicLine>,
+    /// For each block, the item and then the refinement of each of its entries.
+    records: SegmentedArray<AtomicU32>,
 }
 
 impl Layer {
-    pub fn new(dimension: usize, format: CodeFormat, capacity: usize) -> Self {
-        let layout = EntryLayout::new(format);
-        let centroid_line_count = Centroid::get_line_count(dimension);
-        let item_offset = (centroid_line_count + layout.get_line_count(capacity)) * LANE_COUNT;
-        let refinement_offset = item_offset + capacity;
-        let word_count = refinement_offset + capacity * format.get_refinement_word_count();
+    pub fn new(dimension: usize, format: CodeFormat, max_length: usize) -> Self {
         Self {
             format,
-            capacity,
-            layout,
-            centroid_line_count,
-            item_offset,
-            refinement_offset,
-            lines: SegmentedArray::new(word_count / LANE_COUNT),
+            max_length,
+            quantized_centroids: QuantizedRows::new(Metric::L2, dimension),
+            centroids: SegmentedArray::new(Centroid::get_line_count(dimension)),
             summaries: SegmentedArray::new(1),
+            blocks: SegmentedArray::new(1 + format.get_scanned_word_count()),
+            records: SegmentedArray::new(LANE_COUNT * (1 + format.get_refinement_word_count())),
         }
-    }
-
-    /// Returns the size below which a list is merged into its neighbors.
-    pub fn get_min_size(&self) -> usize {
-        self.capacity / 3
     }
 
     /// Returns the number of allocated lists, unused ones included.
@@ -124,181 +151,244 @@ impl Layer {
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        self.lines.get_memory_bytes() + self.summaries.get_memory_bytes()
+        self.quantized_centroids.get_memory_bytes()
+            + self.centroids.get_memory_bytes()
+            + self.summaries.get_memory_bytes()
+            + self.blocks.get_memory_bytes()
+            + self.records.get_memory_bytes()
     }
 
     #[inline]
-    fn get_summary(&self, list: u32) -> &Summary {
-        &self.summaries.get_row(list as usize)[0]
+    pub fn get_summary(&self, list: u32) -> Summary {
+        bytemuck::cast(self.summaries.get_row(list as usize)[0].load(Ordering::Acquire))
+    }
+
+    #[inline]
+    fn set_summary(&self, list: u32, summary: Summary) {
+        self.summaries.get_row(list as usize)[0].store(bytemuck::cast(summary), Ordering::Release);
     }
 
     #[inline]
     pub fn prefetch_summary(&self, list: u32) {
-        self.summaries.prefetch_row(list as usize);
+        self.summaries.prefetch_row_start(list as usize);
     }
 
-    /// Prefetches the summary of `list` and one line of each page that a scan is likely to read.
+    /// Prefetches what a scan of `list` reads before its blocks.
     #[inline]
-    pub fn prefetch_pages(&self, list: u32) {
+    pub fn prefetch_header(&self, list: u32) {
         self.prefetch_summary(list);
-        let lines = &self.lines.get_row(list as usize)[..self.item_offset / LANE_COUNT * 7 / 8];
-        prefetch_pages(lines.as_ptr().cast(), size_of_val(lines));
+        self.quantized_centroids.prefetch_row(list as usize);
     }
 
     #[inline]
     pub fn get_length(&self, list: u32) -> usize {
-        self.get_summary(list).length.load(Ordering::Acquire) as usize
+        self.get_summary(list).length.into()
     }
 
     #[inline]
     pub fn get_band(&self, list: u32) -> Band {
-        Band(self.get_summary(list).band.load(Ordering::Relaxed))
+        self.get_summary(list).band
     }
 
-    #[inline(always)]
-    pub fn get_list(&self, list: u32) -> ListView<'_> {
-        let summary = self.get_summary(list);
-        let length = summary.length.load(Ordering::Acquire) as usize;
-        let scale = f32::from_bits(summary.centroid_scale.load(Ordering::Relaxed));
-        let line_count = self.centroid_line_count + self.layout.get_line_count(length);
-        let lines = &self.lines.get_row(list as usize)[..line_count];
-        let (centroid_lines, blocks) = lines.split_at(self.centroid_line_count);
-        ListView {
-            lines,
-            centroid: Centroid {
-                lines: centroid_lines,
-                scale,
-            },
-            blocks,
-            length,
+    #[inline]
+    pub fn get_centroid(&self, list: u32) -> Centroid<'_> {
+        Centroid {
+            lines: self.centroids.get_row(list as usize),
         }
     }
 
     #[inline]
-    pub fn get_centroid_lines(&self, list: u32) -> &[AtomicLine] {
-        &self.lines.get_row(list as usize)[..self.centroid_line_count]
+    pub fn get_used_blocks(&self, summary: Summary) -> &[AtomicLine] {
+        let block_count = usize::from(summary.length).div_ceil(LANE_COUNT);
+        self.blocks
+            .get_rows(summary.first_block as usize, block_count)
     }
 
-    /// Returns all blocks of `list`, in use or not.
+    /// Returns the entry that `location` names at present.
     #[inline]
-    fn get_blocks(&self, list: u32) -> &[AtomicLine] {
-        &self.lines.get_row(list as usize)[self.centroid_line_count..]
-            [..self.layout.get_line_count(self.capacity)]
-    }
-
-    #[inline]
-    fn get_words(&self, list: u32) -> &[AtomicU32] {
-        AtomicLine::flatten(self.lines.get_row(list as usize))
+    pub fn locate_entry(&self, location: Location) -> Entry {
+        self.get_summary(location.get_list())
+            .get_entry(location.get_position())
     }
 
     #[inline]
-    fn get_item_word(&self, location: Location) -> &AtomicU32 {
-        &self.get_words(location.get_list())[self.item_offset + location.get_position()]
+    fn get_record(&self, entry: Entry) -> &[AtomicU32] {
+        let word_count = self.records.get_row_length() / LANE_COUNT;
+        &self.records.get_row(entry.get_block())[entry.get_lane() * word_count..][..word_count]
     }
 
     #[inline]
-    pub fn get_refinement(&self, location: Location) -> &[AtomicU32] {
-        let word_count = self.format.get_refinement_word_count();
-        let start = self.refinement_offset + location.get_position() * word_count;
-        &self.get_words(location.get_list())[start..][..word_count]
+    pub fn get_refinement(&self, entry: Entry) -> &[AtomicU32] {
+        &self.get_record(entry)[1..]
     }
 
-    /// Returns the item of an entry that a scan reported, or of a later entry at that location.
+    /// Returns the item of an entry that a scan reported, or of a later one in its position.
     #[inline]
-    pub fn get_item(&self, location: Location) -> u32 {
+    pub fn get_item(&self, entry: Entry) -> u32 {
         fence(Ordering::Acquire);
-        self.get_item_word(location).load(Ordering::Relaxed)
+        self.get_record(entry)[0].load(Ordering::Relaxed)
+    }
+
+    pub fn set_item(&self, location: Location, item: u32) {
+        self.get_record(self.locate_entry(location))[0].store(item, Ordering::Release);
     }
 
     /// Returns the distance from an entry's vector to the centroid, or NaN for a vacancy.
     #[inline]
-    pub fn get_residual_norm(&self, location: Location) -> f32 {
-        self.layout.get_norm(
-            self.get_blocks(location.get_list()),
-            location.get_position(),
-        )
+    pub fn get_residual_norm(&self, entry: Entry) -> f32 {
+        get_entry_norm(self.blocks.get_row(entry.get_block())[0].get_word(entry.get_lane()))
     }
 
     #[inline]
-    pub fn prefetch_item(&self, location: Location) {
-        prefetch(std::slice::from_ref(self.get_item_word(location)));
+    pub fn prefetch_item(&self, entry: Entry) {
+        prefetch(&self.get_record(entry)[..1]);
+    }
+
+    /// Prefetches the refinement and the norm of `entry`.
+    #[inline]
+    pub fn prefetch_refinement(&self, entry: Entry) {
+        prefetch(self.get_record(entry));
+        self.blocks.prefetch_row_start(entry.get_block());
     }
 
     /// Prefetches what [`Self::set_entry`] writes.
-    pub fn prefetch_entry(&self, location: Location) {
-        self.layout.prefetch_entry(
-            self.get_blocks(location.get_list()),
-            location.get_position(),
-        );
-        self.prefetch_summary(location.get_list());
-        self.prefetch_item(location);
-        prefetch(self.get_refinement(location));
+    #[inline]
+    pub fn prefetch_entry(&self, entry: Entry) {
+        self.blocks.prefetch_row(entry.get_block());
+        prefetch(self.get_record(entry));
     }
 
     /// Prefetches what [`Self::clear_entry`] writes.
+    #[inline]
     pub fn prefetch_norm(&self, location: Location) {
-        self.layout.prefetch_norm(
-            self.get_blocks(location.get_list()),
-            location.get_position(),
-        );
+        self.blocks
+            .prefetch_row_start(self.locate_entry(location).get_block());
     }
 
     /// Adds an unused list and returns its number.
     pub fn allocate_list(&self) -> u32 {
         let list = self.get_list_count();
         assert!(
-            list < u32::MAX / MAX_CAPACITY as u32,
+            list < u32::MAX / LOCATION_STRIDE as u32,
             "a layer cannot hold {list} lists"
         );
-        self.lines.reserve_rows(list as usize + 1);
+        self.centroids.reserve_rows(list as usize + 1);
+        self.quantized_centroids.reserve_rows(list as usize + 1);
         self.summaries.reserve_rows(list as usize + 1);
         list
     }
 
-    /// Gives an unused list its centroid and makes every position vacant.
-    pub fn initialize_list(&self, list: u32, centroid: &[f32], band: Band) {
-        let scale = Centroid::write(centroid, self.get_centroid_lines(list)).scale;
-        self.layout.clear_all(self.get_blocks(list));
-        let summary = self.get_summary(list);
-        summary
-            .centroid_scale
-            .store(scale.to_bits(), Ordering::Relaxed);
-        summary.band.store(band.0, Ordering::Relaxed);
+    /// Makes every position of the unused `blocks` vacant.
+    fn initialize_blocks(&self, blocks: Range<u32>) {
+        self.blocks.reserve_rows(blocks.end as usize);
+        self.records.reserve_rows(blocks.end as usize);
+        for block in blocks {
+            let line = &self.blocks.get_row(block as usize)[0];
+            (0..LANE_COUNT).for_each(|lane| line.set_word(lane, VACANT_WORD));
+        }
     }
 
-    /// Fills a vacant position. Searches see it once the list's length covers it.
-    pub fn set_entry(&self, location: Location, item: u32, words: &[u32]) {
-        self.get_item_word(location).store(item, Ordering::Relaxed);
-        let (words, refinement) = words.split_at(1 + self.format.get_scanned_word_count());
-        for (target, &word) in self.get_refinement(location).iter().zip(refinement) {
-            target.store(word, Ordering::Relaxed);
-        }
-        self.layout.write(
-            self.get_blocks(location.get_list()),
-            location.get_position(),
-            words,
+    /// Gives an unused list its centroid and the unused `blocks`.
+    pub fn initialize_list(&self, list: u32, centroid: &[f32], band: Band, blocks: Range<u32>) {
+        Centroid::write(centroid, self.get_centroid(list).lines);
+        let quantized = &mut Default::default();
+        self.quantized_centroids.encode_query(centroid, quantized);
+        self.quantized_centroids
+            .store_query(list as usize, quantized);
+        self.initialize_blocks(blocks.clone());
+        self.set_summary(
+            list,
+            Summary {
+                first_block: blocks.start,
+                length: 0,
+                block_count: blocks.len() as u8,
+                band,
+            },
         );
     }
 
-    /// Sets `words` to the entry at `location`, as [`Self::set_entry`] takes it.
-    pub fn read_entry(&self, location: Location, words: &mut Vec<u32>) {
+    /// Copies `list` to the unused `blocks`, which must have room for its length.
+    pub fn move_list(&self, list: u32, blocks: Range<u32>) {
+        let summary = self.get_summary(list);
+        let used_count = usize::from(summary.length).div_ceil(LANE_COUNT);
+        self.initialize_blocks(blocks.start + used_count as u32..blocks.end);
+        let [sources, targets] = [summary.first_block, blocks.start].map(|first_block| {
+            let lines = self.blocks.get_rows(first_block as usize, used_count);
+            [
+                AtomicLine::flatten(lines),
+                self.records.get_rows(first_block as usize, used_count),
+            ]
+        });
+        sources.into_iter().chain(targets).for_each(prefetch);
+        for (sources, targets) in sources.into_iter().zip(targets) {
+            for (source, target) in sources.iter().zip(targets) {
+                target.store(source.load(Ordering::Relaxed), Ordering::Relaxed);
+            }
+        }
+        self.set_summary(
+            list,
+            Summary {
+                first_block: blocks.start,
+                block_count: blocks.len() as u8,
+                ..summary
+            },
+        );
+    }
+
+    /// Makes searches ignore `list`, and returns the blocks that it had.
+    pub fn hide_list(&self, list: u32) -> Range<u32> {
+        let summary = self.get_summary(list);
+        self.set_summary(
+            list,
+            Summary {
+                length: 0,
+                block_count: 0,
+                ..summary
+            },
+        );
+        summary.get_blocks()
+    }
+
+    /// Fills a vacant position. Searches see it once the list's length covers it.
+    #[inline]
+    pub fn set_entry(&self, entry: Entry, item: u32, words: &[u32]) {
+        let (record, block) = (
+            self.get_record(entry),
+            self.blocks.get_row(entry.get_block()),
+        );
+        record[0].store(item, Ordering::Relaxed);
+        for (target, &word) in record[1..].iter().zip(&words[block.len()..]) {
+            target.store(word, Ordering::Relaxed);
+        }
+        for (line, &word) in block[1..].iter().zip(&words[1..]) {
+            line.set_word(entry.get_lane(), word);
+        }
+        fence(Ordering::Release);
+        block[0].set_word(entry.get_lane(), words[0]);
+    }
+
+    /// Sets `words` to `entry`, as [`Self::set_entry`] takes it.
+    pub fn read_entry(&self, entry: Entry, words: &mut Vec<u32>) {
         words.clear();
-        let blocks = self.get_blocks(location.get_list());
-        self.layout.read(blocks, location.get_position(), words);
-        let refinement = self.get_refinement(location).iter();
+        let block = self.blocks.get_row(entry.get_block());
+        words.extend(block.iter().map(|line| line.get_word(entry.get_lane())));
+        let refinement = self.get_refinement(entry).iter();
         words.extend(refinement.map(|word| word.load(Ordering::Relaxed)));
     }
 
     pub fn clear_entry(&self, location: Location) {
-        self.layout.clear(
-            self.get_blocks(location.get_list()),
-            location.get_position(),
-        );
+        let entry = self.locate_entry(location);
+        self.blocks.get_row(entry.get_block())[0].set_word(entry.get_lane(), VACANT_WORD);
     }
 
+    #[inline]
     pub fn set_length(&self, list: u32, length: usize) {
-        self.get_summary(list)
-            .length
-            .store(length as u32, Ordering::Release);
+        self.set_summary(
+            list,
+            Summary {
+                length: length as u16,
+                ..self.get_summary(list)
+            },
+        );
     }
 }

@@ -5,6 +5,8 @@
 //!
 //! Format, little-endian: the version and the rotated dimension as `u32`; then for each list its
 //! size as `u32`, its centroid as `f32` values and its slots as `u32`; then a size of zero.
+//! From version 3, the number of vectors at the last training follows, then the number of rows in copy
+//! sets and their slots.
 
 use std::sync::mpsc;
 use std::{io, thread};
@@ -12,12 +14,15 @@ use std::{io, thread};
 use super::exact_matches::VectorHash;
 use super::layer::{Band, Location};
 use super::rebuild::ListImage;
+use super::training::Grouping;
 use super::tree::Tree;
 use super::writer::{Writer, WriterState};
 use crate::slot_set::SlotSet;
 use crate::vector_index::REMOVED_SLOT;
 
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
+/// The version of release 0.1.0, whose lists are not trained.
+const UNTRAINED_FORMAT_VERSION: u32 = 2;
 const LISTS_PER_BATCH: usize = 1024;
 /// Encoded batches that may wait to be added.
 const PIPELINE_DEPTH: usize = 2;
@@ -50,11 +55,12 @@ pub(super) fn save_tree(tree: &Tree, writer: &mut dyn io::Write) -> io::Result<(
     write_words(writer, [FORMAT_VERSION, centroid.len() as u32])?;
     for list in 0..layer.get_list_count() {
         let epoch = tree.epochs.pin();
-        let view = layer.get_list(list);
-        let locations = (0..view.length).map(|position| Location::new(list, position));
-        let occupied = locations.filter(|&location| !layer.get_residual_norm(location).is_nan());
-        let slots: Vec<u32> = occupied.map(|location| layer.get_item(location)).collect();
-        view.centroid.read(&mut centroid);
+        let entries = layer.get_summary(list).iter_entries();
+        let occupied = entries.filter(|&entry| !layer.get_residual_norm(entry).is_nan());
+        let slots: Vec<u32> = occupied
+            .filter_map(|entry| tree.copy_sets.get_owner(layer.get_item(entry)))
+            .collect();
+        layer.get_centroid(list).read(&mut centroid);
         drop(epoch);
         if !slots.is_empty() {
             let values = centroid.iter().map(|value| value.to_bits());
@@ -64,16 +70,29 @@ pub(super) fn save_tree(tree: &Tree, writer: &mut dyn io::Write) -> io::Result<(
             )?;
         }
     }
-    write_words(writer, [0])
+    let copies = tree.copy_sets.list_members();
+    let counts = [
+        0,
+        tree.get_trained_vector_count() as u32,
+        copies.len() as u32,
+    ];
+    write_words(writer, counts.into_iter().chain(copies))
 }
 
 /// A list's centroid and slots.
 type SavedList = (Vec<f32>, Vec<u32>);
 
-fn read_lists(tree: &Tree, reader: &mut dyn io::Read) -> io::Result<Vec<SavedList>> {
-    let (dimension, capacity) = (tree.get_dimension(), tree.layers[0].capacity);
+#[derive(Default)]
+struct SavedTree {
+    lists: Vec<SavedList>,
+    trained_vector_count: usize,
+    copies: Vec<u32>,
+}
+
+fn read_tree(tree: &Tree, reader: &mut dyn io::Read) -> io::Result<SavedTree> {
+    let (dimension, capacity) = (tree.get_dimension(), tree.layers[0].max_length);
     let (header, expected) = (read_words(reader, 2)?, [FORMAT_VERSION, dimension as u32]);
-    if header != expected {
+    if header != expected && header != [UNTRAINED_FORMAT_VERSION, dimension as u32] {
         return Err(create_format_error(format!(
             "version and dimension are {header:?}, expected {expected:?}"
         )));
@@ -96,7 +115,21 @@ fn read_lists(tree: &Tree, reader: &mut dyn io::Read) -> io::Result<Vec<SavedLis
         }
         lists.push((centroid, read_words(reader, size)?));
     }
-    Ok(lists)
+    let mut saved = SavedTree {
+        lists,
+        ..SavedTree::default()
+    };
+    if header == expected {
+        let counts = read_words(reader, 2)?;
+        saved.trained_vector_count = counts[0] as usize;
+        // A damaged count must not decide the size of an allocation.
+        while let remaining_count @ 1.. = counts[1] as usize - saved.copies.len() {
+            saved
+                .copies
+                .extend(read_words(reader, remaining_count.min(capacity))?);
+        }
+    }
+    Ok(saved)
 }
 
 /// Returns the current slots of the rows that were saved in `saved_slots`, in ascending order.
@@ -116,7 +149,11 @@ impl Writer<'_> {
         reader: &mut dyn io::Read,
         slot_map: &[u32],
     ) -> io::Result<SlotSet> {
-        let mut lists = read_lists(self.tree, reader)?;
+        let SavedTree {
+            mut lists,
+            trained_vector_count,
+            copies,
+        } = read_tree(self.tree, reader)?;
         let mapped = self.map_chunks(&lists, 64, |lists| {
             let mapped = lists.iter().map(|(_, slots)| map_slots(slots, slot_map));
             mapped.collect::<Vec<_>>()
@@ -128,10 +165,12 @@ impl Writer<'_> {
             slots.retain(|&slot| loaded_slots.insert(slot) || twice_loaded_slots.insert(slot));
         }
         lists.retain(|(_, slots)| !slots.is_empty());
-        // The first list spans all slots, and would reallocate the locations dozens of times.
-        if let Some(&last_slot) = lists.iter().filter_map(|(_, slots)| slots.last()).max() {
-            self.state.layers[0].replace_location(last_slot, Location::NONE, Location::NONE);
-        }
+        self.reserve_slots(lists.iter().filter_map(|(_, slots)| slots.last().copied()));
+        let centroids = lists
+            .iter()
+            .map(|(centroid, slots)| (self.find_band(slots[0]), &centroid[..]));
+        let mut grouping = Grouping::new(self.tree.get_dimension(), centroids);
+        while !grouping.advance(self) {}
 
         // Adding lists and adding hashes are serial, so both overlap with encoding later lists.
         let mut slot_hashes = std::mem::take(&mut self.state.slot_hashes);
@@ -153,20 +192,25 @@ impl Writer<'_> {
             });
             scope.spawn(move || {
                 for hashes in hash_batches {
-                    slot_hashes.update(&encoder.tree.exact_matches, &hashes);
+                    slot_hashes.insert_distinct(&encoder.tree.exact_matches, &hashes, |_, _| false);
                 }
             });
             for images in image_batches {
                 let images: Vec<ListImage> = images.into_iter().flatten().collect();
-                for (list, image) in self.add_lists(0, &images).into_iter().zip(&images) {
-                    if image.members.len() < self.tree.layers[0].get_min_size() {
-                        self.state.layers[0].mark_small(list);
-                    }
-                }
+                self.add_lists(0, &images);
             }
         });
         self.state.slot_hashes = slot_hashes;
-        Ok(loaded_slots)
+        let mut copies = map_slots(&copies, slot_map);
+        copies.retain(|&slot| !loaded_slots.contains(slot));
+        self.state.slots = loaded_slots;
+        self.insert_rows(&copies);
+        self.record_training(trained_vector_count);
+        Ok(self.state.slots.clone())
+    }
+
+    fn find_band(&self, slot: u32) -> Band {
+        Band::from_vector(self.tree.metric, &self.load_vectors(0, &[slot]))
     }
 
     /// Returns an image of each list, and the hash of each row's vector.

@@ -5,23 +5,29 @@
 //! orthogonal to the first (the SOAR loss). The two then rarely fail together.
 //! Only rows have a secondary list: for centroids it made inserts dearer and searches no cheaper.
 
-use tidegate_kernels::{Candidates, Residual, compute_dot, prefetch};
+use std::cell::RefCell;
 
+use arrayvec::ArrayVec;
+use tidegate_kernels::{Candidates, QuantizedQuery, Residual, prefetch};
+
+use super::descent::Descent;
 use super::exact_matches::VectorHash;
-use super::layer::{Band, Location};
+use super::layer::{Band, Entry, Location};
 use super::scanner::{Scan, Scoring};
-use super::tree::{Beam, Descent, LEVEL_COUNT};
 use super::writer::{PREFETCH_DISTANCE, Writer};
 
-/// The entries from which an item chooses its lists.
+/// The lists from which an item chooses, and the groups that a row scans for them.
 const LIST_BEAM: usize = 8;
+const ROW_GROUP_COUNT: usize = 12;
 
-/// The groups that a row typically scans for its lists, and the lists of the layers above.
-const ROW_GROUP_COUNT: f32 = 6.0;
-const ROW_UPPER_COUNT: f32 = 12.0;
+/// Each stage of planning runs for this many items, and prefetches for the next stage.
+const BATCH_LENGTH: usize = 4;
 
-/// Centroids are placed rarely and guide every search, so they look wider in every layer.
-const CENTROID_GROUP_COUNT: f32 = 24.0;
+/// Room for the beam, the excess of a selection and an item's current lists.
+const MAX_CHOICE_COUNT: usize = 48;
+
+/// Centroids are placed rarely and guide every search, so they scan more of the layer above.
+const CENTROID_PARENT_COUNT: usize = 24;
 
 /// The entries of neighboring lists that a new list takes items from.
 const NEIGHBOR_BEAM: usize = 24;
@@ -61,15 +67,24 @@ pub(super) enum Destination {
 /// An item that still needs an entry.
 pub(super) type Overflow = (Destination, u32);
 
-/// Returns the beams that find `entry_count` entries of lists in `level`, widened by `scale`.
-fn create_beams(level: usize, entry_count: usize, scale: usize) -> [Beam; LEVEL_COUNT] {
-    let counts = match level {
-        0 => [0.0, ROW_GROUP_COUNT, ROW_UPPER_COUNT, ROW_UPPER_COUNT],
-        _ => [CENTROID_GROUP_COUNT; LEVEL_COUNT],
-    };
-    let mut beams = counts.map(|count| Beam::new(count * scale as f32));
-    beams[0].entry_count = entry_count * scale;
-    beams
+/// Returns how many lists of the layer above are scanned to find lists in `level`.
+fn get_parent_count(level: usize) -> usize {
+    if level == 0 {
+        ROW_GROUP_COUNT
+    } else {
+        CENTROID_PARENT_COUNT
+    }
+}
+
+#[derive(Default)]
+struct Scratch {
+    descents: [Descent; BATCH_LENGTH],
+    quantized_centroid: QuantizedQuery,
+    residual: Residual,
+}
+
+thread_local! {
+    static SCRATCH: RefCell<Scratch> = RefCell::default();
 }
 
 /// Returns how many of `item_count` items one thread plans at a time.
@@ -87,206 +102,274 @@ impl Writer<'_> {
     }
 
     pub fn plan_best_lists(&self, level: usize, items: &[u32]) -> Plan {
-        let (mut plan, mut descent) = (Plan::default(), Descent::default());
-        // An item is planned after the next one's descent, by when its centroids are in the cache.
-        let (mut previous_item, mut previous_descent) = (None, Descent::default());
-        self.visit_vectors(level, items, |item, vector| {
-            if level == 0 && self.state.layers[0].get_locations(item) == [Location::NONE; 2] {
-                plan.hashes.push((item, VectorHash::new(vector)));
+        let mut plan = Plan::default();
+        self.plan_items(level, items, &mut plan, |items, descents, plan| {
+            for (&item, descent) in items.iter().zip(&mut *descents) {
+                if level == 0 && self.state.layers[0].get_locations(item) == [Location::NONE; 2] {
+                    plan.hashes
+                        .push((item, VectorHash::new(descent.scanner.get_query())));
+                }
+                descent.start(self.tree, Some(self.get_band(level, item, descent)));
             }
-            let band = match level {
-                0 => Band::from_vector(self.tree.metric, vector),
-                _ => self.tree.layers[level - 1].get_band(item),
-            };
-            self.find_live_lists(level, band, vector, &mut descent);
-            if descent.lists.get_items().is_empty() {
-                plan.unplaced_items.push((Destination::NewList(band), item));
-                return;
+            let beam = [LIST_BEAM, get_parent_count(level)];
+            Descent::find_lists(descents, self.tree, level, beam);
+            for (&item, descent) in items.iter().zip(descents) {
+                if !self.retain_live_lists(level, item, beam, descent) {
+                    plan.unplaced_items.push((
+                        Destination::NewList(self.get_band(level, item, descent)),
+                        item,
+                    ));
+                }
             }
-            if let Some(item) = previous_item.replace(item) {
-                self.plan_entries(level, item, &mut previous_descent, &mut plan);
-            }
-            std::mem::swap(&mut descent, &mut previous_descent);
         });
-        if let Some(item) = previous_item {
-            self.plan_entries(level, item, &mut previous_descent, &mut plan);
-        }
         plan
     }
 
-    /// Sets `descent.lists` to live lists near `vector`. It finds at least one if any exists.
-    fn find_live_lists(&self, level: usize, band: Band, vector: &[f32], descent: &mut Descent) {
-        let (layer, state) = (&self.tree.layers[level], &self.state.layers[level]);
-        descent
-            .scanner
-            .set_query(vector, 1.0, Scoring::SquaredDistance);
-        let mut scale = 1;
-        loop {
-            self.tree.find_lists(
-                level,
-                Some(band),
-                &create_beams(level, LIST_BEAM, scale),
-                descent,
-            );
-            descent.lists.retain_from(0, |list| {
-                layer.prefetch_summary(list);
-                prefetch(layer.get_centroid_lines(list));
-                state.live_lists.contains(list)
-            });
-            if !descent.lists.get_items().is_empty() || scale > layer.get_list_count() as usize {
-                return;
+    /// Returns the band of `item`, whose vector is the query of `descent`.
+    fn get_band(&self, level: usize, item: u32, descent: &Descent) -> Band {
+        match level {
+            0 => Band::from_vector(self.tree.metric, descent.scanner.get_query()),
+            _ => self.tree.layers[level - 1].get_band(item),
+        }
+    }
+
+    /// Plans the entries of `items` in the lists that `find_lists` leaves in their descents, whose
+    /// queries are the items' vectors.
+    fn plan_items(
+        &self,
+        level: usize,
+        items: &[u32],
+        plan: &mut Plan,
+        find_lists: impl Fn(&[u32], &mut [Descent], &mut Plan),
+    ) {
+        let (layer, dimension) = (&self.tree.layers[level], self.tree.get_dimension());
+        plan.placements.reserve(2 * items.len());
+        plan.words
+            .reserve(2 * items.len() * layer.format.get_word_count());
+        SCRATCH.with_borrow_mut(|scratch| {
+            for items in items.chunks(16 * BATCH_LENGTH) {
+                items
+                    .iter()
+                    .for_each(|&item| self.state.layers[level].prefetch_locations(item));
+                let vectors = self.load_vectors(level, items);
+                for (items, vectors) in items
+                    .chunks(BATCH_LENGTH)
+                    .zip(vectors.chunks(BATCH_LENGTH * dimension))
+                {
+                    let descents = &mut scratch.descents[..items.len()];
+                    for (descent, vector) in descents.iter_mut().zip(vectors.chunks(dimension)) {
+                        descent
+                            .scanner
+                            .set_query(self.tree, vector, Scoring::SquaredDistance);
+                    }
+                    find_lists(items, descents, plan);
+                    let start = plan.placements.len();
+                    let mut placed_vectors = ArrayVec::<_, { 2 * BATCH_LENGTH }>::new();
+                    for ((&item, descent), vector) in
+                        items.iter().zip(descents).zip(vectors.chunks(dimension))
+                    {
+                        self.plan_entries(
+                            level,
+                            item,
+                            descent,
+                            &mut scratch.quantized_centroid,
+                            plan,
+                        );
+                        placed_vectors.extend(std::iter::repeat_n(
+                            vector,
+                            plan.placements.len() - start - placed_vectors.len(),
+                        ));
+                    }
+                    for (placement, vector) in plan.placements[start..].iter().zip(placed_vectors) {
+                        let centroid = layer.get_centroid(placement.list);
+                        scratch.residual.encode_list_entry(
+                            layer.format,
+                            vector,
+                            centroid,
+                            &mut plan.words,
+                        );
+                    }
+                }
             }
-            // Every list in the beam was replaced and still waits for its grace period.
-            scale *= 4;
+        });
+    }
+
+    /// Drops the lists that are not live from `descent`, which found them for `item` with `beam`.
+    /// If none is left it looks further. Returns whether it found any.
+    fn retain_live_lists(
+        &self,
+        level: usize,
+        item: u32,
+        mut beam: [usize; 2],
+        descent: &mut Descent,
+    ) -> bool {
+        loop {
+            descent
+                .lists
+                .retain_from(0, |list| self.state.layers[level].live_lists.contains(list));
+            if !descent.lists.get_items().is_empty() {
+                return true;
+            }
+            if (self.tree.layers.iter()).all(|layer| beam[0] > 2 * layer.get_list_count() as usize)
+            {
+                return false;
+            }
+            // Every list in the beam may have been replaced, and still wait for its grace period.
+            beam = beam.map(|count| 4 * count);
+            descent.start(self.tree, Some(self.get_band(level, item, descent)));
+            Descent::find_lists(std::slice::from_mut(descent), self.tree, level, beam);
         }
     }
 
     /// Plans the entries that `item` lacks in the best two of `descent.lists` and its current lists.
     /// The scanner's query is the item's vector.
-    fn plan_entries(&self, level: usize, item: u32, descent: &mut Descent, plan: &mut Plan) {
-        let layer = &self.tree.layers[level];
-        let Descent { scanner, lists, .. } = descent;
-        let (vector, residual) = (&scanner.query, &mut scanner.residual);
-        let mut sources = self.state.layers[level].get_locations(item);
-        for source in sources
-            .into_iter()
-            .filter(|&source| source != Location::NONE)
-        {
-            if !lists.get_items().contains(&source.get_list()) {
-                lists.push(layer.get_residual_norm(source).powi(2), source.get_list());
-            }
+    fn plan_entries(
+        &self,
+        level: usize,
+        item: u32,
+        descent: &mut Descent,
+        quantized_centroid: &mut QuantizedQuery,
+        plan: &mut Plan,
+    ) {
+        let mut lists = ArrayVec::<u32, MAX_CHOICE_COUNT>::new();
+        lists.extend(
+            descent
+                .lists
+                .get_items()
+                .iter()
+                .copied()
+                .take(MAX_CHOICE_COUNT - 2),
+        );
+        if lists.is_empty() {
+            return;
         }
-        let chosen = self.choose_lists(level, vector, lists, residual);
+        lists.extend(
+            self.state.layers[level]
+                .iter_locations(item)
+                .map(Location::get_list),
+        );
+        let chosen = self.choose_lists(level, &lists, descent, quantized_centroid);
         // Pair each entry that stays with its own list; any other pairing is a move.
+        let mut sources = self.state.layers[level].get_locations(item);
         if Some(sources[0].get_list()) == chosen[1] || Some(sources[1].get_list()) == chosen[0] {
             sources.reverse();
         }
-        for (copy, (list, source)) in chosen.into_iter().zip(sources).enumerate() {
+        for (list, source) in chosen.into_iter().zip(sources) {
             if let Some(list) = list.filter(|&list| list != source.get_list()) {
-                if copy > 0 {
-                    residual.set(vector, layer.get_list(list).centroid);
-                }
-                residual.encode(layer.format, &mut plan.words);
+                prefetch(self.tree.layers[level].get_centroid(list).lines);
                 plan.placements.push(Placement { item, list, source });
             }
         }
     }
 
-    /// Returns the primary and secondary of `lists`, and sets `residual` against the primary.
+    /// Returns the primary and the secondary of `lists` for the scanner's query.
     fn choose_lists(
         &self,
         level: usize,
-        vector: &[f32],
-        lists: &mut Candidates,
-        residual: &mut Residual,
+        lists: &[u32],
+        descent: &mut Descent,
+        quantized_centroid: &mut QuantizedQuery,
     ) -> [Option<u32>; 2] {
-        let layer = &self.tree.layers[level];
-        lists.sort_roughly();
-        let mut primary = lists.get_items()[0];
-        // The scores are estimates, so compare the best two exactly.
-        let runner_up = lists.get_items().get(1).map(|&list| {
-            residual.set(vector, layer.get_list(list).centroid);
-            (residual.get_squared_norm(), list)
+        let (layer, dimension) = (&self.tree.layers[level], self.tree.get_dimension());
+        let distances = &mut [0.0; MAX_CHOICE_COUNT][..lists.len()];
+        distances.copy_from_slice(descent.scanner.score_centroids(self.tree, level, lists));
+        // Non-negative floats order like their bits, and an integer minimum needs no branch.
+        let pack = |loss: f32, list: u32| u64::from(loss.to_bits()) << 32 | u64::from(list);
+        let choices = distances.iter().zip(lists);
+        let nearest = choices.clone().fold(u64::MAX, |best, (&distance, &list)| {
+            best.min(pack(distance, list))
         });
-        residual.set(vector, layer.get_list(primary).centroid);
-        if let Some((_, list)) = runner_up.filter(|pair| pair.0 < residual.get_squared_norm()) {
-            primary = list;
-            residual.set(vector, layer.get_list(primary).centroid);
-        }
+        let (primary_distance, primary) = (f32::from_bits((nearest >> 32) as u32), nearest as u32);
         if level > 0 {
             return [Some(primary), None];
         }
-        let vector_dot = compute_dot(vector, residual.get_values());
-        let inverse_norm = residual
-            .get_squared_norm()
-            .max(f32::MIN_POSITIVE)
-            .sqrt()
-            .recip();
-        let weight =
-            (ORTHOGONALITY_WEIGHT * (vector.len() as f32).sqrt()).min(MAX_ORTHOGONALITY_WEIGHT);
-        let mut best = (f32::INFINITY, None);
-        for (&squared_distance, &list) in lists.get_scores().iter().zip(lists.get_items()) {
-            let projection = (vector_dot
-                - layer
-                    .get_list(list)
-                    .centroid
-                    .compute_dot(residual.get_values()))
-                * inverse_norm;
-            let loss = squared_distance + weight * projection * projection;
-            if list != primary && loss < best.0 {
-                best = (loss, Some(list));
+        // The squared distances between the primary centroid and the others.
+        let separations = &mut [0.0; MAX_CHOICE_COUNT][..lists.len()];
+        if descent.scanner.is_close(primary_distance) {
+            let mut centroid = vec![0.0; dimension];
+            layer.get_centroid(primary).read(&mut centroid);
+            for (separation, &list) in separations.iter_mut().zip(lists) {
+                *separation = layer.get_centroid(list).compute_squared_l2(&centroid);
             }
+        } else {
+            layer
+                .quantized_centroids
+                .load_query(primary as usize, quantized_centroid);
+            layer
+                .quantized_centroids
+                .estimate_distances(quantized_centroid, lists, separations);
         }
-        [Some(primary), best.1]
+        let weight =
+            (ORTHOGONALITY_WEIGHT * (dimension as f32).sqrt()).min(MAX_ORTHOGONALITY_WEIGHT);
+        let inverse_norm = primary_distance.max(f32::MIN_POSITIVE).sqrt().recip();
+        let losses = choices
+            .zip(separations)
+            .map(|((&distance, &list), separation)| {
+                // The law of cosines gives the component of this residual along the primary one.
+                let projection = 0.5 * (primary_distance + distance - *separation) * inverse_norm;
+                let loss = pack(distance + weight * projection * projection, list);
+                std::hint::select_unpredictable(list == primary, u64::MAX, loss)
+            });
+        let secondary = losses.min().filter(|&loss| loss != u64::MAX);
+        [Some(primary), secondary.map(|loss| loss as u32)]
     }
 
     /// Plans moving into each of `lists` the nearby items that it suits better than their own lists.
     pub fn plan_arrivals(&self, level: usize, lists: &[u32]) -> Plan {
-        let (layer, state) = (&self.tree.layers[level], &self.state.layers[level]);
+        let (tree, layer, state) = (
+            self.tree,
+            &self.tree.layers[level],
+            &self.state.layers[level],
+        );
         let (mut plan, mut descent) = (Plan::default(), Descent::default());
         let (mut centroid, mut candidates) =
-            (vec![0.0; self.tree.get_dimension()], Candidates::default());
+            (vec![0.0; tree.get_dimension()], Candidates::default());
         for &list in lists {
-            layer.get_list(list).centroid.read(&mut centroid);
+            layer.get_centroid(list).read(&mut centroid);
             descent
                 .scanner
-                .set_query(&centroid, 1.0, Scoring::SquaredDistance);
-            self.tree.find_lists(
+                .set_query(tree, &centroid, Scoring::SquaredDistance);
+            descent.start(tree, Some(layer.get_band(list)));
+            Descent::find_lists(
+                std::slice::from_mut(&mut descent),
+                tree,
                 level,
-                Some(layer.get_band(list)),
-                &create_beams(level, NEIGHBOR_BEAM, 1),
-                &mut descent,
+                [NEIGHBOR_BEAM, get_parent_count(level)],
             );
-            descent.lists.retain_from(0, |neighbor| neighbor != list);
+            descent.lists.retain_from(0, |neighbor| {
+                neighbor != list && state.live_lists.contains(neighbor)
+            });
             descent
                 .scanner
-                .set_query(&centroid, 1.0, Scoring::DistanceChange);
+                .set_query(tree, &centroid, Scoring::DistanceChange);
+            // A margin here would put the limit below the refined scores of true arrivals.
             let scan = Scan {
-                level,
-                lists: descent.lists.get_items(),
-                typical_list_count: f32::INFINITY,
-                candidate_count: layer.capacity / 2,
-                limit: 0.0,
-                margin: 0.0,
-                // A margin here would put the limit below the refined scores of true arrivals.
-                split_margin: 0.0,
+                candidate_count: layer.max_length / 4,
+                ..Scan::new(level, descent.lists.get_items())
             };
-            descent.scanner.run(self.tree, &scan, &mut candidates);
-            let locations = candidates
-                .get_items()
-                .iter()
-                .map(|&candidate| scan.locate(candidate));
-            let mut items: Vec<u32> = locations
-                .filter(|&location| state.is_current(location))
-                .map(|location| layer.get_item(location))
-                .collect();
+            candidates.reset(0.0);
+            descent.scanner.run(tree, &scan, &mut candidates);
+            let get_item = |&entry: &u32| tree.copy_sets.get_owner(layer.get_item(Entry(entry)));
+            let mut items: Vec<u32> = candidates.get_items().iter().filter_map(get_item).collect();
             items.sort_unstable();
             items.dedup();
             items
                 .iter()
                 .for_each(|&item| state.prefetch_locations(item));
+            // A retired entry can name an item that has since been removed.
             items.retain(|&item| {
-                state
-                    .get_locations(item)
-                    .iter()
-                    .all(|location| location.get_list() != list)
+                let locations = state.get_locations(item);
+                locations != [Location::NONE; 2]
+                    && locations.iter().all(|location| location.get_list() != list)
             });
-            let locations = items.iter().flat_map(|&item| state.get_locations(item));
-            for location in locations.filter(|&location| location != Location::NONE) {
-                layer.prefetch_summary(location.get_list());
-                layer.prefetch_norm(location);
-                prefetch(layer.get_centroid_lines(location.get_list()));
+            for location in items.iter().flat_map(|&item| state.iter_locations(item)) {
+                layer.prefetch_header(location.get_list());
             }
-            self.visit_vectors(level, &items, |item, vector| {
-                descent
-                    .scanner
-                    .set_query(vector, 1.0, Scoring::SquaredDistance);
-                let squared_distance = descent
-                    .scanner
-                    .score_centroid(layer.get_list(list).centroid);
-                descent.lists.reset(f32::INFINITY);
-                descent.lists.push(squared_distance, list);
-                self.plan_entries(level, item, &mut descent, &mut plan);
+            self.plan_items(level, &items, &mut plan, |_, descents, _| {
+                for descent in descents {
+                    descent.lists.reset(f32::INFINITY);
+                    descent.lists.push(0.0, list);
+                }
             });
         }
         plan
@@ -295,10 +378,9 @@ impl Writer<'_> {
     /// Adds the planned entries that are still valid, and returns the missing entries that did not fit.
     pub fn apply_plan(&mut self, level: usize, plan: &Plan, is_new_data: bool) -> Vec<Overflow> {
         let layer = &self.tree.layers[level];
-        self.state
-            .slot_hashes
-            .update(&self.tree.exact_matches, &plan.hashes);
+        self.register_rows(&plan.hashes);
         let mut overflow = plan.unplaced_items.clone();
+        overflow.retain(|&(_, item)| level > 0 || !self.is_copy(item));
         for (index, words) in plan
             .words
             .chunks_exact(layer.format.get_word_count())
@@ -307,6 +389,7 @@ impl Writer<'_> {
             let state = &self.state.layers[level];
             if let Some(upcoming) = plan.placements.get(index + 2 * PREFETCH_DISTANCE) {
                 state.prefetch_list(upcoming.list);
+                layer.prefetch_summary(upcoming.list);
                 state.prefetch_locations(upcoming.item);
                 if upcoming.source != Location::NONE {
                     state.prefetch_list(upcoming.source.get_list());
@@ -316,12 +399,13 @@ impl Writer<'_> {
                 let position = state.lists[upcoming.list as usize]
                     .occupied
                     .find_first_absent();
-                layer.prefetch_entry(Location::new(
-                    upcoming.list,
-                    position.min(layer.capacity - 1),
-                ));
+                let summary = layer.get_summary(upcoming.list);
+                layer.prefetch_entry(summary.get_entry(position.min(summary.get_capacity() - 1)));
             }
             let Placement { item, list, source } = plan.placements[index];
+            if level == 0 && self.is_copy(item) {
+                continue;
+            }
             let locations = state.get_locations(item);
             if !locations.contains(&source)
                 || locations.iter().any(|location| location.get_list() == list)
@@ -338,6 +422,7 @@ impl Writer<'_> {
                 self.count_new_entry(level, list);
             }
         }
+        self.reclaim();
         overflow
     }
 }

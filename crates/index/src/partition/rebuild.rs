@@ -3,15 +3,19 @@
 //! A list's centroid never changes, because its entries are encoded against it. A rebuild writes
 //! new lists, links them into the layer above, and only then retires the old list.
 
+use std::ops::Range;
+
 use rayon::prelude::*;
-use tidegate_kernels::{AtomicLine, Centroid, Residual};
+use tidegate_kernels::{AtomicLine, Centroid, LANE_COUNT, Residual, compute_squared_l2};
 
 use super::clustering::Vectors;
 use super::layer::{Band, Layer, Location};
 use super::placement::{Destination, Overflow};
 use super::position_set::PositionSet;
 use super::tree::LEVEL_COUNT;
-use super::writer::{DeferredStep, LayerState, ListState, PREFETCH_DISTANCE, Writer};
+use super::writer::{
+    DeferredStep, LayerState, ListState, PREFETCH_DISTANCE, Writer, grow_to_index,
+};
 
 /// An item looks for better lists when a rebuild multiplies its squared residual by more than this.
 const ROW_DISPLACEMENT_RATIO: f32 = 1.06;
@@ -19,6 +23,10 @@ const CENTROID_DISPLACEMENT_RATIO: f32 = 0.9;
 
 /// The weight in a centroid of a row whose other list is nearer.
 const SECONDARY_WEIGHT: f32 = 0.02;
+
+/// A centroid is replaced if its squared distance from the mean of its rows is this many times the
+/// variance of that mean. Without drift, the ratio is near 2 once all rows have been replaced.
+const MIN_DRIFT_RATIO: f32 = 3.5;
 
 /// Fewer new lists are written faster than the thread pool wakes up.
 const MIN_PARALLEL_IMAGE_COUNT: usize = 32;
@@ -37,23 +45,38 @@ pub(super) type Member = (u32, Location);
 pub(super) struct ListImage {
     centroid: Vec<f32>,
     band: Band,
+    /// The entries to reserve blocks for, if that is more than the members.
+    capacity: usize,
     pub members: Vec<Member>,
     words: Vec<u32>,
     squared_norms: Vec<f32>,
 }
 
 impl ListImage {
-    /// Fills the unused `list` of `layer`.
-    fn write(&self, layer: &Layer, list: u32) {
+    /// Creates an empty list with room for `capacity` entries.
+    pub fn new(band: Band, centroid: Vec<f32>, capacity: usize) -> Self {
+        Self {
+            centroid,
+            band,
+            capacity,
+            members: Vec::new(),
+            words: Vec::new(),
+            squared_norms: Vec::new(),
+        }
+    }
+
+    /// Fills the unused `list` and `blocks` of `layer`.
+    fn write(&self, layer: &Layer, list: u32, blocks: Range<u32>) {
         let length = self.members.len();
         assert!(
-            length <= layer.capacity,
+            length <= layer.max_length,
             "an image of {length} entries exceeds the list capacity"
         );
-        layer.initialize_list(list, &self.centroid, self.band);
+        layer.initialize_list(list, &self.centroid, self.band, blocks);
+        let summary = layer.get_summary(list);
         let entries = self.words.chunks_exact(layer.format.get_word_count());
         for (position, (&(item, _), words)) in self.members.iter().zip(entries).enumerate() {
-            layer.set_entry(Location::new(list, position), item, words);
+            layer.set_entry(summary.get_entry(position), item, words);
         }
         layer.set_length(list, length);
     }
@@ -69,23 +92,26 @@ impl ListImage {
             state.replace_location(item, source, Location::new(list, position));
         }
         state.lists[list as usize] = ListState {
-            current: positions,
             occupied: positions,
-            size: self.members.len(),
+            size: self.members.len() as u16,
             ..ListState::default()
         };
+        state.lists[list as usize].reset_min_size();
         state.live_lists.insert(list);
         state.entry_count += self.members.len();
     }
 }
 
 impl Writer<'_> {
-    fn get_members(&self, level: usize, list: u32) -> Vec<Member> {
+    /// Returns the current entries of `list`.
+    pub fn get_members(&self, level: usize, list: u32) -> Vec<Member> {
         let (layer, state) = (&self.tree.layers[level], &self.state.layers[level]);
+        for entry in layer.get_summary(list).iter_entries() {
+            state.prefetch_locations(layer.get_item(entry));
+        }
         let locations = (0..layer.get_length(list)).map(|position| Location::new(list, position));
-        let current = locations.filter(|&location| state.is_current(location));
-        current
-            .map(|location| (layer.get_item(location), location))
+        locations
+            .filter_map(|location| Some((self.get_current_item(level, location)?, location)))
             .collect()
     }
 
@@ -117,31 +143,61 @@ impl Writer<'_> {
 
     /// Merges or rebuilds some of the lists that are due, and returns whether more are.
     pub fn rebuild_due_lists(&mut self) -> bool {
-        let thread_count = self
-            .context
-            .thread_pool
-            .map(|pool| pool.current_num_threads());
-        let max_count = thread_count.map_or(8, |count| 32 * count);
+        let max_count = 8 * self.get_step_scale();
         for level in 0..LEVEL_COUNT {
             let stale_lists = self.state.layers[level].take_stale_lists(max_count);
             let rebuilds = stale_lists
                 .into_iter()
+                .filter(|&list| level > 0 || self.has_drifted(list))
                 .map(|list| self.create_rebuild(level, list, Vec::new()));
             self.rebuild_lists(level, &rebuilds.collect::<Vec<_>>());
-            let min_size = self.tree.layers[level].get_min_size();
-            let small_lists = self.state.layers[level].take_small_lists(max_count, min_size);
+
+            let small_lists = self.state.layers[level].take_small_lists(max_count);
             self.merge_lists(level, &small_lists);
         }
+        self.reclaim();
         (self.state.layers.iter())
             .any(|state| !state.small_lists.is_empty() || state.rebuild_credit > 0.0)
+    }
+
+    /// Returns whether the mean of the primary rows of `list` is farther from its centroid than
+    /// sampling noise explains.
+    fn has_drifted(&self, list: u32) -> bool {
+        let slots = self.list_primary_slots(list);
+        if slots.len() < 2 {
+            return true;
+        }
+        let (values, dimension) = (self.load_vectors(0, &slots), self.tree.get_dimension());
+        let mean = Vectors {
+            values: &values,
+            dimension,
+        }
+        .compute_mean(&Vec::from_iter(0..slots.len()));
+        let square_sum: f32 = values
+            .chunks(dimension)
+            .map(|vector| compute_squared_l2(vector, &mean))
+            .sum();
+        let variance_of_mean = square_sum / (slots.len() * (slots.len() - 1)) as f32;
+        self.tree.layers[0]
+            .get_centroid(list)
+            .compute_squared_l2(&mean)
+            > MIN_DRIFT_RATIO * variance_of_mean
+    }
+
+    /// Returns the rows of `list` that have no entry in a nearer list.
+    pub fn list_primary_slots(&self, list: u32) -> Vec<u32> {
+        let members = self.get_members(0, list);
+        let pairs = members.iter().zip(self.find_primary_members(0, &members));
+        pairs
+            .filter_map(|(&(slot, _), is_primary)| is_primary.then_some(slot))
+            .collect()
     }
 
     /// Stops using `list` for entries. Searches still see it, until [`Self::retire_list`].
     fn close_list(&mut self, level: usize, list: u32) {
         let state = &mut self.state.layers[level];
-        let list_state = &mut state.lists[list as usize];
-        state.entry_count -= list_state.size;
-        (list_state.current, list_state.size) = (PositionSet::default(), 0);
+        state.entry_count -= usize::from(std::mem::take(&mut state.lists[list as usize].size));
+        self.state.replaced_list_count += usize::from(level == 0);
         state.live_lists.remove(list);
     }
 
@@ -221,16 +277,22 @@ impl Writer<'_> {
             values: &values,
             dimension: self.tree.get_dimension(),
         };
-        let weights = self.compute_weights(level, &members);
+        let are_primary = self.find_primary_members(level, &members);
         let (mut images, mut displaced_items) = (Vec::new(), Vec::new());
-        for cluster in vectors.divide(layer.capacity * 7 / 8) {
+        for cluster in vectors.divide(layer.max_length * 7 / 8) {
             let entries = cluster
                 .iter()
                 .map(|&index| (members[index], vectors.get_vector(index)));
             let image = self.encode_list(
                 level,
                 rebuild.band,
-                vectors.compute_weighted_mean(&cluster, |index| weights[index]),
+                vectors.compute_weighted_mean(&cluster, |index| {
+                    if are_primary[index] {
+                        1.0
+                    } else {
+                        SECONDARY_WEIGHT
+                    }
+                }),
                 entries,
             );
             for (&(item, source), &squared_norm) in image.members.iter().zip(&image.squared_norms) {
@@ -240,7 +302,8 @@ impl Writer<'_> {
                     CENTROID_DISPLACEMENT_RATIO
                 };
                 if source != Location::NONE
-                    && squared_norm > tolerance * layer.get_residual_norm(source).powi(2)
+                    && squared_norm
+                        > tolerance * layer.get_residual_norm(layer.locate_entry(source)).powi(2)
                 {
                     displaced_items.push(item);
                 }
@@ -250,8 +313,8 @@ impl Writer<'_> {
         (images, displaced_items)
     }
 
-    /// Returns how much each of `members` counts towards its list's centroid.
-    fn compute_weights(&self, level: usize, members: &[Member]) -> Vec<f32> {
+    /// Returns for each of `members` whether its item has no entry in a nearer list.
+    pub fn find_primary_members(&self, level: usize, members: &[Member]) -> Vec<bool> {
         let (layer, state) = (&self.tree.layers[level], &self.state.layers[level]);
         let find_other_entry = |&(item, location): &Member| {
             let mut others = state.get_locations(item).into_iter();
@@ -263,21 +326,14 @@ impl Writer<'_> {
             .iter()
             .for_each(|member| state.prefetch_locations(member.0));
         let other_entries: Vec<_> = members.iter().map(find_other_entry).collect();
-        let weights = members
-            .iter()
-            .zip(other_entries)
-            .map(|(&(_, location), other)| {
-                let is_nearer = |other| {
-                    location == Location::NONE
-                        || layer.get_residual_norm(other) < layer.get_residual_norm(location)
-                };
-                if other.is_some_and(is_nearer) {
-                    SECONDARY_WEIGHT
-                } else {
-                    1.0
-                }
-            });
-        weights.collect()
+        let get_norm = |location| layer.get_residual_norm(layer.locate_entry(location));
+        let is_primary = |(&(_, location), other): (&Member, Option<Location>)| {
+            other.is_none_or(|other| {
+                location != Location::NONE
+                    && (get_norm(location), location.0) < (get_norm(other), other.0)
+            })
+        };
+        members.iter().zip(other_entries).map(is_primary).collect()
     }
 
     pub fn encode_list<'v>(
@@ -290,18 +346,16 @@ impl Writer<'_> {
         let lines: Vec<_> = (0..Centroid::get_line_count(centroid.len()))
             .map(|_| AtomicLine::default())
             .collect();
-        let rounded_centroid = Centroid::write(&centroid, &lines);
-        let mut image = ListImage {
-            centroid,
-            band,
-            members: Vec::new(),
-            words: Vec::new(),
-            squared_norms: Vec::new(),
-        };
+        let stored_centroid = Centroid::write(&centroid, &lines);
+        let mut image = ListImage::new(band, centroid, 0);
         let mut residual = Residual::default();
         for (member, vector) in entries {
-            residual.set(vector, rounded_centroid);
-            residual.encode(self.tree.layers[level].format, &mut image.words);
+            residual.encode_list_entry(
+                self.tree.layers[level].format,
+                vector,
+                stored_centroid,
+                &mut image.words,
+            );
             image.members.push(member);
             image.squared_norms.push(residual.get_squared_norm());
         }
@@ -313,9 +367,20 @@ impl Writer<'_> {
         let (layer, state) = (&self.tree.layers[level], &mut self.state.layers[level]);
         let take_list = |_| (state.unused_lists.pop()).unwrap_or_else(|| layer.allocate_list());
         let lists: Vec<u32> = images.iter().map(take_list).collect();
-        let list_count = layer.get_list_count() as usize;
-        state.lists.resize(list_count, ListState::default());
-        let write_image = |(image, &list): (&ListImage, &u32)| image.write(layer, list);
+        lists
+            .iter()
+            .for_each(|&list| grow_to_index(&mut state.lists, list as usize, ListState::default()));
+        let runs = Vec::from_iter(images.iter().map(|image| {
+            let capacity = image
+                .capacity
+                .max(image.members.len())
+                .clamp(1, layer.max_length);
+            state
+                .allocator
+                .allocate_run(capacity.div_ceil(LANE_COUNT) as u32)
+        }));
+        let write_image =
+            |index: usize| images[index].write(layer, lists[index], runs[index].clone());
         let mut record_images = || {
             let pairs = images.iter().zip(&lists);
             pairs.for_each(|(image, &list)| image.record(state, list));
@@ -323,14 +388,20 @@ impl Writer<'_> {
         match self.context.thread_pool {
             Some(pool) if images.len() >= MIN_PARALLEL_IMAGE_COUNT => {
                 pool.in_place_scope(|scope| {
-                    scope.spawn(|_| images.par_iter().zip(&lists).for_each(write_image));
+                    scope.spawn(|_| (0..images.len()).into_par_iter().for_each(write_image));
                     record_images();
                 })
             }
             _ => {
-                images.iter().zip(&lists).for_each(write_image);
+                (0..images.len()).for_each(write_image);
                 record_images();
             }
+        }
+        if level == 0 {
+            images
+                .iter()
+                .flat_map(|image| &image.members)
+                .for_each(|&(slot, _)| self.link_copy_set(slot));
         }
         if level + 1 < LEVEL_COUNT {
             self.insert_items(level + 1, &lists);

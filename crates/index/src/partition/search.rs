@@ -1,36 +1,35 @@
 //! One search: choose lists, scan them, and submit the best estimates for exact scoring.
 
 use std::cell::RefCell;
-use std::ops::Range;
 
 use tidegate_core::Metric;
 use tidegate_kernels::{Candidates, LANE_COUNT, compute_dot};
 
+use super::descent::Descent;
 use super::exact_matches::VectorHash;
 use super::filtering::{estimate_local_fraction, read_slots};
-use super::layer::Location;
-use super::scanner::{LIST_BAND_WEIGHT, Scan, Scoring};
-use super::tree::{Beam, Descent, Tree};
-use crate::slot_filter::{SlotFilter, TestedBatch};
-use crate::slot_set::SlotSet;
+use super::layer::Entry;
+use super::scanner::{LIST_BAND_WEIGHT, Scan, Scanner, Scoring};
+use super::tree::{TOP_LEVEL, Tree};
 use crate::stopping::StoppingRule;
 use crate::vector_index::{IndexQuery, Reranker};
 
-/// The lists that are ranked at first grow with this power of the rank of the last hit.
-const RANK_EXPONENT: f32 = 0.35;
+/// The groups that are scanned for each list, and besides those.
+const GROUPS_PER_LIST: f32 = 0.5;
+const BASE_GROUP_COUNT: f32 = 20.0;
 
-/// Lists to rank besides the beam, so that a hard query at a low effort needs no second descent.
-const SPARE_LIST_COUNT: usize = 16;
-
-/// The groups typically scanned for each list.
-const GROUPS_PER_LIST: f32 = 0.4;
-const MIN_GROUP_COUNT: f32 = 8.0;
+/// More groups are scanned until they have this many lists for each one to scan.
+const MIN_CHOICES_PER_LIST: usize = 4;
 
 /// Under `cosine`, lists are ranked for a query that is longer by this factor. That favors compact
 /// lists, whose centroids are long, over diffuse ones, whose centroids are near every query.
 const COSINE_ROUTING_SCALE: f32 = 1.4;
 
-/// That factor also lowers the ratio of a hit's distance to a list's. This one does the same under
+/// The longer query also has larger errors, which swamp the distances within a narrow cone. So the
+/// factor is not used within this squared distance of a centroid of the top layer.
+const MIN_SCALED_ROUTING_DISTANCE: f32 = 0.05;
+
+/// The routing scale also lowers the ratio of a hit's distance to a list's. This one does the same under
 /// `l2`, so that one effort costs about the same under both metrics.
 const L2_HIT_DISTANCE_SCALE: f32 = 0.87;
 
@@ -45,23 +44,27 @@ const BASE_CANDIDATE_COUNT: f32 = 60.0;
 const CANDIDATES_PER_HIT: f32 = 8.0;
 
 /// Candidates in one call to the reranker. Their cache misses overlap.
-const RERANK_BATCH_LENGTH: usize = 32;
+const RERANK_BATCH_LENGTH: usize = 40;
 
 /// A result this many standard errors worse than the best dropped candidate means that too few were
 /// kept: either the reranker rejected them, or very many rows lie at nearly the same distance.
 const RETRY_ERROR: f32 = 0.5;
 
-/// The factor by which the ranked lists or the candidates grow when there were too few.
+/// The factor by which the candidates grow when there were too few.
 const RETRY_GROWTH: f32 = 4.0;
+
+const RECENT_SLOT_COUNT: usize = 512;
 
 #[derive(Default)]
 struct Scratch {
     vector: Vec<f32>,
+    routing_vector: Vec<f32>,
     descent: Descent,
+    row_scanner: Scanner,
+    /// The entries that a round found, and those of them that are being reranked.
     rows: Candidates,
-    batch: TestedBatch,
-    /// The lists of earlier descents of this search.
-    scanned_lists: SlotSet,
+    batch: Candidates,
+    slots: Vec<u32>,
 }
 
 thread_local! {
@@ -81,6 +84,8 @@ pub(super) fn search_tree(tree: &Tree, query: &IndexQuery<'_>, reranker: &mut dy
             reranker,
             scratch,
             hit_rank: query.k as f32 / query.match_fraction,
+            requested_group_count: 0,
+            recent_slots: [u32::MAX; RECENT_SLOT_COUNT],
         };
         search.run_rounds();
         for slot in exact_matches.find_slots(hash) {
@@ -137,18 +142,22 @@ struct Search<'a> {
     scratch: &'a mut Scratch,
     /// The expected rank of the last hit among all rows.
     hit_rank: f32,
+    requested_group_count: usize,
+    /// A direct-mapped cache of the slots that were submitted.
+    recent_slots: [u32; RECENT_SLOT_COUNT],
 }
 
 impl Search<'_> {
     /// Scans lists until the stopping rule or the reranker ends the search.
     fn run_rounds(&mut self) {
-        let (query, layer) = (self.query, &self.tree.layers[0]);
-        let total_list_count = layer.get_list_count() as f32;
-        let rule = StoppingRule::new(query.effort, total_list_count as usize);
-        let mut beam_width = (rule.get_typical_list_count()
-            * (self.hit_rank / 10.0).max(1.0).powf(RANK_EXPONENT))
-        .min(total_list_count);
-        self.choose_lists(beam_width);
+        let (tree, query, layer) = (self.tree, self.query, &self.tree.layers[0]);
+        let rule = StoppingRule::new(query.effort, layer.get_list_count() as usize);
+        let is_scaled = self.start_descent();
+        let first_length = rule.get_first_round_length();
+        while self.widen_descent(first_length) {}
+        self.scratch.descent.take_lists(tree, 0, first_length);
+        // The nearest lists come first, so that few later entries pass the limit of the candidates.
+        self.scratch.descent.lists.sort_roughly();
         if let Some(filter) = query.allowed_slots {
             let lists = self.scratch.descent.lists.get_items();
             self.hit_rank = query.k as f32 / estimate_local_fraction(layer, lists, filter);
@@ -156,53 +165,101 @@ impl Search<'_> {
                 return;
             }
         }
-        let distances = self.create_routing_distances();
-        self.scratch.scanned_lists.clear();
-        let ranked_count = self.scratch.descent.lists.get_items().len();
-        let mut round = 0..rule.get_first_round_length().min(ranked_count);
+        let distances = self.create_routing_distances(is_scaled);
         let mut scanned_count = 0;
         loop {
             let mut is_first_scan = scanned_count == 0;
-            while !self.scan_lists(round.clone(), std::mem::take(&mut is_first_scan)) {
+            while !self.scan_lists(std::mem::take(&mut is_first_scan)) {
                 self.hit_rank *= RETRY_GROWTH;
                 if !self.reranker.accept_rank(self.hit_rank) {
                     return;
                 }
             }
-            scanned_count += round.len();
-            let mut start = round.end;
-            while start == self.scratch.descent.lists.get_items().len() {
-                if beam_width >= total_list_count {
-                    return;
-                }
-                beam_width *= RETRY_GROWTH;
-                self.choose_unscanned_lists(beam_width);
-                start = 0;
-            }
-            let scores = &self.scratch.descent.lists.get_scores()[start..];
-            let (hit_distance, list_offset) = distances.convert_bound(self.get_score_bound());
-            let list_distances = scores.iter().map(|score| score + list_offset);
-            match rule.compute_round_length(scanned_count, hit_distance, list_distances) {
+            scanned_count += self.scratch.descent.lists.get_items().len();
+            match self.plan_round(rule, distances, scanned_count) {
                 0 => return,
-                length => round = start..start + length,
+                length => self.scratch.descent.take_lists(tree, 0, length),
             }
         }
     }
 
-    /// Returns the conversion of scores for the stopping rule. The lists must have been chosen.
-    fn create_routing_distances(&self) -> RoutingDistances {
+    /// Prepares both scanners and scores the top layer. Returns whether the routing scale applies.
+    fn start_descent(&mut self) -> bool {
+        let (tree, scoring) = (self.tree, self.get_scoring());
+        let Scratch {
+            vector,
+            routing_vector,
+            descent,
+            row_scanner,
+            ..
+        } = self.scratch;
+        row_scanner.set_query(tree, vector, scoring);
+        let top_layer = &tree.layers[TOP_LEVEL];
+        let is_scaled = tree.metric == Metric::Cosine
+            && (0..top_layer.get_list_count())
+                .filter(|&list| top_layer.get_summary(list).is_visible())
+                .all(|list| {
+                    top_layer.get_centroid(list).compute_squared_l2(vector)
+                        >= MIN_SCALED_ROUTING_DISTANCE
+                });
+        let scale = if is_scaled { COSINE_ROUTING_SCALE } else { 1.0 };
+        routing_vector.clear();
+        routing_vector.extend(vector.iter().map(|value| value * scale));
+        descent.scanner.set_query(tree, routing_vector, scoring);
+        descent.start(tree, None);
+        is_scaled
+    }
+
+    /// Scans the groups that a choice of `list_count` lists needs. Returns whether that took any more.
+    fn widen_descent(&mut self, list_count: usize) -> bool {
+        let descent = &mut self.scratch.descent;
+        let scanned_count = descent.get_scanned_list_count(1);
+        let mut group_count = (list_count as f32 * GROUPS_PER_LIST + BASE_GROUP_COUNT) as usize;
+        if descent.get_scored_list_count() < MIN_CHOICES_PER_LIST * list_count {
+            group_count = group_count.max(2 * self.requested_group_count);
+        }
+        if descent.is_complete()
+            || group_count <= (scanned_count + scanned_count / 8).max(self.requested_group_count)
+        {
+            return false;
+        }
+        self.requested_group_count = group_count;
+        descent.widen(self.tree, 1, group_count);
+        true
+    }
+
+    /// Returns how many lists to scan after `scanned_count`, having scored enough to choose them.
+    fn plan_round(
+        &mut self,
+        rule: StoppingRule,
+        distances: RoutingDistances,
+        scanned_count: usize,
+    ) -> usize {
+        let (hit_distance, list_offset) = distances.convert_bound(self.get_score_bound());
+        let limit = rule.compute_distance_limit(scanned_count, hit_distance);
+        self.scratch.descent.frontiers[0].lower_limit(limit - list_offset);
+        loop {
+            let frontier = &self.scratch.descent.frontiers[0];
+            let count_lists = |distance| frontier.count_below(distance - list_offset);
+            let length = rule.compute_round_length(scanned_count, hit_distance, count_lists);
+            if !self.widen_descent(scanned_count + length) {
+                return length;
+            }
+        }
+    }
+
+    /// Returns the conversion of scores for the stopping rule. The first lists must have been taken.
+    fn create_routing_distances(&self, is_scaled: bool) -> RoutingDistances {
         let layer = &self.tree.layers[0];
         let lists = self.scratch.descent.lists.get_items();
         match (self.tree.metric, lists.first()) {
-            (Metric::Cosine, _) => RoutingDistances::Cosine,
-            (Metric::L2, _) | (_, None) => RoutingDistances::L2,
+            _ if is_scaled => RoutingDistances::Cosine,
+            (Metric::Cosine | Metric::L2, _) | (_, None) => RoutingDistances::L2,
             (Metric::Dot, Some(&list)) => {
                 let query_norm = compute_dot(self.query.vector, self.query.vector).sqrt();
                 let row_norm = layer.get_band(list).get_norm();
-                let (sum, count) = (0..layer.get_length(list).min(LANE_COUNT))
-                    .map(|position| {
-                        layer.get_residual_norm(Location::new(list, position)) / row_norm
-                    })
+                let (sum, count) = (layer.get_summary(list).iter_entries().take(LANE_COUNT))
+                    .map(|entry| layer.get_residual_norm(entry) / row_norm)
                     .filter(|norm| norm.is_finite() && *norm >= 0.0)
                     .fold((0.0, 0), |(sum, count), norm| {
                         (sum + norm * norm, count + 1)
@@ -215,18 +272,17 @@ impl Search<'_> {
         }
     }
 
-    /// Scans the chosen lists at `ranks` and reranks their best rows. Returns whether it kept enough
+    /// Scans the lists of a round and reranks their best rows. Returns whether it kept enough
     /// candidates.
-    fn scan_lists(&mut self, ranks: Range<usize>, is_first_scan: bool) -> bool {
-        let (query, layer) = (self.query, &self.tree.layers[0]);
-        let entry_count = (ranks.len() * layer.capacity) as f32;
-        let (bound, scoring) = (self.get_score_bound(), self.get_scoring());
+    fn scan_lists(&mut self, is_first_scan: bool) -> bool {
+        let (query, layer, bound) = (self.query, &self.tree.layers[0], self.get_score_bound());
         let Scratch {
-            vector,
             descent,
+            row_scanner,
             rows,
             ..
         } = self.scratch;
+        let entry_count = (descent.lists.get_items().len() * layer.max_length) as f32;
         let candidate_count = (BASE_CANDIDATE_COUNT + CANDIDATES_PER_HIT * self.hit_rank)
             * query.effort.max(1.0).sqrt();
         // More effort trusts the estimates less, so that recall tends to 1.
@@ -235,10 +291,10 @@ impl Search<'_> {
         let is_coarse = layer.format.get_refinement_word_count() > 0 && is_first_scan;
         let scan = Scan {
             level: 0,
-            lists: &descent.lists.get_items()[ranks],
-            typical_list_count: f32::INFINITY,
+            lists: descent.lists.get_items(),
             candidate_count: candidate_count.min(entry_count + 1.0) as usize,
-            limit: if is_coarse { f32::INFINITY } else { bound },
+
+            may_miss: false,
             margin,
             split_margin: margin
                 - if is_coarse {
@@ -247,62 +303,16 @@ impl Search<'_> {
                     0.0
                 },
         };
-        descent.scanner.set_query(vector, 1.0, scoring);
-        descent.scanner.run(self.tree, &scan, rows);
-        rows.get_items_mut()
-            .iter_mut()
-            .for_each(|item| *item = scan.locate(*item).0);
-        let limit = rows.get_limit();
-        let sample_location = match query.allowed_slots {
-            Some(filter) => self.test_and_rerank_rows(filter),
-            None => self.rerank_rows(),
-        };
+        rows.reset(if is_coarse { f32::INFINITY } else { bound });
+        row_scanner.run(self.tree, &scan, rows);
+        let (limit, sample_entry) = (rows.get_limit(), rows.get_items().last().copied());
+        self.rerank_rows();
 
         let bound = self.get_score_bound();
-        let are_too_few =
-            limit < bound && limit + self.compute_retry_margin(sample_location) < bound;
+        let are_too_few = limit < bound
+            && limit + sample_entry.map_or(0.0, |entry| self.compute_retry_margin(Entry(entry)))
+                < bound;
         !are_too_few || candidate_count > entry_count
-    }
-
-    /// Replaces the chosen lists, which have all been scanned, with the others of a wider beam.
-    fn choose_unscanned_lists(&mut self, list_count: f32) {
-        let Scratch {
-            descent,
-            scanned_lists,
-            ..
-        } = self.scratch;
-        scanned_lists.insert_all(descent.lists.get_items());
-        self.choose_lists(list_count);
-        let Scratch {
-            descent,
-            scanned_lists,
-            ..
-        } = self.scratch;
-        (descent.lists).retain_from(0, |list| !scanned_lists.contains(list));
-    }
-
-    /// Ranks the lists for a scan of typically `list_count`.
-    fn choose_lists(&mut self, list_count: f32) {
-        let group_count = list_count * GROUPS_PER_LIST + MIN_GROUP_COUNT;
-        let mut beams = [
-            list_count,
-            group_count,
-            group_count / 4.0 + 12.0,
-            group_count / 16.0 + 12.0,
-        ]
-        .map(Beam::new);
-        beams[0].entry_count += SPARE_LIST_COUNT;
-        let scale = if self.tree.metric == Metric::Cosine {
-            COSINE_ROUTING_SCALE
-        } else {
-            1.0
-        };
-        let scoring = self.get_scoring();
-        let Scratch {
-            vector, descent, ..
-        } = self.scratch;
-        descent.scanner.set_query(vector, scale, scoring);
-        self.tree.find_lists(0, None, &beams, descent);
     }
 
     fn get_scoring(&self) -> Scoring {
@@ -323,17 +333,30 @@ impl Search<'_> {
         }
     }
 
-    /// Returns [`RETRY_ERROR`] standard errors of the score at `location`, plus its rounding error.
-    fn compute_retry_margin(&mut self, location: Option<u32>) -> f32 {
-        let (layer, scanner) = (&self.tree.layers[0], &mut self.scratch.descent.scanner);
-        let Some(location) = location else {
+    /// Returns [`RETRY_ERROR`] standard errors of the score of `entry`, plus its rounding error.
+    fn compute_retry_margin(&mut self, entry: Entry) -> f32 {
+        let (layer, scanner) = (&self.tree.layers[0], &mut self.scratch.row_scanner);
+        let holds_entry = |&&list: &&u32| {
+            layer
+                .get_summary(list)
+                .get_blocks()
+                .contains(&(entry.0 / LANE_COUNT as u32))
+        };
+        // The list may have moved to other blocks since the scan.
+        let Some(&list) = self
+            .scratch
+            .descent
+            .lists
+            .get_items()
+            .iter()
+            .find(holds_entry)
+        else {
             return 0.0;
         };
-        let location = Location(location);
-        let score = scanner.score_centroid(layer.get_list(location.get_list()).centroid);
-        let norm_product =
-            scanner.residual.get_squared_norm().sqrt() * layer.get_residual_norm(location).max(0.0);
-        let standard_error = 2.0 * norm_product * layer.format.get_standard_error();
+        let score = scanner.score_centroids(self.tree, 0, &[list])[0];
+        let standard_error = scanner.compute_error_scale(score)
+            * layer.get_residual_norm(entry).max(0.0)
+            * layer.format.get_standard_error();
         let rounding_error = 1e-3 * score.abs()
             + if self.tree.metric == Metric::Cosine {
                 1e-5
@@ -343,57 +366,43 @@ impl Search<'_> {
         RETRY_ERROR * standard_error + rounding_error
     }
 
-    /// Submits the collected rows that pass `filter`, best first, while they could enter the result.
-    /// Returns the location of any collected row.
-    fn test_and_rerank_rows(&mut self, filter: &dyn SlotFilter) -> Option<u32> {
-        let layer = &self.tree.layers[0];
-        let location = self.scratch.rows.get_items().last().copied();
-        let batch_length =
-            self.hit_rank * (RERANK_BATCH_LENGTH as f32 / self.query.k as f32).max(1.0);
-        let get_slots =
-            |locations: &[u32], slots: &mut Vec<u32>| read_slots(layer, locations, slots);
-        while !self.scratch.rows.get_items().is_empty() {
-            let Scratch { rows, batch, .. } = self.scratch;
-            batch.take_best(rows, batch_length as usize, filter, get_slots);
-            self.reranker.rerank(&batch.slots);
+    /// Submits the collected rows that pass the filter, best first, while they could enter the result.
+    fn rerank_rows(&mut self) {
+        let (query, layer) = (self.query, &self.tree.layers[0]);
+        let batch_length = RERANK_BATCH_LENGTH;
+        let batch_length = match query.allowed_slots {
+            Some(_) => (self.hit_rank * (batch_length as f32 / query.k as f32).max(1.0)) as usize,
+            None => batch_length.max(self.scratch.rows.get_items().len() / 8),
+        };
+        loop {
             let bound = self.get_score_bound();
-            self.scratch.rows.lower_limit(bound);
-        }
-        location
-    }
-
-    /// Submits the collected rows, best first, while they could enter the result. Returns the
-    /// location of one of the worst.
-    fn rerank_rows(&mut self) -> Option<u32> {
-        let layer = &self.tree.layers[0];
-        self.scratch.rows.sort_roughly();
-        let (scores, locations) = (
-            self.scratch.rows.get_scores(),
-            self.scratch.rows.get_items(),
-        );
-        let mut upcoming = locations.iter().map(|&location| Location(location));
-        upcoming
-            .by_ref()
-            .take(RERANK_BATCH_LENGTH)
-            .for_each(|location| layer.prefetch_item(location));
-        for (scores, locations) in scores
-            .chunks(RERANK_BATCH_LENGTH)
-            .zip(locations.chunks(RERANK_BATCH_LENGTH))
-        {
-            let bound = self.get_score_bound();
-            let (mut slots, mut length) = ([0; RERANK_BATCH_LENGTH], 0);
-            for (_, &location) in scores.iter().zip(locations).filter(|pair| *pair.0 < bound) {
-                upcoming
-                    .next()
-                    .inspect(|&location| layer.prefetch_item(location));
-                slots[length] = layer.get_item(Location(location));
-                length += 1;
+            let Scratch {
+                rows, batch, slots, ..
+            } = self.scratch;
+            rows.lower_limit(bound);
+            if rows.get_items().is_empty() {
+                return;
             }
-            if length == 0 {
-                break;
+            rows.split_off_best(batch_length, batch);
+            let copy_sets = read_slots(layer, batch.get_items(), slots);
+            // A row has two entries, and both are often candidates.
+            let mut length = 0;
+            for index in 0..slots.len() {
+                let slot = slots[index];
+                slots[length] = slot;
+                let recent_slot = &mut self.recent_slots[slot as usize % RECENT_SLOT_COUNT];
+                length += usize::from(std::mem::replace(recent_slot, slot) != slot);
             }
-            self.reranker.rerank(&slots[..length]);
+            slots.truncate(length);
+            query
+                .allowed_slots
+                .inspect(|filter| filter.retain_slots(slots));
+            self.reranker.rerank(slots);
+            for item in copy_sets {
+                self.tree
+                    .copy_sets
+                    .rerank_members(item, query.allowed_slots, self.reranker);
+            }
         }
-        locations.last().copied()
     }
 }

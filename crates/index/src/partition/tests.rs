@@ -1,6 +1,6 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use super::layer::Location;
+use super::layer::{Location, MAX_LIST_LENGTH};
 use super::tree::LEVEL_COUNT;
 use super::*;
 use crate::conformance::define_conformance_tests;
@@ -17,9 +17,17 @@ impl TestedIndex for PartitionIndex {
 
     /// Asserts that the entries of each layer are exactly those that its items' locations name.
     fn assert_structure(&self, slots: &SlotSet) {
-        let writer_state = self.writer_state.lock();
+        let Generation {
+            tree,
+            state: writer_state,
+        } = &self.generations.lock().current;
+        assert!(writer_state.slots.iter().eq(slots.iter()));
+        let is_owner = |&slot: &u32| {
+            tree.copy_sets.get_owner(writer_state.copies.get_item(slot)) == Some(slot)
+        };
+        let slots = &slots.iter().filter(is_owner).collect();
         for level in 0..LEVEL_COUNT {
-            let (layer, state) = (&self.tree.layers[level], &writer_state.layers[level]);
+            let (layer, state) = (&tree.layers[level], &writer_state.layers[level]);
             let items = level
                 .checked_sub(1)
                 .map_or(slots, |below| &writer_state.layers[below].live_lists);
@@ -37,17 +45,29 @@ impl TestedIndex for PartitionIndex {
                 {
                     assert!(
                         state.live_lists.contains(location.get_list())
-                            && state.is_current(location)
+                            && state.lists[location.get_list() as usize]
+                                .occupied
+                                .contains(location.get_position())
                     );
                     assert!(location.get_position() < layer.get_length(location.get_list()));
-                    assert!(layer.get_residual_norm(location).is_finite());
-                    assert_eq!(layer.get_item(location), item);
+                    let entry = layer.locate_entry(location);
+                    assert!(layer.get_residual_norm(entry).is_finite());
+                    let expected = if level == 0 {
+                        writer_state.copies.get_item(item)
+                    } else {
+                        item
+                    };
+                    assert_eq!(layer.get_item(entry), expected);
                     entry_count += 1;
                 }
             }
             assert_eq!(state.entry_count, entry_count);
             assert_eq!(
-                state.lists.iter().map(|list| list.size).sum::<usize>(),
+                state
+                    .lists
+                    .iter()
+                    .map(|list| list.get_size())
+                    .sum::<usize>(),
                 entry_count
             );
         }
@@ -96,31 +116,29 @@ fn concurrent_searches_never_miss_a_row_that_splits_and_merges_move() {
 
 #[test]
 fn a_paused_search_keeps_its_lists_and_blocks_no_update() {
-    let mut fixture = build_fixture(5000, 200);
+    let mut fixture = build_fixture(4000, 200);
     let read_lists = |index: &PartitionIndex, lists: &SlotSet| -> Vec<Vec<u32>> {
-        let layer = &index.tree.layers[0];
+        let layer = &index.tree.load().layers[0];
         let read_list = |list| {
-            let locations =
-                (0..layer.get_length(list)).map(|position| Location::new(list, position));
-            locations
-                .filter(|&location| !layer.get_residual_norm(location).is_nan())
-                .map(|location| layer.get_item(location))
+            (layer.get_summary(list).iter_entries())
+                .filter(|&entry| !layer.get_residual_norm(entry).is_nan())
+                .map(|entry| layer.get_item(entry))
                 .collect()
         };
         lists.iter().map(read_list).collect()
     };
-    let epoch = fixture.index.tree.epochs.pin();
-    let lists: SlotSet = fixture.index.writer_state.lock().layers[0]
+    let epoch = fixture.index.tree.load().epochs.pin();
+    let lists: SlotSet = fixture.index.generations.lock().current.state.layers[0]
         .live_lists
         .iter()
         .collect();
     let before = read_lists(&fixture.index, &lists);
-    fixture.insert(&(200..5000).collect::<Vec<_>>());
+    fixture.insert(&(200..4000).collect::<Vec<_>>());
     for (before, after) in before.iter().zip(read_lists(&fixture.index, &lists)) {
         assert!(before.iter().all(|slot| after.contains(slot)));
     }
     assert!(
-        fixture.index.writer_state.lock().layers[0]
+        fixture.index.generations.lock().current.state.layers[0]
             .unused_lists
             .is_empty()
     );
@@ -132,16 +150,15 @@ fn a_paused_search_keeps_its_lists_and_blocks_no_update() {
 }
 
 #[test]
-fn removing_most_rows_merges_their_lists() {
+fn removing_most_rows_frees_their_lists_and_memory() {
     let mut fixture = build_fixture(20_000, 20_000);
+    let memory_bytes = fixture.index.get_memory_bytes();
     fixture.remove(&(200..20_000).collect::<Vec<_>>());
-    let list_count = fixture.index.writer_state.lock().layers[0]
+    let list_count = fixture.index.generations.lock().current.state.layers[0]
         .live_lists
         .count_slots();
-    assert!(
-        list_count <= 400 / fixture.index.tree.layers[0].get_min_size(),
-        "{list_count} lists"
-    );
+    assert!(list_count <= 400 / 64, "{list_count} lists");
+    assert!(fixture.index.get_memory_bytes() < memory_bytes / 40);
     fixture.assert_structure();
 }
 
@@ -205,7 +222,7 @@ fn load_rejects_another_dimension() {
     fixture.index.save(&mut saved).unwrap();
     let result =
         PartitionIndex::new(64, Metric::Cosine).load(&mut &saved[..], &[], fixture.get_context());
-    assert!(result.unwrap_err().to_string().contains("expected [2, 64]"));
+    assert!(result.unwrap_err().to_string().contains("expected [3, 64]"));
 }
 
 #[test]
@@ -214,7 +231,7 @@ fn removals_move_the_last_entries_of_a_list_into_its_vacancies() {
     let (rows, queries) = generate_data(512, 1_500, |_, _| {});
     let mut fixture = Fixture::<PartitionIndex>::build(Metric::Cosine, rows);
     let read_entries = |index: &PartitionIndex| {
-        let state = &index.writer_state.lock().layers[0];
+        let state = &index.generations.lock().current.state.layers[0];
         let slots = (0..1_500).filter(|slot| slot % 4 != 0);
         let entries = slots.flat_map(|slot| {
             let locations = state.get_locations(slot).into_iter();
@@ -222,7 +239,8 @@ fn removals_move_the_last_entries_of_a_list_into_its_vacancies() {
                 .filter(|&location| location != Location::NONE)
                 .map(move |location| {
                     let mut words = Vec::new();
-                    index.tree.layers[0].read_entry(location, &mut words);
+                    let layer = &index.tree.load().layers[0];
+                    layer.read_entry(layer.locate_entry(location), &mut words);
                     (slot, location.get_list(), words)
                 })
         });
@@ -236,13 +254,74 @@ fn removals_move_the_last_entries_of_a_list_into_its_vacancies() {
     assert!(read_entries(&fixture.index) == expected);
     fixture.assert_recall(&queries);
 
-    let state = &fixture.index.writer_state.lock().layers[0];
+    let state = &fixture.index.generations.lock().current.state.layers[0];
     for list in state.live_lists.iter() {
-        let length = fixture.index.tree.layers[0].get_length(list);
+        let length = fixture.index.tree.load().layers[0].get_length(list);
         let list_state = state.lists[list as usize];
         assert!(
-            list_state.is_small || length <= list_state.size + 17,
+            list_state.is_small || length <= list_state.get_size() + 17,
             "list {list}"
         );
     }
+}
+
+#[test]
+fn rows_that_change_in_any_step_of_training_are_right_in_the_next_generation() {
+    let (mut rows, queries) = generate_data(32, 7_000, |_, _| {});
+    let mut replacements = rows.split_off(6_000);
+    replacements
+        .iter_mut()
+        .step_by(3)
+        .for_each(|vector| vector.clone_from(&rows[0]));
+    let mut fixture = Fixture::<PartitionIndex>::new(Metric::Cosine, rows);
+    fixture.visible.extend(0..6_000);
+    fixture
+        .index
+        .insert(&Vec::from_iter(0..6_000), fixture.get_context());
+    let mut slot = 0;
+    while fixture.index.maintain(fixture.get_context()) {
+        fixture.hide(&[slot + 1]);
+        fixture
+            .index
+            .remove(&[slot, slot + 1], fixture.get_context());
+        fixture.vectors.0[slot as usize] = replacements.pop().unwrap();
+        fixture.index.insert(&[slot], fixture.get_context());
+        slot += 100;
+    }
+    assert!(slot > 500 && fixture.index.tree.load().get_trained_vector_count() > 0);
+    fixture.assert_structure();
+    fixture.assert_recall(&queries);
+}
+
+#[test]
+fn identical_vectors_share_their_entries_and_fill_a_result() {
+    let (mut rows, queries) = generate_data(32, 11_000, |_, _| {});
+    rows[1_000..].fill(queries[0].clone());
+    let mut fixture = Fixture::<PartitionIndex>::build(Metric::L2, rows);
+    assert!(fixture.index.generations.lock().current.state.layers[0].entry_count <= 2 * 1_001);
+    for removed in [1_000..1_001, 1_001..10_990] {
+        fixture.remove(&removed.collect::<Vec<_>>());
+        fixture.assert_structure();
+        assert_eq!(fixture.search(&queries[0], 0.125, None)[9].0, 0.0);
+    }
+}
+
+#[test]
+fn a_burst_in_a_new_topic_is_found_before_any_maintenance() {
+    let (rows, queries) = generate_data(32, 8_000, |index, vector| {
+        if index >= 5_000 {
+            vector
+                .iter_mut()
+                .for_each(|value| *value = 1.0 + 0.05 * *value);
+        }
+    });
+    let mut fixture = Fixture::<PartitionIndex>::new(Metric::Cosine, rows);
+    fixture.insert(&Vec::from_iter(0..5_000));
+    const { assert!(3_000 > 4 * MAX_LIST_LENGTH) };
+    fixture
+        .index
+        .insert(&Vec::from_iter(5_000..8_000), fixture.get_context());
+    fixture.visible.extend(5_000..8_000);
+    fixture.assert_structure();
+    fixture.assert_recall(&queries);
 }

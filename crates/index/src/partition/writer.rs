@@ -5,6 +5,8 @@
 
 use std::collections::VecDeque;
 use std::mem::take;
+use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::sync::mpsc::sync_channel;
 
@@ -13,7 +15,9 @@ use rayon::prelude::*;
 use tidegate_core::Metric;
 use tidegate_kernels::{normalize, prefetch};
 
-use super::exact_matches::{SlotHashes, VectorHash};
+use super::block_allocator::BlockAllocator;
+use super::copies::{COPY_SET_FLAG, CopyState};
+use super::exact_matches::SlotHashes;
 use super::layer::Location;
 use super::placement::{Overflow, get_plan_length};
 use super::position_set::PositionSet;
@@ -25,8 +29,13 @@ use crate::vector_index::{UpdateContext, prefetch_ahead};
 /// How many iterations ahead a loop prefetches.
 pub(super) const PREFETCH_DISTANCE: usize = 8;
 
-/// A list gets a new centroid once it has taken this many new entries for each that it holds.
-const STALE_FRACTION: f32 = 0.8;
+/// A list is merged into its neighbors once it has shrunk to this fraction of its first size, and
+/// below this size.
+const MIN_SIZE_FRACTION: f32 = 0.55;
+const MAX_MERGED_SIZE: f32 = 80.0;
+
+/// A list's centroid is tested for drift once it has taken this many new entries for each that it holds.
+const STALE_FRACTION: f32 = 0.4;
 
 /// Extends `values` with `default` to include `index`, leaving at most an eighth unused.
 pub(super) fn grow_to_index<T: Clone>(values: &mut Vec<T>, index: usize, default: T) {
@@ -40,18 +49,33 @@ pub(super) fn grow_to_index<T: Clone>(values: &mut Vec<T>, index: usize, default
 
 /// What only the writer knows of a list.
 #[derive(Clone, Copy, Default)]
+#[repr(align(64))]
 pub(super) struct ListState {
-    /// The entries that their items' locations name.
-    pub current: PositionSet,
-    /// The current entries, and the moved ones that wait for a grace period.
+    /// The current entries, which their items' locations name, and the retired ones.
     pub occupied: PositionSet,
     /// The number of current entries.
-    pub size: usize,
+    pub size: u16,
+    /// The entries that have moved elsewhere and wait for a grace period.
+    pub retired_count: u16,
     /// Entries of new items since the centroid was computed.
-    pub new_entry_count: usize,
+    pub new_entry_count: u8,
+    /// The size below which the list is merged into its neighbors.
+    pub min_size: u8,
     /// Whether the list is in [`LayerState::small_lists`] and in [`LayerState::stale_lists`].
     pub is_small: bool,
     pub is_stale: bool,
+}
+
+impl ListState {
+    pub fn get_size(&self) -> usize {
+        self.size.into()
+    }
+
+    /// Makes the present size the one that the list's centroid was chosen for.
+    pub fn reset_min_size(&mut self) {
+        self.min_size = (self.size as f32 * MIN_SIZE_FRACTION).clamp(1.0, MAX_MERGED_SIZE) as u8;
+        self.new_entry_count = 0;
+    }
 }
 
 #[derive(Default)]
@@ -60,6 +84,7 @@ pub(super) struct LayerState {
     /// The lists that accept entries, as opposed to being replaced or unused.
     pub live_lists: SlotSet,
     pub unused_lists: Vec<u32>,
+    pub allocator: BlockAllocator,
     /// Lists to merge.
     pub small_lists: VecDeque<u32>,
     /// Lists that wait for a new centroid.
@@ -78,6 +103,10 @@ impl LayerState {
             .get(item as usize)
             .copied()
             .unwrap_or([Location::NONE; 2])
+    }
+
+    pub fn iter_locations(&self, item: u32) -> impl Iterator<Item = Location> + use<> {
+        (self.get_locations(item).into_iter()).filter(|&location| location != Location::NONE)
     }
 
     /// Replaces the location `old` of `item`, which must have it, with `new`.
@@ -102,7 +131,7 @@ impl LayerState {
             };
             let state = &mut self.lists[list as usize];
             if take(&mut state.is_stale) && self.live_lists.contains(list) && !state.is_small {
-                self.rebuild_credit -= STALE_FRACTION * state.size as f32;
+                self.rebuild_credit -= f32::from(take(&mut state.new_entry_count));
                 lists.push(list);
             }
         }
@@ -115,23 +144,18 @@ impl LayerState {
         }
     }
 
-    /// Takes up to `max_count` of the lists that still have fewer than `min_size` entries.
-    pub fn take_small_lists(&mut self, max_count: usize, min_size: usize) -> Vec<u32> {
+    /// Takes up to `max_count` of the lists that are still below their minimum size.
+    pub fn take_small_lists(&mut self, max_count: usize) -> Vec<u32> {
         let lists = (self.small_lists).drain(..max_count.min(self.small_lists.len()));
         let lists = lists.filter(|&list| {
             let state = &mut self.lists[list as usize];
             // The last list of a layer has no neighbor to merge into.
             take(&mut state.is_small)
                 && self.live_lists.contains(list)
-                && (state.size == 0 || state.size < min_size.min(self.entry_count))
+                && (state.size == 0
+                    || state.get_size() < self.entry_count.min(state.min_size.into()))
         });
         lists.collect()
-    }
-
-    pub fn is_current(&self, location: Location) -> bool {
-        self.lists[location.get_list() as usize]
-            .current
-            .contains(location.get_position())
     }
 
     pub fn prefetch_locations(&self, item: u32) {
@@ -148,8 +172,8 @@ impl LayerState {
 }
 
 /// A step that must not affect a search already in progress.
-#[derive(Clone, Copy)]
 pub(super) enum DeferredStep {
+    FreeBlocks { level: usize, blocks: Range<u32> },
     ClearEntry { level: usize, location: Location },
     HideList { level: usize, list: u32 },
     ReuseList { level: usize, list: u32 },
@@ -158,8 +182,54 @@ pub(super) enum DeferredStep {
 #[derive(Default)]
 pub(super) struct WriterState {
     pub layers: [LayerState; LEVEL_COUNT],
+    /// All rows, copies included.
+    pub slots: SlotSet,
     pub slot_hashes: SlotHashes,
+    pub copies: CopyState,
     pub deferred_steps: DeferredSteps<DeferredStep>,
+    /// The lists of rows that were split or merged since the centroids were trained.
+    pub replaced_list_count: usize,
+}
+
+impl WriterState {
+    /// Returns about how many distinct vectors the tree holds.
+    pub fn get_vector_count(&self) -> usize {
+        self.layers[0].entry_count / 2
+    }
+}
+
+/// A tree, and what only its writer knows.
+pub(super) struct Generation {
+    pub tree: Arc<Tree>,
+    pub state: WriterState,
+}
+
+impl Generation {
+    pub fn new(tree: Tree) -> Self {
+        Self {
+            tree: Arc::new(tree),
+            state: WriterState::default(),
+        }
+    }
+
+    pub fn create_writer<'a>(&'a mut self, context: UpdateContext<'a>) -> Writer<'a> {
+        Writer {
+            tree: &self.tree,
+            state: &mut self.state,
+            context,
+        }
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        let layer_bytes = self.state.layers.iter().map(|state| {
+            state.lists.capacity() * size_of::<ListState>()
+                + state.locations.capacity() * size_of::<[Location; 2]>()
+        });
+        layer_bytes.sum::<usize>()
+            + self.state.slot_hashes.get_memory_bytes()
+            + self.state.copies.get_memory_bytes()
+            + self.tree.get_memory_bytes()
+    }
 }
 
 /// Exclusive write access to a tree.
@@ -170,6 +240,60 @@ pub(super) struct Writer<'a> {
 }
 
 impl Writer<'_> {
+    /// Returns how many times the work of a step on one thread a step should do.
+    pub fn get_step_scale(&self) -> usize {
+        (self.context.thread_pool).map_or(1, |pool| 4 * pool.current_num_threads())
+    }
+
+    /// Makes room for `slots` at once. Slots in no order would otherwise cause many reallocations.
+    pub fn reserve_slots(&mut self, slots: impl Iterator<Item = u32>) {
+        if let Some(max_slot) = slots.max() {
+            assert!(
+                max_slot < COPY_SET_FLAG,
+                "slot {max_slot} is not below {COPY_SET_FLAG}"
+            );
+            grow_to_index(
+                &mut self.state.layers[0].locations,
+                max_slot as usize,
+                [Location::NONE; 2],
+            );
+            self.state
+                .slot_hashes
+                .reserve_slots(&self.tree.exact_matches, max_slot);
+        }
+    }
+
+    /// Records that the present lists were trained on `vector_count` vectors.
+    pub fn record_training(&mut self, vector_count: usize) {
+        self.tree
+            .trained_vector_count
+            .store(vector_count, Ordering::Relaxed);
+        self.state.replaced_list_count = 0;
+        for state in &mut self.state.layers {
+            state.stale_lists.clear();
+            for list in state.live_lists.clone().iter() {
+                state.lists[list as usize].reset_min_size();
+                state.lists[list as usize].is_stale = false;
+                if state.lists[list as usize].size == 0 {
+                    state.mark_small(list);
+                }
+            }
+        }
+    }
+
+    /// Returns the item whose current entry is at `location`, if there is one.
+    pub fn get_current_item(&self, level: usize, location: Location) -> Option<u32> {
+        let layer = &self.tree.layers[level];
+        let item = self
+            .tree
+            .copy_sets
+            .get_owner(layer.get_item(layer.locate_entry(location)))?;
+        self.state.layers[level]
+            .get_locations(item)
+            .contains(&location)
+            .then_some(item)
+    }
+
     /// Maps chunks of `inputs`, on the thread pool if there is one.
     pub fn map_chunks<T: Sync, R: Send>(
         &self,
@@ -195,10 +319,10 @@ impl Writer<'_> {
             let layer = &self.tree.layers[level - 1];
             items
                 .iter()
-                .for_each(|&list| prefetch(layer.get_list(list).centroid.lines));
+                .for_each(|&list| prefetch(layer.get_centroid(list).lines));
             outputs
                 .zip(items)
-                .for_each(|(output, &list)| layer.get_list(list).centroid.read(output));
+                .for_each(|(output, &list)| layer.get_centroid(list).read(output));
             return vectors;
         }
         let (source, mut normalized) = (self.context.vectors, Vec::new());
@@ -215,22 +339,6 @@ impl Writer<'_> {
         vectors
     }
 
-    /// Calls `visit(item, rotated vector)` for each of `items`.
-    pub fn visit_vectors(&self, level: usize, items: &[u32], mut visit: impl FnMut(u32, &[f32])) {
-        for items in items.chunks(64) {
-            items
-                .iter()
-                .for_each(|&item| self.state.layers[level].prefetch_locations(item));
-            let vectors = self.load_vectors(level, items);
-            for (&item, vector) in items
-                .iter()
-                .zip(vectors.chunks_exact(self.tree.get_dimension()))
-            {
-                visit(item, vector);
-            }
-        }
-    }
-
     /// Gives the distinct `items` entries in their best lists, splitting lists that overflow.
     pub fn insert_items(&mut self, level: usize, items: &[u32]) {
         self.insert_batches(level, items, |writer, batch| {
@@ -244,6 +352,8 @@ impl Writer<'_> {
 
     /// Does the same as [`Self::insert_items`] for rows that have no entry.
     pub fn insert_rows(&mut self, slots: &[u32]) {
+        self.reserve_slots(slots.iter().copied());
+        self.state.slots.insert_all(slots);
         match self.context.thread_pool {
             Some(pool) => {
                 self.insert_batches(0, slots, |writer, batch| writer.place_new_rows(pool, batch))
@@ -286,7 +396,8 @@ impl Writer<'_> {
     ) {
         while !items.is_empty() {
             // A batch chooses among the lists that existed before it, so it must be small beside them.
-            let batch_length = (self.state.layers[level].entry_count / 32).max(32);
+            let state = &self.state.layers[level];
+            let batch_length = (5 * (state.lists.len() - state.unused_lists.len())).max(32);
             let batch;
             (batch, items) = items.split_at(batch_length.min(items.len()));
             let overflow = place_batch(self, batch);
@@ -305,18 +416,29 @@ impl Writer<'_> {
         source: Location,
         words: &[u32],
     ) -> bool {
-        let (layer, state) = (&self.tree.layers[level], &mut self.state.layers[level]);
-        let list_state = &mut state.lists[list as usize];
-        let position = list_state.occupied.find_first_absent();
-        if position >= layer.capacity {
+        let layer = &self.tree.layers[level];
+        let position = self.state.layers[level].lists[list as usize]
+            .occupied
+            .find_first_absent();
+        if position >= layer.max_length {
             return false;
         }
+        let length = layer.get_length(list).max(position + 1);
+        if length > layer.get_summary(list).get_capacity() {
+            self.fit_capacity(level, list, length);
+        }
         let location = Location::new(list, position);
-        layer.set_entry(location, item, words);
-        list_state.current.insert(position);
+        let stored_item = if level == 0 {
+            self.state.copies.get_item(item)
+        } else {
+            item
+        };
+        layer.set_entry(layer.locate_entry(location), stored_item, words);
+        layer.set_length(list, length);
+        let state = &mut self.state.layers[level];
+        let list_state = &mut state.lists[list as usize];
         list_state.occupied.insert(position);
         list_state.size += 1;
-        layer.set_length(list, list_state.occupied.get_end());
         state.replace_location(item, source, location);
         state.entry_count += 1;
         true
@@ -326,9 +448,12 @@ impl Writer<'_> {
     pub fn count_new_entry(&mut self, level: usize, list: u32) {
         let state = &mut self.state.layers[level];
         let list_state = &mut state.lists[list as usize];
-        list_state.new_entry_count += 1;
-        let size = list_state.size.max(self.tree.layers[level].get_min_size());
+        list_state.new_entry_count = list_state.new_entry_count.saturating_add(1);
+        let size = list_state
+            .size
+            .clamp(if level == 0 { 48 } else { 8usize as u16 }, 300);
         if list_state.new_entry_count as f32 > STALE_FRACTION * size as f32
+            && self.tree.get_trained_vector_count() > 0
             && !std::mem::replace(&mut list_state.is_stale, true)
         {
             state.stale_lists.push_back(list);
@@ -338,17 +463,14 @@ impl Writer<'_> {
         }
     }
 
-    /// Ends the entry at `location` being current, and makes its list due if it has fewer than
-    /// `min_size` entries left. Searches see the entry until it is cleared.
-    fn detach_entry(&mut self, level: usize, location: Location, min_size: usize) {
+    /// Counts one current entry fewer in `list`. With `may_merge`, it makes a small list due.
+    fn decrease_size(&mut self, level: usize, list: u32, may_merge: bool) {
         let state = &mut self.state.layers[level];
-        debug_assert!(state.is_current(location));
-        let list_state = &mut state.lists[location.get_list() as usize];
-        list_state.current.remove(location.get_position());
+        let list_state = &mut state.lists[list as usize];
         list_state.size -= 1;
         state.entry_count -= 1;
-        if list_state.size < min_size {
-            state.mark_small(location.get_list());
+        if list_state.size == 0 || may_merge && list_state.size < list_state.min_size.into() {
+            state.mark_small(list);
         }
     }
 
@@ -356,12 +478,8 @@ impl Writer<'_> {
     /// in another way.
     pub fn retire_entry(&mut self, level: usize, location: Location) {
         // Rows that move do not trigger a merge, which could move them back without end.
-        let min_size = if level == 0 {
-            1
-        } else {
-            self.tree.layers[level].get_min_size() / 2
-        };
-        self.detach_entry(level, location, min_size);
+        self.decrease_size(level, location.get_list(), level > 0);
+        self.state.layers[level].lists[location.get_list() as usize].retired_count += 1;
         self.state
             .deferred_steps
             .push(DeferredStep::ClearEntry { level, location });
@@ -370,7 +488,7 @@ impl Writer<'_> {
     /// Prefetches what [`Self::clear_entry`] writes.
     fn prefetch_clearing(&self, level: usize, location: Location) {
         self.state.layers[level].prefetch_list(location.get_list());
-        self.tree.layers[level].prefetch_summary(location.get_list());
+
         self.tree.layers[level].prefetch_norm(location);
     }
 
@@ -378,7 +496,9 @@ impl Writer<'_> {
         let list_state = &mut self.state.layers[level].lists[location.get_list() as usize];
         list_state.occupied.remove(location.get_position());
         self.tree.layers[level].clear_entry(location);
-        self.tree.layers[level].set_length(location.get_list(), list_state.occupied.get_end());
+        let length = list_state.occupied.get_end();
+        self.tree.layers[level].set_length(location.get_list(), length);
+        self.fit_capacity(level, location.get_list(), length);
     }
 
     /// Returns the locations of `item` and forgets them.
@@ -396,19 +516,20 @@ impl Writer<'_> {
             .filter(|&location| location != Location::NONE)
     }
 
+    /// Removes those of `slots` that the tree holds.
     pub fn remove_rows(&mut self, slots: &[u32]) {
-        let layer = &self.tree.layers[0];
-        let changes: Vec<_> = slots
-            .iter()
-            .map(|&slot| (slot, VectorHash::default()))
-            .collect();
-        self.state
-            .slot_hashes
-            .update(&self.tree.exact_matches, &changes);
         for slots in slots.chunks(32) {
-            slots
-                .iter()
-                .for_each(|&slot| self.state.layers[0].prefetch_locations(slot));
+            for &slot in slots {
+                self.state.layers[0].prefetch_locations(slot);
+                self.state.slot_hashes.prefetch_slot(slot);
+            }
+            for &slot in slots {
+                self.state.slots.remove(slot);
+                self.leave_copy_set(slot);
+            }
+            self.state
+                .slot_hashes
+                .remove_slots(&self.tree.exact_matches, slots);
             let locations: Vec<_> = slots
                 .iter()
                 .flat_map(|&slot| self.take_locations(0, slot))
@@ -417,29 +538,38 @@ impl Writer<'_> {
                 self.prefetch_clearing(0, location);
             }
             for &location in &locations {
-                self.detach_entry(0, location, layer.get_min_size());
+                self.decrease_size(0, location.get_list(), true);
                 self.clear_entry(0, location);
             }
             self.compact_lists(locations.into_iter().map(Location::get_list));
         }
+        self.reclaim();
     }
 
     /// Runs the deferred steps whose grace period is over.
     pub fn reclaim(&mut self) {
         while let Some(steps) = self.state.deferred_steps.pop_ready(&self.tree.epochs) {
-            for (index, &step) in steps.iter().enumerate() {
+            for (index, step) in steps.iter().enumerate() {
                 if let Some(&DeferredStep::ClearEntry { level, location }) =
                     steps.get(index + 2 * PREFETCH_DISTANCE)
                 {
                     self.prefetch_clearing(level, location);
                 }
-                match step {
+                match *step {
+                    DeferredStep::FreeBlocks { level, ref blocks } => {
+                        self.state.layers[level].allocator.free_run(blocks.clone())
+                    }
                     DeferredStep::ClearEntry { level, location } => {
+                        self.state.layers[level].lists[location.get_list() as usize]
+                            .retired_count -= 1;
                         self.clear_entry(level, location)
                     }
                     DeferredStep::HideList { level, list } => {
                         // A search that began during the first grace period may still be reading it.
-                        self.tree.layers[level].set_length(list, 0);
+                        let blocks = self.tree.layers[level].hide_list(list);
+                        self.state
+                            .deferred_steps
+                            .push(DeferredStep::FreeBlocks { level, blocks });
                         self.state
                             .deferred_steps
                             .push(DeferredStep::ReuseList { level, list });
@@ -450,16 +580,5 @@ impl Writer<'_> {
                 }
             }
         }
-    }
-
-    pub fn publish_memory_bytes(&self) {
-        let layer_bytes = self.state.layers.iter().map(|state| {
-            state.lists.capacity() * size_of::<ListState>()
-                + state.locations.capacity() * size_of::<[Location; 2]>()
-        });
-        self.tree.writer_memory_bytes.store(
-            layer_bytes.sum::<usize>() + self.state.slot_hashes.get_memory_bytes(),
-            Ordering::Relaxed,
-        );
     }
 }

@@ -100,15 +100,12 @@ pub(crate) struct Vector([__m256; 2]);
 
 impl Lanes for Vector {
     type Sums = Sums;
+    type PairSums = Sums;
     type SignSums = super::avx2_signs::SignSums;
 
     intrinsic_methods! {
         fn load(values: [f32; LANE_COUNT]) -> Self { Self(cast(values)) }
         fn splat(value: f32) -> Self { Self([_mm256_set1_ps(value); 2]) }
-        fn convert_i16(values: [i16; LANE_COUNT]) -> Self {
-            let values: [__m128i; 2] = cast(values);
-            Self(map_halves!(|half| _mm256_cvtepi32_ps(_mm256_cvtepi16_epi32(values[half]))))
-        }
         fn convert_i32(values: [i32; LANE_COUNT]) -> Self {
             let values: [__m256i; 2] = cast(values);
             Self(map_halves!(|half| _mm256_cvtepi32_ps(values[half])))

@@ -11,6 +11,7 @@ use bytemuck::cast;
 
 use super::lanes::{CodeSums, LANE_COUNT, QueryBuffer, QueryGroup, intrinsic_methods};
 use crate::AtomicLine;
+use crate::int8::CodeLine;
 
 /// The low bits of the query that are rounded away.
 const QUERY_SHIFT: i32 = 3;
@@ -37,17 +38,17 @@ pub(crate) struct SignSums([__m256i; 2]);
 
 impl CodeSums for SignSums {
     /// The tables for bits 0 and 1, 4 and 5, 2 and 3, and 6 and 7.
-    type Query = [i8; 64];
+    type Query = CodeLine;
 
     #[inline(always)]
-    fn prepare_query<'a>(groups: &'a [QueryGroup], buffer: &'a mut QueryBuffer) -> &'a [[i8; 64]] {
+    fn prepare_query<'a>(groups: &'a [QueryGroup], buffer: &'a mut QueryBuffer) -> &'a [CodeLine] {
         const SELECTORS: [[[i8; 16]; 2]; 4] = [
             create_selector(0),
             create_selector(1),
             create_selector(2),
             create_selector(3),
         ];
-        buffer.resize(groups.len(), [0; 64]);
+        buffer.resize(groups.len(), CodeLine([0; 64]));
         for (tables, &group) in buffer.iter_mut().zip(groups) {
             // SAFETY: `vectorize` names this type only when the CPU supports AVX2.
             *tables = unsafe {
@@ -73,7 +74,7 @@ impl CodeSums for SignSums {
     intrinsic_methods! {
         fn create_zero() -> Self { Self([_mm256_setzero_si256(); 2]) }
 
-        fn add_lines<const BITS: usize>(&mut self, lines: &[AtomicLine; BITS], query: &[i8; 64]) {
+        fn add_lines<const BITS: usize>(&mut self, lines: &[AtomicLine; BITS], query: &CodeLine) {
             let tables: [__m128i; 4] = cast(*query);
             let halves: [__m256i; 2] = lines[0].load_as();
             for (sums, words) in self.0.iter_mut().zip(halves) {

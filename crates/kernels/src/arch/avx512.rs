@@ -1,4 +1,4 @@
-//! Kernels for AVX-512 with VNNI.
+//! Kernels for AVX-512 with VNNI and VBMI.
 
 use std::arch::x86_64::*;
 
@@ -14,12 +14,13 @@ pub(crate) fn is_supported() -> bool {
         && is_x86_feature_detected!("avx512dq")
         && is_x86_feature_detected!("avx512vl")
         && is_x86_feature_detected!("avx512vnni")
+        && is_x86_feature_detected!("avx512vbmi")
 }
 
 /// Enables the features that `is_supported` checks on each function.
 macro_rules! with_features {
     ($($function:item)*) => {$(
-        #[target_feature(enable = "avx2,fma,bmi1,popcnt,avx512f,avx512bw,avx512dq,avx512vl,avx512vnni")]
+        #[target_feature(enable = "avx2,fma,bmi1,popcnt,avx512f,avx512bw,avx512dq,avx512vl,avx512vnni,avx512vbmi")]
         $function
     )*};
 }
@@ -57,14 +58,12 @@ pub(crate) struct Vector(__m512);
 
 impl Lanes for Vector {
     type Sums = Sums;
-    type SignSums = Sums;
+    type SignSums = super::avx512_tables::TableSums<1>;
+    type PairSums = super::avx512_tables::TableSums<2>;
 
     intrinsic_methods! {
         fn load(values: [f32; LANE_COUNT]) -> Self { Self(cast(values)) }
         fn splat(value: f32) -> Self { Self(_mm512_set1_ps(value)) }
-        fn convert_i16(values: [i16; LANE_COUNT]) -> Self {
-            Self(_mm512_cvtepi32_ps(_mm512_cvtepi16_epi32(cast(values))))
-        }
         fn convert_i32(values: [i32; LANE_COUNT]) -> Self { Self(_mm512_cvtepi32_ps(cast(values))) }
         fn split_bfloat16_pairs(line: &AtomicLine) -> (Self, Self) {
             let words = line.load_as();
@@ -104,37 +103,30 @@ impl Lanes for Vector {
     }
 }
 
-/// One accumulator for each field of each line. Fields are masked but not shifted until the end.
+/// For 4-bit codes: two accumulators for each field. Fields are masked but not shifted until the end.
 #[derive(Clone, Copy)]
-pub(crate) struct Sums([__m512i; 8]);
+pub(crate) struct Sums([__m512i; 4]);
 
 impl CodeSums for Sums {
     use_plain_query!();
 
     intrinsic_methods! {
-        fn create_zero() -> Self { Self([_mm512_setzero_si512(); 8]) }
+        fn create_zero() -> Self { Self([_mm512_setzero_si512(); 4]) }
 
         fn add_lines<const BITS: usize>(&mut self, lines: &[AtomicLine; BITS], query: &QueryGroup) {
+            assert_eq!(BITS, 4, "narrower codes use tables");
             for (index, &values) in query.iter().enumerate() {
                 let (line, field) = (&lines[index * BITS / 8], index % (8 / BITS));
                 let mask = _mm512_set1_epi8((((1 << BITS) - 1) << (field * BITS)) as i8);
                 let codes = _mm512_and_si512(line.load_as(), mask);
-                self.0[index] =
-                    _mm512_dpbusd_epi32(self.0[index], codes, _mm512_set1_epi32(cast(values)));
+                self.0[index % 4] =
+                    _mm512_dpbusd_epi32(self.0[index % 4], codes, _mm512_set1_epi32(cast(values)));
             }
         }
 
         fn get_totals<const BITS: usize>(self) -> [i32; LANE_COUNT] {
-            let mut totals = _mm512_setzero_si512();
-            for field in 0..8 / BITS {
-                let mut sums = self.0[field];
-                for line in 1..BITS {
-                    sums = _mm512_add_epi32(sums, self.0[line * 8 / BITS + field]);
-                }
-                let shift = _mm512_set1_epi32((field * BITS) as i32);
-                totals = _mm512_add_epi32(totals, _mm512_srav_epi32(sums, shift));
-            }
-            cast(totals)
+            let [low, high] = [_mm512_add_epi32(self.0[0], self.0[2]), _mm512_add_epi32(self.0[1], self.0[3])];
+            cast(_mm512_add_epi32(low, _mm512_srai_epi32::<4>(high)))
         }
     }
 }

@@ -12,10 +12,11 @@ pub(crate) trait Lanes: Copy {
     type Sums: CodeSums;
     /// The sums for codes of one bit.
     type SignSums: CodeSums;
+    /// The sums for codes of two bits.
+    type PairSums: CodeSums;
 
     fn load(values: [f32; LANE_COUNT]) -> Self;
     fn splat(value: f32) -> Self;
-    fn convert_i16(values: [i16; LANE_COUNT]) -> Self;
     fn convert_i32(values: [i32; LANE_COUNT]) -> Self;
     /// Returns the bfloat16 values in the high and in the low halves of the words.
     fn split_bfloat16_pairs(line: &AtomicLine) -> (Self, Self);
@@ -58,7 +59,7 @@ pub(crate) trait Lanes: Copy {
 pub(crate) type QueryGroup = [[i8; 4]; 8];
 
 /// Room for a converted query, with one element for each [`QueryGroup`].
-pub(crate) type QueryBuffer = Vec<[i8; 64]>;
+pub(crate) type QueryBuffer = Vec<crate::int8::CodeLine>;
 
 /// Implements [`CodeSums::prepare_query`] for sums that multiply by the query's own values.
 macro_rules! use_plain_query {

@@ -45,6 +45,7 @@ impl<S> Vector<S> {
 impl<S: CodeSums> Lanes for Vector<S> {
     type Sums = S;
     type SignSums = S;
+    type PairSums = S;
 
     #[inline]
     fn load(values: [f32; LANE_COUNT]) -> Self {
@@ -53,10 +54,6 @@ impl<S: CodeSums> Lanes for Vector<S> {
     #[inline]
     fn splat(value: f32) -> Self {
         Self::load([value; LANE_COUNT])
-    }
-    #[inline]
-    fn convert_i16(values: [i16; LANE_COUNT]) -> Self {
-        Self::from_fn(|lane| f32::from(values[lane]))
     }
     #[inline]
     fn convert_i32(values: [i32; LANE_COUNT]) -> Self {

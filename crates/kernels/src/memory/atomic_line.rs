@@ -38,13 +38,19 @@ impl AtomicLine {
         (0..LANE_COUNT).for_each(|lane| self.set_word(lane, words[lane]));
     }
 
+    /// Returns one bit for each lane whose word has the value `bits` within `bit_mask`.
+    #[inline]
+    pub fn match_words(&self, bit_mask: u32, bits: u32) -> u32 {
+        let words: [u32; LANE_COUNT] = self.load_as();
+        (0..LANE_COUNT).fold(0, |mask, lane| {
+            mask | u32::from(words[lane] & bit_mask == bits) << lane
+        })
+    }
+
     /// Returns the first lane that holds `word`.
     #[inline]
     pub fn find_word(&self, word: u32) -> Option<usize> {
-        let words: [u32; LANE_COUNT] = self.load_as();
-        let mask = (0..LANE_COUNT).fold(0u32, |mask, lane| {
-            mask | u32::from(words[lane] == word) << lane
-        });
+        let mask = self.match_words(u32::MAX, word);
         (mask != 0).then(|| mask.trailing_zeros() as usize)
     }
 

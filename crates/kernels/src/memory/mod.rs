@@ -11,7 +11,7 @@ pub use aligned_buffer::AlignedBuffer;
 pub use allocator::HybridAllocator;
 pub use atomic_line::AtomicLine;
 pub use release::{release_free_memory, use_small_arenas};
-pub use segmented_array::SegmentedArray;
+pub use segmented_array::{SegmentedArray, get_segment_end};
 pub use thread_cache::CachedMiMalloc;
 
 /// The size of a cache line, and the minimum alignment of an [`AlignedBuffer`].
@@ -46,7 +46,7 @@ pub fn prefetch_pages(address: *const u8, size_bytes: usize) {
 }
 
 #[inline(always)]
-fn prefetch_line(address: *const u8) {
+pub(crate) fn prefetch_line(address: *const u8) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: a prefetch never faults, and SSE is part of x86-64.
     unsafe {

@@ -7,11 +7,8 @@ use bytemuck::Zeroable;
 
 use super::{AlignedBuffer, prefetch};
 
-/// The first segment has 2^4 rows, and each later one twice as many as the one before.
-const FIRST_SEGMENT_SHIFT: u32 = 4;
-
-/// Enough segments for every `u32` row index.
-const SEGMENT_COUNT: usize = (u32::BITS - FIRST_SEGMENT_SHIFT + 1) as usize;
+/// Segment `i` has `2^i` rows. These are enough for every `u32` row index.
+const SEGMENT_COUNT: usize = u32::BITS as usize + 1;
 
 /// Rows of `row_length` zeroed elements at stable addresses.
 ///
@@ -27,17 +24,19 @@ pub struct SegmentedArray<T> {
 /// Returns the segment of row `index` and the row's offset in it.
 #[inline(always)]
 fn locate_row(index: usize) -> (usize, usize) {
-    let position = index.saturating_add(1 << FIRST_SEGMENT_SHIFT);
-    let shift = position.ilog2();
-    (
-        (shift - FIRST_SEGMENT_SHIFT) as usize,
-        position - (1 << shift),
-    )
+    let position = index.saturating_add(1);
+    let segment = position.ilog2() as usize;
+    (segment, position - get_segment_row_count(segment))
 }
 
 #[inline(always)]
 fn get_segment_row_count(segment: usize) -> usize {
-    1 << (segment + FIRST_SEGMENT_SHIFT as usize)
+    1 << segment
+}
+
+/// Returns one past the last row of a [`SegmentedArray`] that is contiguous with row `index`.
+pub fn get_segment_end(index: usize) -> usize {
+    2 * get_segment_row_count(locate_row(index).0) - 1
 }
 
 impl<T: Zeroable> SegmentedArray<T> {
@@ -87,10 +86,30 @@ impl<T: Zeroable> SegmentedArray<T> {
         unsafe { std::slice::from_raw_parts(self.get_row_pointer(index), self.row_length) }
     }
 
+    /// Returns `row_count` rows from `index` on. Panics if they extend past [`get_segment_end`].
+    #[inline]
+    pub fn get_rows(&self, index: usize, row_count: usize) -> &[T] {
+        let (segment, offset) = locate_row(index);
+        assert!(
+            row_count <= get_segment_row_count(segment) - offset,
+            "rows cross a segment boundary"
+        );
+        // SAFETY: as in `get_row`, and the rows are in one segment.
+        unsafe {
+            std::slice::from_raw_parts(self.get_row_pointer(index), row_count * self.row_length)
+        }
+    }
+
     /// Starts loading row `index` into the cache.
     #[inline]
     pub fn prefetch_row(&self, index: usize) {
         prefetch(self.get_row(index));
+    }
+
+    /// Starts loading the first cache line of row `index`.
+    #[inline]
+    pub fn prefetch_row_start(&self, index: usize) {
+        super::prefetch_line(self.get_row_pointer(index).cast());
     }
 
     /// Copies `values` into row `index`. Panics if their number differs from the row length.

@@ -1,0 +1,119 @@
+//! Decides when the index trains a new generation, and how much CPU the training gets.
+
+use super::training::Training;
+use super::writer::Generation;
+use crate::vector_index::UpdateContext;
+
+/// A smaller index has too few lists for their centroids to matter.
+const MIN_TRAINED_VECTOR_COUNT: usize = 4096;
+
+/// An index that has shrunk by this factor is rebuilt, which frees its memory.
+const MAX_SHRINKAGE: usize = 3;
+
+/// During a bulk load, training visits this many rows for each new one. It then ends before the index
+/// has grown by another eighth.
+const BULK_VISITS_PER_ROW: isize = 40;
+
+/// An index is also trained again once this fraction of its lists were replaced, with this many visits
+/// for each new row.
+const MAX_REPLACED_FRACTION: f32 = 2.0;
+const DRIFT_VISITS_PER_ROW: isize = 3;
+
+/// The generation that searches use, and its successor if one is being trained.
+pub(super) struct Generations {
+    pub current: Generation,
+    training: Option<Box<Training>>,
+    /// The most vectors that the current generation has held.
+    peak_vector_count: usize,
+    /// The rows that training may visit before the next batch of a bulk load.
+    visit_budget: isize,
+}
+
+impl Generations {
+    pub fn new(current: Generation) -> Self {
+        Self {
+            current,
+            training: None,
+            peak_vector_count: 0,
+            visit_budget: 0,
+        }
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        self.current.get_memory_bytes()
+            + self
+                .training
+                .as_ref()
+                .map_or(0, |training| training.get_memory_bytes())
+    }
+
+    pub fn insert_rows(&mut self, slots: &[u32], context: UpdateContext<'_>) {
+        self.current.create_writer(context).insert_rows(slots);
+        if let Some(next) = self
+            .training
+            .as_mut()
+            .and_then(|training| training.get_filled_generation())
+        {
+            next.create_writer(context).insert_rows(slots);
+        }
+        if context.thread_pool.is_some() {
+            self.visit_budget += BULK_VISITS_PER_ROW * slots.len() as isize;
+        } else if !self.is_resized() {
+            self.visit_budget += DRIFT_VISITS_PER_ROW * slots.len() as isize;
+        }
+        while self.visit_budget > 0 {
+            self.visit_budget -= self
+                .advance_training(context)
+                .map_or(self.visit_budget, |count| count as isize);
+        }
+    }
+
+    pub fn remove_rows(&mut self, slots: &[u32], context: UpdateContext<'_>) {
+        self.peak_vector_count = self
+            .peak_vector_count
+            .max(self.current.state.get_vector_count());
+        self.current.create_writer(context).remove_rows(slots);
+        if let Some(next) = self
+            .training
+            .as_mut()
+            .and_then(|training| training.get_filled_generation())
+        {
+            next.create_writer(context).remove_rows(slots);
+        }
+    }
+
+    /// Does one step of deferred work, and returns whether more is due.
+    pub fn maintain(&mut self, context: UpdateContext<'_>) -> bool {
+        self.current.create_writer(context).rebuild_due_lists()
+            || self.is_resized() && self.advance_training(context).is_some()
+    }
+
+    fn is_resized(&self) -> bool {
+        let state = &self.current.state;
+        // Powers of two make the sizes at which an index is trained independent of its batches.
+        let max_count = (self.current.tree.get_trained_vector_count() * 3 / 2).next_power_of_two();
+        state.get_vector_count() >= max_count.max(MIN_TRAINED_VECTOR_COUNT)
+            || self.peak_vector_count
+                >= (MAX_SHRINKAGE * state.get_vector_count()).max(MIN_TRAINED_VECTOR_COUNT)
+    }
+
+    /// Does one step of training if any is due, and returns the rows that it visited.
+    fn advance_training(&mut self, context: UpdateContext<'_>) -> Option<usize> {
+        let state = &self.current.state;
+        let has_drifted = context.thread_pool.is_none()
+            && state.replaced_list_count as f32
+                > MAX_REPLACED_FRACTION * state.layers[0].lists.len().max(64) as f32;
+        if self.training.is_none() && !self.is_resized() && !has_drifted {
+            return None;
+        }
+        let current = self.current.create_writer(context);
+        let training = self
+            .training
+            .get_or_insert_with(|| Box::new(Training::new(&current)));
+        let visit_count = training.advance(&current);
+        if let Some(training) = self.training.take_if(|training| training.is_complete()) {
+            (self.current, self.peak_vector_count) = (training.finish(context), 0);
+        }
+        Some(visit_count)
+    }
+}
