@@ -3,22 +3,26 @@
 //! The log and the indexer keep the process's priority. If they fall behind, every write waits and
 //! every search scans a longer tail, which takes still more of the CPU. See `journal/overload.md`.
 
-/// A priority below that of the process. The value is added to the nice value.
+/// A priority below that of the process. The value is added to its main thread's nice value.
 #[derive(Clone, Copy, Debug)]
 pub enum ThreadPriority {
     /// Reads and answers requests, also those that it refuses.
     Connections = 4,
     /// Does work that can be shed or postponed.
     Deferrable = 8,
+    /// Works on one costly request. Several such threads share a core, and together they must weigh
+    /// less than one that serves ordinary requests. See `journal/read-isolation.md`.
+    Bulk = 16,
 }
 
 impl ThreadPriority {
-    /// Lowers the calling thread, which must have the process's priority. Only Linux has a nice
-    /// value for each thread; elsewhere this does nothing.
+    /// Lowers the calling thread. Only Linux has a nice value for each thread; elsewhere this does
+    /// nothing.
     pub fn apply_to_current_thread(self) {
         // The priority affects only speed, so a sandbox that refuses the call is no error.
         #[cfg(target_os = "linux")]
-        let _ = rustix::process::nice(self as i32);
+        let _ = rustix::process::getpriority_process(Some(rustix::process::getpid()))
+            .and_then(|nice| rustix::process::setpriority_process(None, nice + self as i32));
     }
 }
 

@@ -1,15 +1,26 @@
 //! Visits a long range on all cores, in time slices between which the read can be preempted.
 
 use std::ops::Range;
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use rayon::prelude::*;
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use tidegate_core::preemption::{Cancelled, yield_thread};
+use tidegate_core::priority::ThreadPriority;
 
 /// The rows that are visited between two readings of the clock.
 pub(super) const CHUNK_LENGTH: usize = 256;
 const TIME_SLICE: Duration = Duration::from_millis(1);
+
+static THREAD_POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
+    ThreadPoolBuilder::new()
+        .thread_name(|_| "read-scan".to_owned())
+        .start_handler(|_| ThreadPriority::Bulk.apply_to_current_thread())
+        .build()
+        .expect("the process can start threads")
+});
 
 /// Passes each chunk of `0..length` to `visit`, on the calling thread.
 pub(super) fn visit_chunks(
@@ -55,7 +66,7 @@ pub(super) fn visit_chunks_in_parallel<S: Send>(
                 }
             }
         };
-        workers = workers.into_par_iter().map(run_slice).collect();
+        workers = THREAD_POOL.install(|| workers.into_par_iter().map(run_slice).collect());
     }
     Ok(workers.into_iter().map(|(state, _)| state).collect())
 }

@@ -54,13 +54,9 @@ impl Drop for Pool {
 
 impl PoolHandle {
     pub(super) fn start_worker(&self) -> io::Result<()> {
-        // A replacement inherits the priority of the worker that starts it.
-        let has_priority = thread::current().name() == Some(self.0.thread_name);
         let pool = self.clone();
         let run = move || {
-            if !has_priority {
-                ThreadPriority::Deferrable.apply_to_current_thread();
-            }
+            ThreadPriority::Deferrable.apply_to_current_thread();
             while pool
                 .wait_for_task()
                 .is_some_and(|task| task().is_continue())

@@ -8,8 +8,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use axum::body::Body;
-use axum::http::Request;
+use axum::http::{Request, Version};
 use futures::FutureExt;
+use http_body::{Body as _, SizeHint};
 use hyper::body::Incoming;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -27,8 +28,10 @@ use tokio_util::task::TaskTracker;
 use super::connection_table::{ConnectionTable, Registration, get_connection_limit};
 use super::executor::InlineExecutor;
 use super::linger::LingeringBody;
+use super::pool::set_bulk_connection;
 use super::socket::MigratingSocket;
 use super::unsent::{ChargedBody, UnsentFrames};
+use crate::payload::BULK_PAYLOAD_BYTES;
 use crate::router::{Router, is_grpc_request};
 use crate::service::Service;
 
@@ -160,6 +163,12 @@ impl Acceptor {
             if !has_request.swap(true, Ordering::Relaxed) {
                 registration.establish();
             }
+            // An HTTP/2 connection may carry ordinary requests beside a bulk one.
+            let is_sequential = request.version() < Version::HTTP_2;
+            let select_thread = move |size: SizeHint| {
+                set_bulk_connection(is_sequential && size.lower() > BULK_PAYLOAD_BYTES as u64);
+            };
+            select_thread(request.size_hint());
             let request = if is_grpc_request(&request) {
                 request.map(Body::new)
             } else {
@@ -167,7 +176,10 @@ impl Acceptor {
             };
             let response = self.router.route(request, refusal.clone());
             let frames = unsent_frames.clone();
-            let charge_body = |body| ChargedBody::new(body, frames);
+            let charge_body = move |body: Body| {
+                select_thread(body.size_hint());
+                ChargedBody::new(body, frames)
+            };
             response.map(|response| Ok::<_, Infallible>(response.map(charge_body)))
         });
         let executor = InlineExecutor::default();

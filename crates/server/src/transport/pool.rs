@@ -4,7 +4,8 @@
 //! threads as the load needs. Each I/O thread runs a single-threaded runtime. Connections are spread
 //! evenly over the active threads, and move when that assignment changes. Large payloads
 //! would occupy an I/O thread for long, so they are handled on a work-stealing runtime, the compute pool.
-//! Bulk payloads, which take up to a second, have another at a lower priority.
+//! Bulk payloads, which take up to a second, have another at a lower priority. An HTTP/1.1
+//! connection moves to a thread of that priority while it carries one.
 //!
 //! TLS handshakes have one thread of their own. Clients open connections when answers are slow, so
 //! handshakes on the I/O threads would slow the answers further.
@@ -34,14 +35,22 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 const SATURATED_UTILIZATION: f64 = 0.85;
 /// A thread is deactivated if the others would then stay below this mean utilization.
 const PACKED_UTILIZATION: f64 = 0.7;
+const BULK_THREAD_INDEX: usize = usize::MAX;
 
 thread_local! {
+    /// Whether the connection that is being polled carries a bulk payload.
+    static IS_BULK_CONNECTION: Cell<bool> = const { Cell::new(false) };
     static CURRENT_THREAD_INDEX: Cell<Option<usize>> = const { Cell::new(None) };
 }
 
 /// Returns the index of the calling I/O or handshake thread, or `None` on any other thread.
 pub(super) fn get_current_thread_index() -> Option<usize> {
     CURRENT_THREAD_INDEX.get()
+}
+
+/// Moves the connection that is being polled to the thread for bulk payloads, or back.
+pub(super) fn set_bulk_connection(is_bulk: bool) {
+    IS_BULK_CONNECTION.set(is_bulk);
 }
 
 /// The time that an I/O thread has spent parked since the last sample. Tokio publishes its own busy
@@ -69,6 +78,7 @@ pub(crate) struct ThreadPool {
     io_threads: Vec<Handle>,
     compute_handle: Handle,
     bulk_handle: Handle,
+    bulk_io_handle: Handle,
     handshake_handle: Handle,
     active_count: AtomicUsize,
     /// Changes when the active threads are unevenly loaded.
@@ -135,7 +145,7 @@ impl ThreadPool {
         let bulk_handle = start_runtime(
             Builder::new_multi_thread()
                 .worker_threads(thread_count)
-                .on_thread_start(|| ThreadPriority::Deferrable.apply_to_current_thread())
+                .on_thread_start(|| ThreadPriority::Bulk.apply_to_current_thread())
                 .thread_name("bulk"),
             "bulk-owner".to_owned(),
             None,
@@ -145,10 +155,17 @@ impl ThreadPool {
             "handshake".to_owned(),
             Some(thread_count),
         )?;
+        let bulk_io_handle = start_runtime(
+            &mut Builder::new_current_thread(),
+            "io-bulk".to_owned(),
+            Some(BULK_THREAD_INDEX),
+        )?;
+        bulk_io_handle.spawn(async { ThreadPriority::Bulk.apply_to_current_thread() });
         let pool = Self {
             io_threads,
             compute_handle,
             bulk_handle,
+            bulk_io_handle,
             handshake_handle,
             active_count: AtomicUsize::new(1),
             assignment_seed: AtomicUsize::new(0),
@@ -166,7 +183,7 @@ impl ThreadPool {
     pub(crate) fn spawn_connection(self: &Arc<Self>, connection: BoxFuture<'static, ()>) {
         let connection_number = self.connection_count.fetch_add(1, Ordering::Relaxed);
         self.clone()
-            .assign_connection(connection_number, connection);
+            .assign_connection(connection_number, false, connection);
     }
 
     /// Starts `future` on the pool for a payload of `size_bytes`. Dropping the result cancels it.
@@ -200,7 +217,10 @@ impl ThreadPool {
 
     /// Each block of `active_count` consecutive connections covers all active threads, in a rotation
     /// that depends on the seed.
-    fn select_thread(&self, connection_number: usize) -> usize {
+    fn select_thread(&self, connection_number: usize, is_bulk: bool) -> usize {
+        if is_bulk {
+            return BULK_THREAD_INDEX;
+        }
         let active_count = self.get_active_count();
         let seed = self.assignment_seed.load(Ordering::Relaxed);
         let rotation = BuildHasherDefault::<DefaultHasher>::new()
@@ -211,21 +231,29 @@ impl ThreadPool {
     fn assign_connection(
         self: Arc<Self>,
         connection_number: usize,
+        mut is_bulk: bool,
         mut connection: BoxFuture<'static, ()>,
     ) {
-        let thread_index = self.select_thread(connection_number);
-        let handle = self.io_threads[thread_index].clone();
+        let thread_index = self.select_thread(connection_number, is_bulk);
+        let handle = self
+            .io_threads
+            .get(thread_index)
+            .unwrap_or(&self.bulk_io_handle)
+            .clone();
         handle.spawn(async move {
             let is_finished = poll_fn(|context| {
                 self.update_active_count();
-                if self.select_thread(connection_number) != thread_index {
+                if self.select_thread(connection_number, is_bulk) != thread_index {
                     return Poll::Ready(false);
                 }
-                connection.as_mut().poll(context).map(|()| true)
+                IS_BULK_CONNECTION.set(is_bulk);
+                let progress = connection.as_mut().poll(context);
+                is_bulk = IS_BULK_CONNECTION.get();
+                progress.map(|()| true)
             })
             .await;
             if !is_finished {
-                self.assign_connection(connection_number, connection);
+                self.assign_connection(connection_number, is_bulk, connection);
             }
         });
     }
@@ -313,7 +341,7 @@ mod tests {
         assert!(!is_unbalanced(&[1.0, 0.9]) && !is_unbalanced(&[0.8, 0.1]));
         let (pool, _guard) = ThreadPool::start(2).unwrap();
         pool.active_count.store(2, Ordering::Relaxed);
-        let is_on_first_thread = |number: &usize| pool.select_thread(*number) == 0;
+        let is_on_first_thread = |number: &usize| pool.select_thread(*number, false) == 0;
         let mut connections = Vec::from_iter((0..400).filter(is_on_first_thread));
         assert_eq!(connections.len(), 200);
         pool.assignment_seed.fetch_add(1, Ordering::Relaxed);
@@ -354,7 +382,7 @@ mod tests {
                 socket.write_all(&[byte, thread_index]).await.unwrap();
             }
         };
-        pool.clone().assign_connection(1, Box::pin(echo));
+        pool.clone().assign_connection(1, false, Box::pin(echo));
 
         for byte in 0..200 {
             let active_count = 1 + usize::from(byte / 4 % 2);
@@ -364,7 +392,7 @@ mod tests {
             client.write_u8(byte).await.unwrap();
             assert_eq!(client.read_u8().await.unwrap(), byte);
             let thread_index = usize::from(client.read_u8().await.unwrap());
-            assert_eq!(thread_index, pool.select_thread(1));
+            assert_eq!(thread_index, pool.select_thread(1, false));
         }
     }
 }
