@@ -20,7 +20,7 @@ use crate::vectors::Vectors;
 use crate::verify::{Monitor, WriteRecord, has_vector_of_version};
 
 const BATCH_BYTES: usize = 512 << 10;
-const CONCURRENT_BATCHES: usize = 16;
+const CONCURRENT_BATCHES: usize = 32;
 const BATCH_TIMEOUT_MS: u32 = 20_000;
 /// Retries of a batch end before its `request_id` leaves the deduplication window.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(90);

@@ -37,10 +37,10 @@ const RESUMPTION_CHECK_INTERVAL: Duration = Duration::from_millis(1);
 const INITIAL_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_millis(320);
 
-/// The node of an attempt, whose `reads_in_flight` counts it if it is a read.
+/// The node of an attempt, whose `reads_in_flight` counts it if it is routed like a read.
 struct Target {
     node: Arc<Node>,
-    is_read: bool,
+    is_counted: bool,
 }
 
 impl Deref for Target {
@@ -53,7 +53,7 @@ impl Deref for Target {
 
 impl Drop for Target {
     fn drop(&mut self) {
-        if self.is_read {
+        if self.is_counted {
             self.node.reads_in_flight.fetch_sub(1, Ordering::Relaxed);
         }
     }
@@ -153,9 +153,9 @@ impl<'a, O: Operation> Call<'a, O> {
         now: Instant,
     ) -> Option<Target> {
         let node = cluster.select_node(self.settings.kind, self.settings.route, excluded, now)?;
-        let is_read = self.is_read();
-        (node.reads_in_flight).fetch_add(is_read.into(), Ordering::Relaxed);
-        Some(Target { node, is_read })
+        let is_counted = self.is_read() || *self.settings.route == Route::Balanced;
+        (node.reads_in_flight).fetch_add(is_counted.into(), Ordering::Relaxed);
+        Some(Target { node, is_counted })
     }
 
     fn select_hedge_target(&self, cluster: &mut Cluster, now: Instant) -> Option<Target> {

@@ -254,6 +254,9 @@ impl Cluster {
             })
         });
         self.router.update(reports, now);
+        for (index, member) in members.iter().enumerate() {
+            (self.router).record_write_bytes(index, member.node.connection.take_write_bytes());
+        }
         self.router.is_leader_overloaded =
             (self.write_refused_at).is_some_and(|time| now - time < LEADER_OVERLOAD_PERIOD);
     }
@@ -307,7 +310,21 @@ impl Cluster {
                 .router
                 .select_for_read(minimum, is_allowed, &mut self.rng),
             RequestKind::Write if *route == Route::Balanced => {
-                (self.router).select_for_read(Timestamp::ZERO, is_allowed, &mut self.rng)
+                let count_in_flight = |&index: &usize| {
+                    self.members[index]
+                        .node
+                        .reads_in_flight
+                        .load(Ordering::Relaxed)
+                };
+                (0..self.members.len())
+                    .filter(|&index| is_allowed(index) && self.router.can_forward_writes(index))
+                    .min_by_key(|index| {
+                        (
+                            count_in_flight(index),
+                            Some(*index) != self.router.get_leader(),
+                        )
+                    })
+                    .or_else(|| self.router.select_for_write(is_allowed, &mut self.rng))
             }
             RequestKind::Write => self.router.select_for_write(is_allowed, &mut self.rng),
         };

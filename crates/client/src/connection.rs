@@ -8,6 +8,7 @@ use std::collections::HashMap;
 use std::marker::PhantomData;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
@@ -46,6 +47,7 @@ struct Shared {
     queue: Mutex<Queue>,
     work_available: Notify,
     health: Mutex<NodeHealth>,
+    write_bytes: AtomicUsize,
 }
 
 impl Shared {
@@ -75,6 +77,7 @@ impl Connection {
             queue: Mutex::default(),
             work_available: Notify::new(),
             health: Mutex::default(),
+            write_bytes: AtomicUsize::new(0),
         });
         let driver = Driver {
             shared: Arc::clone(&shared),
@@ -101,6 +104,11 @@ impl Connection {
         self.shared.health.lock().clone()
     }
 
+    /// Returns the size of the writes since the last call.
+    pub(crate) fn take_write_bytes(&self) -> usize {
+        self.shared.write_bytes.swap(0, Ordering::Relaxed)
+    }
+
     /// Asks the node for its state, connecting if necessary. The answer updates the health.
     pub fn send_ping(&self) {
         self.shared.queue.lock().is_ping_requested = true;
@@ -114,6 +122,11 @@ impl Connection {
         let (responder, receiver) = oneshot::channel();
         let body = request.into_body();
         let byte_count = body.encoded_len();
+        if matches!(body, tidegate_proto::request::Body::Write(_)) {
+            self.shared
+                .write_bytes
+                .fetch_add(byte_count, Ordering::Relaxed);
+        }
         if byte_count > MAX_REQUEST_BYTES {
             let message =
                 format!("request has {byte_count} bytes, the limit is {MAX_REQUEST_BYTES}");

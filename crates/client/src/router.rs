@@ -36,6 +36,8 @@ const MIN_NODES_TO_EXCLUDE_LEADER: usize = 5;
 const MAX_COUNTED_PENDING_READS: u32 = 80;
 /// What a write costs the node that receives it beyond what it costs every node, in reads.
 const WRITE_COST: f64 = 0.3;
+/// The same for each of its bytes, which the leader sends on to every zone.
+const WRITE_BYTE_COST: f64 = 1e-4;
 /// Reads leave the client's zone while its nodes exceed the mean load by this factor.
 const ZONE_LOAD_TOLERANCE: f64 = 1.05;
 /// Below this rate per node, balance is not worth cross-zone traffic.
@@ -301,6 +303,18 @@ impl Router {
         self.leader.is_some_and(|index| {
             (self.nodes[index].report).is_none_or(|report| report.silence >= READ_RESPONSE_TIMEOUT)
         })
+    }
+
+    /// Returns whether the node is reachable and ready, and knows a leader.
+    pub fn can_forward_writes(&self, index: usize) -> bool {
+        self.is_reachable(index)
+            && (self.nodes[index].report)
+                .is_some_and(|report| report.is_ready && report.leader.is_some())
+    }
+
+    /// Adds the cost of `size_bytes` of writes that were sent to the node.
+    pub fn record_write_bytes(&mut self, index: usize, size_bytes: usize) {
+        self.add_cost(index, size_bytes as f64 * WRITE_BYTE_COST);
     }
 
     /// Returns the leader if it is reachable.

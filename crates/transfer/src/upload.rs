@@ -12,7 +12,7 @@ use tokio::task::JoinHandle;
 use crate::cluster::{Cluster, write_with_retries};
 
 const BATCH_BYTES: usize = 512 << 10;
-const MAX_PENDING_BATCHES: usize = 16;
+const MAX_PENDING_BATCHES: usize = 32;
 
 struct PendingBatch {
     number: u64,

@@ -19,8 +19,10 @@ use crate::transport::{CONTROL_TIMEOUT, Lane, Request, RequestError, Response};
 
 /// A fragment is fetched from the leader once its relay has delivered nothing for this long.
 const RELAY_SILENCE_TIMEOUT: Duration = Duration::from_millis(20);
-/// The same for a relay that keeps delivering earlier fragments.
-const RELAY_BACKLOG_TIMEOUT: Duration = Duration::from_millis(150);
+/// A relay that keeps delivering earlier fragments also gets the time of the whole entry at this rate.
+const MIN_RELAY_BYTES_PER_SECOND: f64 = 12e6;
+/// Waits for one relay share a timeout unless they are further apart.
+const MAX_WAIT_GAP: Duration = Duration::from_millis(150);
 /// How long a follower waits for the fragments that the leader pushes to it.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(1);
 /// A fragment that no append has claimed is dropped after this time, or beyond this total size.
@@ -92,14 +94,16 @@ impl FragmentStore {
 
     /// Returns once `relay` is late. Consecutive waits share one timeout, so a silent relay delays
     /// only the first entries.
-    async fn wait_for_relay_timeout(&self, relay: ReplicaId) {
-        let backlog_deadline = Instant::now() + RELAY_BACKLOG_TIMEOUT;
+    async fn wait_for_relay_timeout(&self, relay: ReplicaId, entry_bytes: usize) {
+        let transfer_time =
+            Duration::from_secs_f64(entry_bytes as f64 / MIN_RELAY_BYTES_PER_SECOND);
+        let backlog_deadline = Instant::now() + RELAY_SILENCE_TIMEOUT + transfer_time;
         loop {
             let now = Instant::now();
             let deadline = {
                 let mut state = self.state.lock();
                 let wait = state.waits.entry(relay).or_insert(now..now);
-                if now - wait.end > RELAY_BACKLOG_TIMEOUT {
+                if now - wait.end > MAX_WAIT_GAP {
                     wait.start = now;
                 }
                 wait.end = now;
@@ -158,6 +162,7 @@ async fn assemble_commands(
         obtain_fragment(
             context,
             leader,
+            layout.size_bytes,
             FragmentRequest {
                 log_id,
                 range,
@@ -172,12 +177,13 @@ async fn assemble_commands(
 async fn obtain_fragment(
     context: &Arc<Context>,
     leader: ReplicaId,
+    entry_bytes: usize,
     request: FragmentRequest,
 ) -> Result<Bytes, RequestError> {
     let key = (request.log_id, request.range.start, request.range.end);
     let fetch = async {
         (context.fragments)
-            .wait_for_relay_timeout(request.relay)
+            .wait_for_relay_timeout(request.relay, entry_bytes)
             .await;
         tracing::debug!(request.relay, "fetching a late fragment from the leader");
         let request = Request::FetchFragment(request);
