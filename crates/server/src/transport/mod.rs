@@ -4,7 +4,6 @@ mod connection;
 mod connection_table;
 mod executor;
 mod linger;
-mod pacer;
 mod pool;
 mod socket;
 mod unsent;

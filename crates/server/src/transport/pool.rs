@@ -26,7 +26,6 @@ use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::pacer;
 use crate::payload::BULK_PAYLOAD_BYTES;
 
 /// The period over which thread utilization is measured.
@@ -118,11 +117,7 @@ impl ThreadPool {
                 let idle_time = Arc::clone(&idle_time);
                 move || idle_time.lock().set_parked(is_parked, Instant::now())
             };
-            let record_park = create_hook(true);
-            builder.on_thread_park(move || {
-                record_park();
-                pacer::delay_next_wake();
-            });
+            builder.on_thread_park(create_hook(true));
             builder.on_thread_unpark(create_hook(false));
             idle_times.push(idle_time);
             // Commits and pooled reads wake their tasks from other threads. By default such a task

@@ -2,12 +2,11 @@
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
-use super::pacer;
 use super::pool::get_current_thread_index;
 
 /// Registers itself with the reactor of the I/O thread that polls it, so that readiness never
@@ -48,9 +47,7 @@ impl AsyncRead for MigratingSocket {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let result = ready!(self.get_local_stream()?.poll_read(context, buffer));
-        pacer::record_message();
-        Poll::Ready(result)
+        self.get_local_stream()?.poll_read(context, buffer)
     }
 }
 
