@@ -14,28 +14,22 @@ use tidegate_core::{Timestamp, Watermark};
 use tidegate_store::Store;
 use tokio::sync::watch;
 
-use crate::attribute::run_compactor;
-use crate::calibration::run_calibrator;
-use crate::checkpoint::{purge_files, read_timestamps, run_checkpointer};
+use crate::attribute::compactor::run_compactor;
+use crate::calibration::calibrator::run_calibrator;
+use crate::catch_up::CatchUpTracker;
+use crate::checkpoint::checkpointer::{purge_files, run_checkpointer};
+use crate::checkpoint::read_timestamps;
 use crate::context::{EngineContext, EngineOptions};
+use crate::engine_state::EngineState;
 use crate::pipeline::Pipeline;
 use crate::pipeline::indexer::run_indexer;
 use crate::read::{Lag, ReadTarget, ReadView, ViewRefusal};
-use crate::status::{self, CatchUpTracker, EngineStatus};
+use crate::status::{self, EngineStatus};
 
 /// Builds the indexes of every collection in a [`Store`], and opens views for reads.
 pub struct IndexEngine {
     state: Arc<EngineState>,
     threads: Mutex<Vec<JoinHandle<()>>>,
-}
-
-pub(crate) struct EngineState {
-    pub store: Arc<Store>,
-    pub context: Arc<EngineContext>,
-    pub pipeline: ArcSwap<Pipeline>,
-    pub catch_up: CatchUpTracker,
-    /// Held while index files are written or removed.
-    pub file_lock: Mutex<()>,
 }
 
 impl IndexEngine {
@@ -140,7 +134,7 @@ impl IndexEngine {
     /// Returns false while searches of a large collection cost several times the usual, because its
     /// effort has not been calibrated at about its present size.
     pub fn is_calibrated(&self) -> bool {
-        crate::calibration::is_calibrated(&self.state)
+        crate::calibration::readiness::is_calibrated(&self.state)
     }
 
     /// Stops or resumes insertion. During a long log replay, most inserted rows would be

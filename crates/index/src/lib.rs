@@ -17,12 +17,14 @@
 
 mod attribute;
 mod calibration;
+mod catch_up;
 mod checkpoint;
 mod collection;
 #[cfg(test)]
 mod conformance;
 mod context;
 mod engine;
+mod engine_state;
 pub mod graph;
 mod managed_vector_index;
 mod partial;
@@ -36,9 +38,10 @@ mod status;
 mod stopping;
 pub mod vector_index;
 
+pub use catch_up::CatchUpProgress;
 pub use context::EngineOptions;
 pub use engine::IndexEngine;
 pub use read::{
     CollectionInfo, Hit, Lag, ReadTarget, ReadView, ScanCursor, ScanPage, SearchQuery, ViewRefusal,
 };
-pub use status::{CatchUpProgress, EngineStatus, IndexStatus};
+pub use status::{EngineStatus, IndexStatus};

@@ -1,13 +1,12 @@
 //! What the engine reports about itself.
 
 use std::sync::atomic::Ordering;
-use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
 use tidegate_core::Watermark;
 
 use crate::calibration::SearchClass;
-use crate::engine::EngineState;
+use crate::catch_up::CatchUpProgress;
+use crate::engine_state::EngineState;
 use crate::pipeline::tracked_index::TrackedIndex;
 
 /// The state of all indexes of a node.
@@ -50,57 +49,6 @@ pub struct IndexStatus {
     pub sampled_filtered_recall: Option<f32>,
     /// The effort for 10 hits, where 1 suits typical embeddings. Infinity means exact searches.
     pub search_effort: Option<f32>,
-}
-
-/// How far the indexes have come since they stopped serving.
-#[derive(Clone, Copy, Debug)]
-pub struct CatchUpProgress {
-    /// The rows taken into vector indexes.
-    pub indexed_rows: u64,
-    /// Those and the backlog, which can still grow.
-    pub total_rows: u64,
-    /// The time left at the rate so far, once there is one.
-    pub remaining: Option<Duration>,
-}
-
-/// Measures the indexing rate during a catch-up.
-#[derive(Default)]
-pub(crate) struct CatchUpTracker {
-    /// The start of the current catch-up, and the rows indexed since.
-    progress: Mutex<Option<(Instant, u64)>>,
-}
-
-impl CatchUpTracker {
-    pub fn set_ready(&self, is_ready: bool) {
-        let mut progress = self.progress.lock();
-        match (is_ready, *progress) {
-            (false, None) => *progress = Some((Instant::now(), 0)),
-            (true, Some((start_time, indexed_rows))) => {
-                tracing::info!(indexed_rows, duration = ?start_time.elapsed(), "the indexes have caught up");
-                *progress = None;
-            }
-            _ => {}
-        }
-    }
-
-    pub fn add_indexed_rows(&self, row_count: usize) {
-        if let Some((_, indexed_rows)) = &mut *self.progress.lock() {
-            *indexed_rows += row_count as u64;
-        }
-    }
-
-    fn get_progress(&self, backlog_rows: u64) -> CatchUpProgress {
-        let (start_time, indexed_rows) = self.progress.lock().unwrap_or((Instant::now(), 0));
-        CatchUpProgress {
-            indexed_rows,
-            total_rows: indexed_rows + backlog_rows,
-            remaining: (indexed_rows > 0).then(|| {
-                start_time
-                    .elapsed()
-                    .mul_f64(backlog_rows as f64 / indexed_rows as f64)
-            }),
-        }
-    }
 }
 
 pub(crate) fn get_status(engine: &EngineState) -> EngineStatus {

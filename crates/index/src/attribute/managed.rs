@@ -7,9 +7,8 @@ use rayon::prelude::*;
 use tidegate_core::{CollectionId, Timestamp};
 use tidegate_store::TableView;
 
-use super::{AttributeIndex, Candidates, PinnedTable, RowPosition};
+use super::{AttributeIndex, Candidates, RowPosition};
 use crate::context::EngineContext;
-use crate::engine::EngineState;
 use crate::pipeline::tracked_index::DerivedIndex;
 use crate::slot_set::SlotSet;
 
@@ -118,34 +117,5 @@ impl DerivedIndex for ManagedAttributeIndex {
 
     fn get_memory_bytes(&self) -> usize {
         self.index.get_memory_bytes()
-    }
-}
-
-/// Compacts and encodes attribute indexes until the engine stops. A large merge takes too long for the indexer
-/// thread, whose pauses fill the tails.
-pub(crate) fn run_compactor(engine: &EngineState) {
-    let context = &engine.context;
-    while !context.is_stopping() {
-        let due_collections = std::mem::take(&mut *context.due_compactions.lock());
-        if due_collections.is_empty() {
-            context.compactor_signal.wait_idle();
-        }
-        for id in due_collections {
-            let pipeline = engine.pipeline.load_full();
-            let Some(indexes) = pipeline.feed.collections.load().get(&id).cloned() else {
-                continue;
-            };
-            let index = &indexes.attributes.structure.index;
-            let pin_table = || {
-                Some(PinnedTable {
-                    snapshot: pipeline.subscription.pin_retained()?,
-                    collection: id,
-                })
-            };
-            // Each takes a step, so that none starves the others.
-            if index.update_columns() | index.update_codes(pin_table) | index.compact(pin_table) {
-                context.due_compactions.lock().insert(id);
-            }
-        }
     }
 }

@@ -14,7 +14,7 @@ use super::progress::Urgency;
 use super::sampler::Sampler;
 use super::{Calibration, SearchClass, TableSize, is_calibrated_eagerly};
 use crate::collection::CollectionIndexes;
-use crate::engine::EngineState;
+use crate::engine_state::EngineState;
 use crate::partial::PartialIndex;
 use crate::read::{ReadTarget, ReadView};
 

@@ -9,29 +9,26 @@
 
 mod alarm;
 mod audit;
-mod calibrator;
+pub(crate) mod calibrator;
 mod classes;
 mod curve;
 mod ladder;
 mod progress;
 mod queries;
+pub(crate) mod readiness;
 mod sampler;
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidegate_store::TableView;
 
-pub(crate) use self::calibrator::run_calibrator;
 pub(crate) use self::classes::{CalibrationResults, IndexCalibration, SearchClass};
 use self::curve::MAX_EFFORT;
-use self::progress::{MIN_ROW_COUNT, Progress};
+use self::progress::Progress;
 use self::queries::{MAX_QUEUED_QUERIES, QueryQueue};
-use crate::collection::CollectionIndexes;
 use crate::context::EngineOptions;
-use crate::engine::EngineState;
 
 /// A search for fewer hits finds this many, and returns the best of them.
 pub(crate) const MIN_SAMPLED_K: usize = 10;
@@ -153,23 +150,4 @@ impl Calibration {
             self.search_count.fetch_add(1, Ordering::Relaxed);
         }
     }
-}
-
-/// Returns whether no large collection awaits samples that lower its effort severalfold.
-pub(crate) fn is_calibrated(engine: &EngineState) -> bool {
-    let collections = engine.pipeline.load().feed.collections.load_full();
-    engine.store.pin_latest().list_tables().all(|table| {
-        let is_pending = |indexes: &Arc<CollectionIndexes>| {
-            let calibration = &indexes.vectors.structure.calibration;
-            let result = calibration.get_class(SearchClass::Top10).get_result();
-            let row_count = table.get_row_count();
-            indexes.has_vectors
-                && row_count >= MIN_ROW_COUNT * MAX_GROWTH
-                && result.is_outgrown(row_count)
-        };
-        !is_calibrated_eagerly(table, &engine.context.options)
-            || !collections
-                .get(&table.get_collection().id)
-                .is_some_and(is_pending)
-    })
 }

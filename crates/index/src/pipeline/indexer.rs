@@ -9,7 +9,7 @@ use rayon::ThreadPool;
 use super::Pipeline;
 use super::reclaimer::Reclaimer;
 use super::tracked_index::{BATCH_ROWS, Step, Workload};
-use crate::engine::EngineState;
+use crate::engine_state::EngineState;
 
 /// How often the indexer looks at work that becomes due with time.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);

@@ -7,7 +7,7 @@ use tidegate_store::Snapshot;
 
 use super::ReadView;
 use crate::collection::CollectionIndexes;
-use crate::engine::EngineState;
+use crate::engine_state::EngineState;
 use crate::pipeline::Pipeline;
 
 /// What a read needs. Its watermark is the lowest among the indexes that it uses.

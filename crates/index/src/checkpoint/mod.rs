@@ -6,10 +6,11 @@
 //!
 //! The attribute index is not saved: rebuilding it takes about as long as reading it would.
 
+pub(crate) mod checkpointer;
+
 use std::collections::HashSet;
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rayon::ThreadPool;
@@ -19,14 +20,10 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tidegate_core::{CollectionId, CollectionSettings, IndexKind, RowKey, Timestamp};
 use tidegate_store::TableView;
-use tidegate_store::file::{
-    FileFormat, FileReader, FileWriter, TEMPORARY_SUFFIX, create_corruption_error,
-};
+use tidegate_store::file::{FileFormat, FileReader, FileWriter, create_corruption_error};
 
 use crate::calibration::{CalibrationResult, CalibrationResults};
-use crate::engine::EngineState;
 use crate::managed_vector_index::{ManagedVectorIndex, create_index};
-use crate::pipeline::Pipeline;
 use crate::slot_set::SlotSet;
 use crate::vector_index::{REMOVED_SLOT, UpdateContext, VectorIndex};
 
@@ -47,7 +44,6 @@ const OUTDATED_IDLE_RATIO: u32 = 10;
 /// `journal/restart.md`.
 const OUTDATED_CHANGE_COUNT: u64 = 400_000;
 const MIN_SAVE_DURATION: Duration = Duration::from_millis(200);
-const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Identities are read and matched in chunks of this many slots.
 const CHUNK_SLOTS: usize = 1 << 16;
 const PREFETCH_GROUP_SIZE: usize = 32;
@@ -262,121 +258,6 @@ pub(crate) fn load(
     managed.checkpoint_schedule.lock().saved_class_count =
         managed.calibration.count_sampled_classes();
     Ok((index, slots))
-}
-
-/// Passes each vector index that is still maintained to `visit`, with a snapshot of its slots.
-fn visit_indexes(
-    engine: &EngineState,
-    pipeline: &Pipeline,
-    mut visit: impl FnMut(&ManagedVectorIndex, TableView<'_>),
-) {
-    for (&id, indexes) in pipeline.feed.collections.load_full().iter() {
-        let snapshot = engine.store.pin_latest();
-        let is_current = pipeline.subscription.pin_retained().is_some()
-            && (pipeline.feed.collections.load().get(&id))
-                .is_some_and(|current| Arc::ptr_eq(current, indexes));
-        if let Some(table) = snapshot.get_table(id).filter(|_| is_current) {
-            visit(&indexes.vectors.structure, table);
-        }
-    }
-}
-
-/// Saves the index and updates its schedule. Returns whether it succeeded.
-fn attempt_save(managed: &ManagedVectorIndex, table: TableView<'_>) -> bool {
-    let (change_count, start_time) = (managed.get_change_count(), Instant::now());
-    let class_count = managed.calibration.count_sampled_classes();
-    let result = save(managed, table);
-    let mut schedule = managed.checkpoint_schedule.lock();
-    schedule.last_save = Some((Instant::now(), start_time.elapsed()));
-    match &result {
-        Ok(()) => {
-            schedule.saved_change_count = change_count;
-            schedule.saved_class_count = class_count;
-        }
-        Err(error) => {
-            tracing::warn!(collection = %table.get_collection().name, %error, "could not save an index")
-        }
-    }
-    result.is_ok()
-}
-
-pub(crate) fn purge_files(engine: &EngineState) -> io::Result<()> {
-    let _file_guard = engine.file_lock.lock();
-    let pipeline = engine.pipeline.load_full();
-    if engine.context.is_stopping() || !pipeline.is_ready() {
-        return Err(io::Error::other("the indexes are not ready"));
-    }
-    let mut outdated_paths = Vec::new();
-    visit_indexes(engine, &pipeline, |managed, table| {
-        let change_count = Some(managed.get_change_count());
-        let is_purged = managed.checkpoint_schedule.lock().purged_change_count == change_count;
-        if is_purged || engine.context.is_sharded() || !managed.checkpoint_path.exists() {
-            return;
-        }
-        if table.get_row_count() as u64 >= MIN_CHANGE_COUNT && attempt_save(managed, table) {
-            managed.checkpoint_schedule.lock().purged_change_count = change_count;
-        } else {
-            outdated_paths.push(managed.checkpoint_path.clone());
-        }
-    });
-    outdated_paths.iter().try_for_each(std::fs::remove_file)?;
-    remove_orphaned_files(engine)
-}
-
-/// Saves the indexes that have changed enough, until the engine stops and once more then.
-pub(crate) fn run_checkpointer(engine: &EngineState) {
-    let mut collection_ids = None;
-    loop {
-        engine.context.checkpointer_signal.wait_for(POLL_INTERVAL);
-        let _file_guard = engine.file_lock.lock();
-        let is_final = engine.context.is_stopping();
-        let pipeline = engine.pipeline.load_full();
-        let collections = pipeline.feed.collections.load_full();
-        visit_indexes(engine, &pipeline, |managed, table| {
-            let (change_count, row_count) = (managed.get_change_count(), table.get_row_count());
-            if (is_final || pipeline.is_ready())
-                && (managed.checkpoint_schedule.lock()).is_save_due(
-                    change_count,
-                    row_count,
-                    managed.calibration.count_sampled_classes(),
-                    is_final,
-                )
-            {
-                attempt_save(managed, table);
-            }
-        });
-        let indexed = collections
-            .iter()
-            .filter(|(_, indexes)| indexes.has_vectors);
-        let current_ids = Some(indexed.map(|(&id, _)| id).collect::<Vec<_>>());
-        if collection_ids != current_ids {
-            collection_ids = current_ids;
-            if let Err(error) = remove_orphaned_files(engine) {
-                tracing::warn!(%error, "could not remove the indexes of dropped collections");
-            }
-        }
-        if is_final {
-            return;
-        }
-    }
-}
-
-/// Removes the files of dropped indexes, and those that a crash left unfinished.
-fn remove_orphaned_files(engine: &EngineState) -> io::Result<()> {
-    let snapshot = engine.store.pin_latest();
-    for entry in std::fs::read_dir(&engine.context.directory)? {
-        let path = entry?.path();
-        let is_dropped = |id: CollectionId| {
-            engine.context.is_sharded()
-                || (id.0 <= snapshot.get_timestamp() && snapshot.get_table(id).is_none())
-        };
-        if path.to_string_lossy().ends_with(TEMPORARY_SUFFIX)
-            || parse_collection_id(&path).is_some_and(is_dropped)
-        {
-            std::fs::remove_file(path)?;
-        }
-    }
-    Ok(())
 }
 
 #[cfg(test)]
