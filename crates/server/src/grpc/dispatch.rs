@@ -138,6 +138,7 @@ impl StartedGroup {
         Completion {
             responses: output.take_frame().into(),
             response_count: count,
+            has_pending_searches: kind == OperationKind::Search && !output.deferred.is_empty(),
             charges: output.charges,
             deferred: output.deferred.into_iter().map(finish_request).collect(),
             group: self,
@@ -176,6 +177,7 @@ impl StartedGroup {
         Completion {
             responses: responses.into(),
             response_count: 1,
+            has_pending_searches: false,
             charges: Vec::from_iter(charge),
             deferred: Vec::new(),
             group: self,

@@ -168,7 +168,11 @@ impl MultiplexStream {
     }
 
     fn collect_responses(&mut self, context: &mut Context) {
-        let record = |completion| self.in_flight.record_completion(completion);
+        let record = |completion: Completion| {
+            // Only a new state reopens the window of a client whose searches all wait.
+            self.is_state_requested |= completion.has_pending_searches;
+            self.in_flight.record_completion(completion);
+        };
         self.pending.collect(context, record);
     }
 

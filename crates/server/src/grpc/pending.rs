@@ -32,6 +32,8 @@ pub(super) struct Completion {
     pub charges: Vec<ResponseCharge>,
     /// The requests that have left their batch.
     pub deferred: Vec<BoxFuture<'static, Completion>>,
+    /// Whether the deferred requests are searches, which the node now reports as pending.
+    pub has_pending_searches: bool,
     pub group: Arc<StartedGroup>,
 }
 

@@ -135,6 +135,22 @@ async fn each_search_of_a_frame_has_the_result_of_a_unary_call() {
 }
 
 #[tokio::test]
+async fn a_stream_reports_the_searches_that_wait_for_the_watermark() {
+    let (node, written) = TestNode::start_lagging().await;
+    let mut search = create_search(&[1.0; 2], written["token"].as_str().unwrap());
+    search.get_options_mut().on_lag = OnLag::Wait.into();
+    let (sender, mut frames) = open_stream(&node).await;
+    (sender.unbounded_send(create_frame(vec![Some(search.into_body()); 256]))).unwrap();
+    loop {
+        let frame = frames.message().await.unwrap().unwrap();
+        assert_eq!(frame.responses, []);
+        if frame.state.unwrap().pending_reads == 256 {
+            break;
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_further_search_in_a_frame_makes_few_allocations() {
     /// The query vector, its copy for calibration, the heap of hits and the set of their slots.
     const MAX_ALLOCATION_COUNT: u64 = 4;
