@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use tidegate_core::preemption::yield_thread;
+
 use super::AttributeSnapshot;
 use super::codes::FieldCodes;
 use super::column::{Column, ColumnTest};
@@ -193,7 +195,8 @@ impl<'a> Selection<'a> {
         .min(1.0)
     }
 
-    /// Adds the selected slots to `slots`. The selection must not be `All`.
+    /// Adds the selected slots to `slots`, unless the calling read is cancelled. The selection must
+    /// not be `All`.
     pub fn collect_into(&self, slots: &mut SlotSet) {
         /// Setting a bit is about this much cheaper than scoring a row.
         const MAX_LENGTH_RATIO: usize = 16;
@@ -213,6 +216,7 @@ impl<'a> Selection<'a> {
             }
             Self::Union(operands) => operands
                 .iter()
+                .take_while(|_| yield_thread().is_ok())
                 .for_each(|operand| operand.collect_into(slots)),
             Self::Exclusion(exclusion) => slots.unite_with(&exclusion.to_slot_set()),
             _ => self.visit_lists(&mut |list| slots.insert_all(list.get_slots())),

@@ -7,6 +7,7 @@ use rustc_hash::{FxBuildHasher, FxHashSet};
 use smallvec::SmallVec;
 use tidegate_core::RowKey;
 use tidegate_core::limits::MAX_OWN_ROWS;
+use tidegate_core::preemption::yield_thread;
 use tidegate_filter::Filter;
 use tidegate_kernels::ExactQuery;
 use tidegate_store::TableView;
@@ -166,7 +167,8 @@ impl Reranker for TopHits<'_> {
             return slots.for_each(|slot| self.submit(slot));
         };
         let mut nearer_rows = SmallVec::<[Neighbor; FILTER_BATCH_LENGTH]>::new();
-        while slots.peek().is_some() {
+        // A long filter takes microseconds a row. The hits of a cancelled read are discarded.
+        while slots.peek().is_some() && yield_thread().is_ok() {
             for slot in slots.by_ref().take(FILTER_BATCH_LENGTH) {
                 match self.compute_precise_distance(slot) {
                     Some(distance) if distance >= self.distance_bound => {}
