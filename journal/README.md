@@ -67,6 +67,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [The time that a restart takes](restart.md)
 - [The CPU cost of a request](request-cost.md)
 - [Bounding what a request can cost](request-limits.md)
+- [Keeping costly requests from delaying others](read-isolation.md)
 - [Deleted counts, and staging costly writes](staged-writes.md)
 - [Security defaults](security.md)
 
