@@ -18,12 +18,24 @@ const MIN_STORED_WEIGHT: f64 = 128.0;
 /// From this weight, more samples lower the effort only slowly.
 pub(super) const CONVERGED_WEIGHT: f64 = 1_500.0;
 
+/// A search *fails* if its recall is below this.
+const MIN_SEARCH_RECALL: f64 = 0.5;
+/// The estimated share of failures to stay under. With its sampling error, that gives at most 0.2%.
+const MAX_FAILURE_SHARE: f64 = 0.0013;
+/// Failures are too rare to count precisely, so they are also counted at half the effort, where
+/// typical data has about this many times as many.
+const FAILURE_RATIO_PER_DOUBLING: f64 = 4.5;
+/// The direct count has the larger sampling error, and decides only if it is this much higher.
+const DIRECT_FAILURE_MARGIN: f64 = 1.3;
+const MIN_FAILURE_WEIGHT: f64 = 1_600.0;
+
 /// The weighted sums of the curves of one kind of query.
 #[derive(Clone, Copy, Default)]
 pub(super) struct RecallSamples {
     pub weight: f64,
     sums: Curve,
     sums_of_squares: Curve,
+    failure_counts: Curve,
     row_count_sum: f64,
 }
 
@@ -35,17 +47,32 @@ impl RecallSamples {
         for (level, recall) in curve.0.into_iter().enumerate() {
             self.sums.0[level] += recall;
             self.sums_of_squares.0[level] += recall * recall;
+            // Misses weigh slightly more than 1, which must not turn a recall of 0.5 into a failure.
+            self.failure_counts.0[level] += f64::from(recall < MIN_SEARCH_RECALL - 0.005);
         }
     }
 
     fn scale_weight(&mut self, factor: f64) {
         let sums = self.sums.0.iter_mut().chain(&mut self.sums_of_squares.0);
-        sums.chain([&mut self.weight, &mut self.row_count_sum])
+        sums.chain(&mut self.failure_counts.0)
+            .chain([&mut self.weight, &mut self.row_count_sum])
             .for_each(|sum| *sum *= factor);
     }
 
     fn get_mean(&self, effort: f32) -> f64 {
         self.sums.interpolate(effort) / self.weight
+    }
+
+    /// Returns how far the share of failures is below its limit. A small sample may have as many
+    /// failures as a converged one, since its wide margin on the mean already raises the effort.
+    fn get_failure_surplus(&self, effort: f32) -> f64 {
+        let direct_count = self.failure_counts.interpolate(effort);
+        // Where failures end abruptly, the extrapolation must not require twice the effort.
+        let extrapolated_count = (self.failure_counts.interpolate(effort / 2.0)
+            / FAILURE_RATIO_PER_DOUBLING)
+            .min(2.0 * (direct_count + 1.0));
+        let count = extrapolated_count.max(direct_count / DIRECT_FAILURE_MARGIN);
+        MAX_FAILURE_SHARE - count / self.weight.max(MIN_FAILURE_WEIGHT)
     }
 
     /// Returns the variance of one query's recall. Misses cluster in a few queries, which a small
@@ -117,7 +144,8 @@ impl EffortLadder {
             let lower_bound = deciding.get_mean(effort) - MARGIN_STANDARD_ERRORS * variance.sqrt();
             // Beside real queries, the stored rows need no margin. They only keep the effort from
             // falling while the queries happen to be easy. Without any, `min` ignores their NaN.
-            lower_bound.min(self.stored.get_mean(effort)) - miss_rate.mean - target
+            let surplus = lower_bound.min(self.stored.get_mean(effort)) - miss_rate.mean - target;
+            surplus.min(deciding.get_failure_surplus(effort))
         };
         let effort = match (0..LEVEL_COUNT).rfind(|&level| get_surplus(level) < 0.0) {
             None => get_effort(0.0),
@@ -228,6 +256,25 @@ pub(super) mod tests {
                 .recall
         });
         assert!((0.0002..0.0015).contains(&(raised - plain)), "{raised}");
+    }
+
+    #[test]
+    fn rare_failures_raise_the_effort_although_the_mean_passes() {
+        let rng = &mut StdRng::seed_from_u64(1);
+        // A query finds all of its neighbors or none, and 1% fail at effort 1.
+        let compute_failure_share = |effort: f32| 0.01 / effort.powi(2);
+        let mut shares = [(); 20].map(|()| {
+            let mut ladder = EffortLadder::default();
+            for _ in 0..10_000 {
+                let draw = rng.random::<f32>();
+                let get_recall =
+                    |level| f64::from(draw > compute_failure_share(get_effort(level as f32)));
+                ladder.add_curve(true, &Curve(std::array::from_fn(get_recall)), 1_000);
+            }
+            compute_failure_share(ladder.choose_effort(MissRate::default(), 0.0).effort)
+        });
+        shares.sort_by(f32::total_cmp);
+        assert!(shares[0] > 0.0005 && shares[19] < 0.002, "{shares:?}");
     }
 
     #[test]
