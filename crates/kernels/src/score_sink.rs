@@ -15,6 +15,9 @@ pub(crate) const MAX_KEYED_LIST_COUNT: usize = 64;
 /// below the limit, and a batch skips those without a mispredicted branch.
 const BATCH_LENGTH: usize = 32;
 
+/// Candidates are selected once there are twice as many as are kept, and twice this many more.
+const SELECTION_SLACK: usize = 64;
+
 const LANE_NUMBERS: [u32; LANE_COUNT] = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15];
 
 const BLOCK_NUMBER_MASK: u32 = (MAX_KEYED_LIST_COUNT * MAX_LIST_BLOCK_COUNT - 1) as u32;
@@ -45,7 +48,7 @@ impl<L: Lanes> ScoreSink<L> for BestScores<'_> {
         let mut selections = [(0, 0); BATCH_LENGTH];
         let mut block_count = BATCH_LENGTH;
         while block_count == BATCH_LENGTH {
-            if self.candidates.get_items().len() / 2 > self.count + 64 {
+            if self.candidates.get_items().len() / 2 > self.count + SELECTION_SLACK {
                 self.candidates.keep_best(self.count);
             }
             let (limit, mut selected_blocks) = (L::splat(self.candidates.get_limit()), 0u32);

@@ -14,11 +14,6 @@ const MAX_SHRINKAGE: usize = 3;
 /// has grown by another eighth.
 const BULK_VISITS_PER_ROW: isize = 40;
 
-/// An index is also trained again once this fraction of its lists were replaced, with this many visits
-/// for each new row.
-const MAX_REPLACED_FRACTION: f32 = 2.0;
-const DRIFT_VISITS_PER_ROW: isize = 3;
-
 /// The generation that searches use, and its successor if one is being trained.
 pub(super) struct Generations {
     pub current: Generation,
@@ -58,8 +53,6 @@ impl Generations {
         }
         if context.thread_pool.is_some() {
             self.visit_budget += BULK_VISITS_PER_ROW * slots.len() as isize;
-        } else if !self.is_resized() {
-            self.visit_budget += DRIFT_VISITS_PER_ROW * slots.len() as isize;
         }
         while self.visit_budget > 0 {
             self.visit_budget -= self
@@ -85,7 +78,7 @@ impl Generations {
     /// Does one step of deferred work, and returns whether more is due.
     pub fn maintain(&mut self, context: UpdateContext<'_>) -> bool {
         self.current.create_writer(context).rebuild_due_lists()
-            || self.is_resized() && self.advance_training(context).is_some()
+            || self.advance_training(context).is_some()
     }
 
     fn is_resized(&self) -> bool {
@@ -99,11 +92,7 @@ impl Generations {
 
     /// Does one step of training if any is due, and returns the rows that it visited.
     fn advance_training(&mut self, context: UpdateContext<'_>) -> Option<usize> {
-        let state = &self.current.state;
-        let has_drifted = context.thread_pool.is_none()
-            && state.replaced_list_count as f32
-                > MAX_REPLACED_FRACTION * state.layers[0].lists.len().max(64) as f32;
-        if self.training.is_none() && !self.is_resized() && !has_drifted {
+        if self.training.is_none() && !self.is_resized() {
             return None;
         }
         let current = self.current.create_writer(context);

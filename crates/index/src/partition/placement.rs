@@ -18,7 +18,11 @@ use super::writer::{PREFETCH_DISTANCE, Writer};
 
 /// The lists from which an item chooses, and the groups that a row scans for them.
 const LIST_BEAM: usize = 8;
-const ROW_GROUP_COUNT: usize = 12;
+const ROW_GROUP_COUNT: usize = 10;
+
+/// Long vectors are harder to route, and a poor list costs their searches more.
+const MIN_LONG_DIMENSION: usize = 256;
+const LONG_ROW_GROUP_COUNT: usize = 18;
 
 /// Each stage of planning runs for this many items, and prefetches for the next stage.
 const BATCH_LENGTH: usize = 4;
@@ -67,15 +71,6 @@ pub(super) enum Destination {
 /// An item that still needs an entry.
 pub(super) type Overflow = (Destination, u32);
 
-/// Returns how many lists of the layer above are scanned to find lists in `level`.
-fn get_parent_count(level: usize) -> usize {
-    if level == 0 {
-        ROW_GROUP_COUNT
-    } else {
-        CENTROID_PARENT_COUNT
-    }
-}
-
 #[derive(Default)]
 struct Scratch {
     descents: [Descent; BATCH_LENGTH],
@@ -111,7 +106,7 @@ impl Writer<'_> {
                 }
                 descent.start(self.tree, Some(self.get_band(level, item, descent)));
             }
-            let beam = [LIST_BEAM, get_parent_count(level)];
+            let beam = [LIST_BEAM, self.get_parent_count(level)];
             Descent::find_lists(descents, self.tree, level, beam);
             for (&item, descent) in items.iter().zip(descents) {
                 if !self.retain_live_lists(level, item, beam, descent) {
@@ -123,6 +118,15 @@ impl Writer<'_> {
             }
         });
         plan
+    }
+
+    /// Returns how many lists of the layer above are scanned to find lists in `level`.
+    fn get_parent_count(&self, level: usize) -> usize {
+        match (level, self.tree.get_dimension()) {
+            (0, ..MIN_LONG_DIMENSION) => ROW_GROUP_COUNT,
+            (0, _) => LONG_ROW_GROUP_COUNT,
+            _ => CENTROID_PARENT_COUNT,
+        }
     }
 
     /// Returns the band of `item`, whose vector is the query of `descent`.
@@ -334,7 +338,7 @@ impl Writer<'_> {
                 std::slice::from_mut(&mut descent),
                 tree,
                 level,
-                [NEIGHBOR_BEAM, get_parent_count(level)],
+                [NEIGHBOR_BEAM, self.get_parent_count(level)],
             );
             descent.lists.retain_from(0, |neighbor| {
                 neighbor != list && state.live_lists.contains(neighbor)

@@ -26,7 +26,7 @@ const SECONDARY_WEIGHT: f32 = 0.02;
 
 /// A centroid is replaced if its squared distance from the mean of its rows is this many times the
 /// variance of that mean. Without drift, the ratio is near 2 once all rows have been replaced.
-const MIN_DRIFT_RATIO: f32 = 3.5;
+const MIN_DRIFT_RATIO: f32 = 2.7;
 
 /// Fewer new lists are written faster than the thread pool wakes up.
 const MIN_PARALLEL_IMAGE_COUNT: usize = 32;
@@ -197,7 +197,7 @@ impl Writer<'_> {
     fn close_list(&mut self, level: usize, list: u32) {
         let state = &mut self.state.layers[level];
         state.entry_count -= usize::from(std::mem::take(&mut state.lists[list as usize].size));
-        self.state.replaced_list_count += usize::from(level == 0);
+
         state.live_lists.remove(list);
     }
 

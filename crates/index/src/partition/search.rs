@@ -15,8 +15,8 @@ use crate::stopping::StoppingRule;
 use crate::vector_index::{IndexQuery, Reranker};
 
 /// The groups that are scanned for each list, and besides those.
-const GROUPS_PER_LIST: f32 = 0.5;
-const BASE_GROUP_COUNT: f32 = 20.0;
+const GROUPS_PER_LIST: f32 = 0.45;
+const BASE_GROUP_COUNT: f32 = 14.0;
 
 /// More groups are scanned until they have this many lists for each one to scan.
 const MIN_CHOICES_PER_LIST: usize = 4;
@@ -43,8 +43,11 @@ const COARSE_MARGIN_REDUCTION: f32 = 1.2;
 const BASE_CANDIDATE_COUNT: f32 = 60.0;
 const CANDIDATES_PER_HIT: f32 = 8.0;
 
-/// Candidates in one call to the reranker. Their cache misses overlap.
-const RERANK_BATCH_LENGTH: usize = 40;
+/// Candidates in one call to the reranker. Their cache misses overlap, but a shorter batch
+/// lowers the bound sooner, which matters more for long vectors.
+const RERANK_BATCH_VALUE_COUNT: usize = 8_192;
+const MIN_RERANK_BATCH_LENGTH: usize = 20;
+const MAX_RERANK_BATCH_LENGTH: usize = 40;
 
 /// A result this many standard errors worse than the best dropped candidate means that too few were
 /// kept: either the reranker rejected them, or very many rows lie at nearly the same distance.
@@ -369,7 +372,8 @@ impl Search<'_> {
     /// Submits the collected rows that pass the filter, best first, while they could enter the result.
     fn rerank_rows(&mut self) {
         let (query, layer) = (self.query, &self.tree.layers[0]);
-        let batch_length = RERANK_BATCH_LENGTH;
+        let batch_length = (RERANK_BATCH_VALUE_COUNT / query.vector.len())
+            .clamp(MIN_RERANK_BATCH_LENGTH, MAX_RERANK_BATCH_LENGTH);
         let batch_length = match query.allowed_slots {
             Some(_) => (self.hit_rank * (batch_length as f32 / query.k as f32).max(1.0)) as usize,
             None => batch_length.max(self.scratch.rows.get_items().len() / 8),

@@ -325,3 +325,45 @@ fn a_burst_in_a_new_topic_is_found_before_any_maintenance() {
     fixture.assert_structure();
     fixture.assert_recall(&queries);
 }
+
+#[test]
+fn an_offset_in_every_component_changes_neither_recall_nor_list_lengths() {
+    for (metric, offset) in [(Metric::L2, 1e5), (Metric::Cosine, 300.0)] {
+        let (rows, queries) = generate_data(64, 6_000, |_, vector| {
+            vector
+                .iter_mut()
+                .for_each(|value| *value = offset + 100.0 * *value);
+        });
+        let fixture = Fixture::<PartitionIndex>::build(metric, rows);
+        fixture.assert_recall(&queries);
+        let list_count = fixture.index.tree.load().layers[0].get_list_count();
+        assert!((100..160).contains(&list_count), "{metric:?}: {list_count}");
+    }
+}
+
+#[test]
+fn a_file_of_the_released_version_loads_and_is_then_trained() {
+    let mut fixture = build_fixture(5_000, 5_000);
+    let mut saved = Vec::new();
+    fixture.index.save(&mut saved).unwrap();
+    // Version 2 lacks the last two counts.
+    saved[0] = 2;
+    saved.truncate(saved.len() - 8);
+    fixture.index = PartitionIndex::new(32, Metric::Cosine);
+    let slot_map = Vec::from_iter(0..5_000);
+    fixture
+        .index
+        .load(&mut &saved[..], &slot_map, fixture.get_context())
+        .unwrap();
+    fixture.assert_structure();
+    assert_eq!(fixture.index.tree.load().get_trained_vector_count(), 0);
+    fixture.insert(&[]);
+    assert!(fixture.index.tree.load().get_trained_vector_count() > 4_900);
+    fixture.assert_structure();
+}
+
+#[test]
+fn an_index_of_one_row_is_small() {
+    let fixture = Fixture::<PartitionIndex>::build(Metric::Cosine, vec![vec![1.0; 768]]);
+    assert!(fixture.index.get_memory_bytes() < 20 << 10);
+}

@@ -22,8 +22,13 @@ const STEP_ROW_COUNT: usize = 1024;
 const MAX_CLUSTERED_ROW_COUNT: usize = 16_384;
 
 /// Lists double in length before the next training.
-const ROWS_PER_CENTROID: usize = 52;
-const ITERATION_COUNT: usize = 5;
+const ROWS_PER_CENTROID: usize = 46;
+const ITERATION_COUNT: usize = 8;
+
+/// Groups have the size at which scanning this many costs as much as scoring all groups.
+const SCANNED_GROUP_COUNT: usize = 12;
+const MIN_GROUP_SIZE: usize = 20;
+const MAX_GROUP_SIZE: usize = 80;
 
 /// A centroid that attracts fewer rows is dropped.
 const MIN_CLUSTER_SIZE: usize = 6;
@@ -44,9 +49,8 @@ impl Grouping {
         centroids
             .for_each(|(band, centroid)| values_by_band.entry(band).or_default().extend(centroid));
         let start_clustering = |(band, values): (Band, Vec<f32>)| {
-            // This balances scoring all groups against scanning the best ones.
-            let group_size =
-                (((values.len() / dimension).isqrt() as f32 / 5.0) as usize).clamp(20, 64);
+            let group_size = ((values.len() / dimension / SCANNED_GROUP_COUNT).isqrt())
+                .clamp(MIN_GROUP_SIZE, MAX_GROUP_SIZE);
             (
                 band,
                 KMeans::new(values, dimension, group_size, ITERATION_COUNT),

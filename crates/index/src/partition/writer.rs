@@ -35,7 +35,10 @@ const MIN_SIZE_FRACTION: f32 = 0.55;
 const MAX_MERGED_SIZE: f32 = 80.0;
 
 /// A list's centroid is tested for drift once it has taken this many new entries for each that it holds.
-const STALE_FRACTION: f32 = 0.4;
+const STALE_FRACTION: f32 = 0.6;
+/// Shorter lists are tested no more often than lists of these sizes.
+const MIN_TESTED_ROW_COUNT: u16 = 48;
+const MIN_TESTED_CENTROID_COUNT: u16 = 8;
 
 /// Extends `values` with `default` to include `index`, leaving at most an eighth unused.
 pub(super) fn grow_to_index<T: Clone>(values: &mut Vec<T>, index: usize, default: T) {
@@ -187,8 +190,6 @@ pub(super) struct WriterState {
     pub slot_hashes: SlotHashes,
     pub copies: CopyState,
     pub deferred_steps: DeferredSteps<DeferredStep>,
-    /// The lists of rows that were split or merged since the centroids were trained.
-    pub replaced_list_count: usize,
 }
 
 impl WriterState {
@@ -268,7 +269,7 @@ impl Writer<'_> {
         self.tree
             .trained_vector_count
             .store(vector_count, Ordering::Relaxed);
-        self.state.replaced_list_count = 0;
+
         for state in &mut self.state.layers {
             state.stale_lists.clear();
             for list in state.live_lists.clone().iter() {
@@ -449,11 +450,15 @@ impl Writer<'_> {
         let state = &mut self.state.layers[level];
         let list_state = &mut state.lists[list as usize];
         list_state.new_entry_count = list_state.new_entry_count.saturating_add(1);
-        let size = list_state
-            .size
-            .clamp(if level == 0 { 48 } else { 8usize as u16 }, 300);
+        let size = (list_state.size).clamp(
+            if level == 0 {
+                MIN_TESTED_ROW_COUNT
+            } else {
+                MIN_TESTED_CENTROID_COUNT
+            },
+            u8::MAX.into(),
+        );
         if list_state.new_entry_count as f32 > STALE_FRACTION * size as f32
-            && self.tree.get_trained_vector_count() > 0
             && !std::mem::replace(&mut list_state.is_stale, true)
         {
             state.stale_lists.push_back(list);

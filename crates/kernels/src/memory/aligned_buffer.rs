@@ -19,7 +19,7 @@ pub struct AlignedBuffer<T> {
     pointer: NonNull<T>,
     length: usize,
     /// Owns the memory if it is mapped; otherwise the global allocator does.
-    mapping: Option<MmapMut>,
+    mapping: Option<Box<MmapMut>>,
 }
 
 // SAFETY: the buffer owns its elements, like a `Box<[T]>`.
@@ -38,7 +38,7 @@ impl<T: Zeroable> AlignedBuffer<T> {
         } else {
             let (mut mapping, offset) =
                 map_zeroed(layout.size()).unwrap_or_else(|_| alloc::handle_alloc_error(layout));
-            (mapping[offset..].as_mut_ptr(), Some(mapping))
+            (mapping[offset..].as_mut_ptr(), Some(Box::new(mapping)))
         };
         let pointer =
             NonNull::new(pointer.cast()).unwrap_or_else(|| alloc::handle_alloc_error(layout));
