@@ -235,6 +235,8 @@ pub(super) mod tests {
         let rng = &mut StdRng::seed_from_u64(1);
         let mut ladder = EffortLadder::default();
         (0..8).for_each(|_| add_curves(&mut ladder, rng, [0.5, 1.0]));
+        // Only the mean decides here.
+        ladder.real.failure_counts = Curve::default();
         let [plain, raised, corrected] = [(0.0, 0.0), (0.0, 0.01), (0.01, 0.0)].map(|pair| {
             let (mean, extra_recall) = pair;
             let variance = 0.0;

@@ -1,7 +1,8 @@
 //! An array of fixed-length rows that grows without moving them.
 
-use std::sync::OnceLock;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::marker::PhantomData;
+use std::sync::atomic::{AtomicPtr, AtomicUsize, Ordering};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use bytemuck::Zeroable;
 
@@ -18,7 +19,11 @@ const SEGMENT_COUNT: usize = u32::BITS as usize + 1;
 pub struct SegmentedArray<T> {
     row_length: usize,
     reserved_row_count: AtomicUsize,
-    segments: Box<[OnceLock<AlignedBuffer<T>>; SEGMENT_COUNT]>,
+    /// The start of each of `segments`, then null pointers.
+    segment_pointers: Box<[AtomicPtr<T>; SEGMENT_COUNT]>,
+    segments: Mutex<Vec<AlignedBuffer<T>>>,
+    /// Threads share the elements without the lock.
+    elements: PhantomData<T>,
 }
 
 /// Returns the segment of row `index` and the row's offset in it.
@@ -45,8 +50,16 @@ impl<T: Zeroable> SegmentedArray<T> {
         Self {
             row_length,
             reserved_row_count: AtomicUsize::new(0),
-            segments: Box::new([const { OnceLock::new() }; SEGMENT_COUNT]),
+            segment_pointers: Box::new(
+                [const { AtomicPtr::new(std::ptr::null_mut()) }; SEGMENT_COUNT],
+            ),
+            segments: Mutex::default(),
+            elements: PhantomData,
         }
+    }
+
+    fn lock_segments(&self) -> MutexGuard<'_, Vec<AlignedBuffer<T>>> {
+        self.segments.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Makes the rows `0..row_count` usable.
@@ -54,9 +67,12 @@ impl<T: Zeroable> SegmentedArray<T> {
         if row_count <= self.get_row_count() {
             return;
         }
-        for segment in 0..=locate_row(row_count - 1).0 {
+        let mut segments = self.lock_segments();
+        for segment in segments.len()..=locate_row(row_count - 1).0 {
             let length = get_segment_row_count(segment).saturating_mul(self.row_length);
-            self.segments[segment].get_or_init(|| AlignedBuffer::new(length));
+            segments.push(AlignedBuffer::new(length));
+            self.segment_pointers[segment]
+                .store(segments[segment].get_pointer(), Ordering::Release);
         }
         self.reserved_row_count
             .fetch_max(row_count, Ordering::Release);
@@ -137,7 +153,7 @@ impl<T: Zeroable> SegmentedArray<T> {
         while !rows.is_empty() {
             let (segment, offset) = locate_row(rows.start);
             let end = get_segment_row_count(segment).min(offset + rows.len());
-            if let Some(buffer) = self.segments[segment].get() {
+            if let Some(buffer) = self.lock_segments().get(segment) {
                 // SAFETY: guaranteed by the caller.
                 unsafe { buffer.discard(offset * self.row_length..end * self.row_length) };
             }
@@ -149,10 +165,14 @@ impl<T: Zeroable> SegmentedArray<T> {
     #[inline(always)]
     pub fn get_row_pointer(&self, index: usize) -> *mut T {
         let (segment, offset) = locate_row(index);
-        let Some(buffer) = self.segments.get(segment).and_then(OnceLock::get) else {
-            panic_on_unreserved_row(index)
-        };
-        buffer.get_pointer().wrapping_add(offset * self.row_length)
+        match self
+            .segment_pointers
+            .get(segment)
+            .map(|pointer| pointer.load(Ordering::Acquire))
+        {
+            Some(pointer) if !pointer.is_null() => pointer.wrapping_add(offset * self.row_length),
+            _ => panic_on_unreserved_row(index),
+        }
     }
 }
 
