@@ -172,7 +172,11 @@ impl<'a, O: Operation> Call<'a, O> {
             cluster.retry_policy.get_hedge_delay()
                 * self.attempts.iter_targets().len().max(1) as u32
         } else if self.attempts.is_empty() {
-            FIRST_FAILOVER_CHECK_DELAY
+            // A retry goes to a node that forwards it, so an early copy would only add load.
+            match self.last_error {
+                Some(_) => FAILOVER_CHECK_INTERVALS.1,
+                None => FIRST_FAILOVER_CHECK_DELAY,
+            }
         } else {
             let (shortest, longest) = FAILOVER_CHECK_INTERVALS;
             (self.started_at.elapsed() / 16).clamp(shortest, longest)

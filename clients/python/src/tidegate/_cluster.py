@@ -134,13 +134,14 @@ class Cluster:
             self._maintained_at = now
             credit = self._retry_credit + elapsed * _RETRY_CREDIT_PER_SECOND
             self._retry_credit = min(credit, _MAX_RETRY_CREDIT)
+            is_leader_silent = routing.is_leader_silent(self.members, now)
             for member in self.members + self._index_nodes:
-                self._ping_member_if_due(member, now)
+                self._ping_member_if_due(member, now, is_leader_silent)
             if now >= self._next_discovery_time and not self._is_closed:
                 self._next_discovery_time = now + _DISCOVERY_RETRY_INTERVAL_SECONDS
                 self._request_members(now)
 
-    def _ping_member_if_due(self, member: Member, now: float) -> None:
+    def _ping_member_if_due(self, member: Member, now: float, is_leader_silent: bool) -> None:
         connection = member.connection
         if state := connection.state:
             member.node_id = state.node_id
@@ -148,9 +149,8 @@ class Cluster:
         is_busy = request_count >= _REQUESTS_PER_PING * len(self.members)
         # A slow request leaves a frame unanswered too. A ping tells it from a paused node.
         is_suspect = (connection.unanswered_since or 0.0) > member.pinged_at
-        interval = (
-            _MIN_PING_INTERVAL_SECONDS if is_busy or is_suspect else _MAX_PING_INTERVAL_SECONDS
-        )
+        is_urgent = is_busy or is_suspect or is_leader_silent
+        interval = _MIN_PING_INTERVAL_SECONDS if is_urgent else _MAX_PING_INTERVAL_SECONDS
         if now - max(member.pinged_at, connection.received_at) >= interval:
             member.pinged_at, member.request_count_at_ping = now, self._request_count
             connection.send_ping()

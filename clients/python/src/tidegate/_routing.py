@@ -59,6 +59,12 @@ class Member:
         return self.get_state(now, _WRITE_SILENCE_LIMIT_SECONDS) is not None
 
 
+def is_leader_silent(members: Sequence[Member], now: float) -> bool:
+    """Return whether the leader is slow to answer, so that another node may replace it."""
+    leader = find_leader(members, now)
+    return leader is not None and leader.get_state(now, _READ_SILENCE_LIMIT_SECONDS) is None
+
+
 def find_leader(members: Sequence[Member], now: float) -> Member | None:
     """Return the leader according to the most advanced node, if it is reachable."""
     states = [state for member in members if (state := member.connection.state) and state.leader_id]
