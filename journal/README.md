@@ -14,6 +14,10 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 
 - [The replicated log](log.md)
 - [Write latency and throughput](write-latency.md)
+- [One write admission rule](write-admission.md)
+- [Spreading large entries over many links](striped-replication.md)
+- [Replacing a lost leader in 60 ms](fast-failover.md)
+- [Replacing a slow leader](slow-leader.md)
 - [What the log assumes of openraft and the file system](log-audit.md)
 - [Commit timestamps and freshness](timestamps.md)
 - [Recovering from a clock jump](clock-jumps.md)

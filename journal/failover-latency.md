@@ -1,5 +1,7 @@
 # Search latency while the leader changes
 
+Superseded by [fast failover](fast-failover.md), which removed the pacing.
+
 ## Problem
 
 Searches must keep their p99 when the leader or a zone is lost. On twelve VMs the worst window was 51

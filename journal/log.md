@@ -81,6 +81,8 @@ the default retention such a backlog is served by state transfer instead.
 
 ## Relaying through one follower in each zone
 
+Superseded by [striped replication](striped-replication.md).
+
 At 768 dimensions the leader would send 8 Gbit/s. Entries of 256 KiB or more therefore go to one
 follower in each zone; the others get the ids and fetch from it. 12 replicas, 768 dimensions, about
 8,000 writes/s, three alternating runs:
@@ -95,6 +97,8 @@ not be compared on the saturated machine. TLS raised the mean log thread from 1.
 12 replicas at 64 dimensions.
 
 ## Overload
+
+Superseded by [one admission rule](write-admission.md).
 
 The queues were first bounded only in bytes. With 90,000 writes/s offered to a cluster that could commit
 75,000, the log kept committing behind a standing queue of 4 to 6 s, and no write was on time.
@@ -115,6 +119,8 @@ If shedding down to 32 writes does not help, the latency is inherent and becomes
 The throughput figures above predate this limit.
 
 ## Failover
+
+Superseded by [fast failover](fast-failover.md).
 
 A follower campaigns 600 to 800 ms after the last heartbeat. With 5 of 12 replicas cut off, the leader
 among them, and no other writes, writes resumed after 725 to 919 ms in 30 rounds. We expected a 450 ms

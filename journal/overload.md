@@ -137,6 +137,8 @@ threads lost here too: at a base of 16,000, searches fell from 118% to 66%, whil
 
 ## Late writes
 
+The limits of this section were replaced by [one rule at the leader](write-admission.md).
+
 A third set of twelve VMs passed 140,000 searches/s and 28,000 writes/s. At twice that, all 56,000 writes/s
 were committed, and between 6% and 71% of the passing rate were on time, depending on which VM led.
 

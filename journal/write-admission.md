@@ -18,3 +18,20 @@ A command costs its bytes plus 512. At most 6 MiB of small commands are in fligh
 30,000 writes/s at 768 dimensions or 100,000 at 64. Commands of 128 KiB or more have a queue and a bound of their own, so
 a bulk load neither delays small writes in the queue nor makes the leader refuse them. The leader refuses a small write once its batches
 have not emptied the queue for 500 ms and the oldest has waited for 10 ms. A stall takes no batch, so it does not count.
+
+Apply no longer sleeps when checkpoints fall behind. The store returns the pause, and the log awaits it without blocking its thread.
+A backlog of the indexes remains a refusal of its own, because it applies to one collection and the queue serves all.
+
+## What failed: no limit in the client
+
+We removed the client's limit too, expecting the leader's rule to suffice. On a leader that lacks CPU the queue forms before the log, in
+its sockets: writes took a median of 856 ms while the log's queue held under 200 KB. Only the client sees that time. Its limit is back as a
+backstop, and now starts at 100 ms of queueing instead of 30, which replication latency does not reach, and aims for 25 ms instead of 15.
+
+`overload.py` with three replicas on 3 cores, at twice 5,000 searches/s and 60,000 writes/s. Entries are on-time shares of those base rates.
+
+| Build | Searches | Writes |
+|---|---|---|
+| Before | 155%, 166%, 163% | 46%, 81%, 79% |
+| The leader's rule alone (5c334ef) | 27%, 18%, 20% | 19%, 9%, 7% |
+| With the client's backstop (kept) | 119% | 70% |

@@ -24,6 +24,7 @@ use tidegate_core::{Error, ErrorCode, Result};
 use tidegate_proto::Operation;
 
 use crate::cluster::{Cluster, Node, NodeList, RequestKind};
+use crate::write_admission::WritePermit;
 use crate::{PendingResponse, Route};
 
 /// Time after the deadline in which a node's own timeout error can still arrive.
@@ -35,6 +36,7 @@ const FAILOVER_CHECK_INTERVALS: (Duration, Duration) =
     (Duration::from_millis(5), Duration::from_millis(100));
 const RESUMPTION_CHECK_INTERVAL: Duration = Duration::from_millis(1);
 const INITIAL_BACKOFF: Duration = Duration::from_millis(20);
+const WRITE_ADMISSION_DELAY: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_millis(320);
 
 /// The node of an attempt, whose `reads_in_flight` counts it if it is routed like a read.
@@ -100,13 +102,24 @@ impl<'a, O: Operation> Call<'a, O> {
     }
 
     pub async fn run(mut self) -> Result<O::Response> {
-        let check_time = self.send_first_attempt(self.started_at).await?;
+        let write_permit = match self.is_read() {
+            true => None,
+            false => Some(self.admit_write().await?),
+        };
+        let start = (write_permit.as_ref()).map_or(self.started_at, |permit| permit.admitted_at);
+        let check_time = self.send_first_attempt(start).await?;
         let mut timer = pin!(tokio::time::sleep_until(self.limit_wait(check_time)));
         loop {
             let event = self.attempts.wait_for_response(timer.as_mut()).await;
             let now = Instant::now();
             let next_time = match event {
                 Some((attempt, Ok(response))) => {
+                    if let Some(permit) = write_permit {
+                        self.cluster
+                            .lock()
+                            .write_admission
+                            .record_success(permit, now);
+                    }
                     if self.is_read() {
                         let policy = &mut self.cluster.lock().retry_policy;
                         (self.attempts).record_latencies(
@@ -187,6 +200,31 @@ impl<'a, O: Operation> Call<'a, O> {
         self.tried_nodes.push(Arc::clone(&target.node));
         let response = target.connection.call(request);
         self.attempts.push(target, response, now);
+    }
+
+    /// Retries a refusal like one from a node: after a delay, and within the budget.
+    async fn admit_write(&mut self) -> Result<WritePermit> {
+        let mut now = self.started_at;
+        loop {
+            {
+                let mut cluster = self.cluster.lock();
+                if let Some(permit) = cluster.write_admission.try_admit(now) {
+                    return Ok(permit);
+                }
+                if now + WRITE_ADMISSION_DELAY >= self.deadline
+                    || !cluster.retry_policy.try_admit_attempt(now)
+                {
+                    return Err(Error::overloaded(
+                        "this client's writes start faster than the cluster commits them",
+                        WRITE_ADMISSION_DELAY.as_millis() as u32,
+                    ));
+                }
+            }
+            tokio::time::sleep(WRITE_ADMISSION_DELAY).await;
+            now = Instant::now();
+            let remaining_ms = (self.deadline - now).as_millis().max(1) as u32;
+            (self.settings.set_timeout_ms)(&mut self.request, remaining_ms);
+        }
     }
 
     /// Returns the time of the next check.
@@ -278,7 +316,7 @@ impl<'a, O: Operation> Call<'a, O> {
             cluster.invalidate_router();
         }
         if code == ErrorCode::Overloaded && !self.is_read() {
-            cluster.write_refused_at = Some(now);
+            cluster.write_admission.refused_at = Some(now);
         }
         if !self.attempts.is_empty() {
             return Some(now + self.get_check_delay(&cluster));

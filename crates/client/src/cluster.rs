@@ -14,6 +14,7 @@ use tidegate_core::{Result, Timestamp};
 use tidegate_proto::MemberStatus;
 
 use crate::router::{Report, Router};
+use crate::write_admission::WriteAdmission;
 use crate::{ClientOptions, ClientStatistics, Connection, NodeHealth, Route};
 
 const ROUTER_UPDATE_INTERVAL: Duration = Duration::from_millis(1);
@@ -21,9 +22,6 @@ const ROUTER_UPDATE_INTERVAL: Duration = Duration::from_millis(1);
 /// pings remain a small fraction of the requests.
 const PING_INTERVALS: (Duration, Duration) = (Duration::from_millis(20), Duration::from_secs(1));
 const REQUESTS_PER_PING: u64 = 8;
-
-/// The leader counts as overloaded for this long after it has refused a write.
-const LEADER_OVERLOAD_PERIOD: Duration = Duration::from_secs(3);
 
 /// The longest time in which connections open and pings are answered after an idle period.
 const MAX_RESUMPTION_TIME: Duration = Duration::from_millis(300);
@@ -73,8 +71,7 @@ pub(crate) struct Cluster {
     router_updated_at: Option<Instant>,
     rng: SmallRng,
     pub retry_policy: RetryPolicy,
-    /// When a write last got `OVERLOADED`.
-    pub write_refused_at: Option<Instant>,
+    pub write_admission: WriteAdmission,
     pub statistics: ClientStatistics,
     pub next_discovery_time: Instant,
     pub blocked_node_ids: Vec<String>,
@@ -91,7 +88,7 @@ impl Cluster {
             router_updated_at: None,
             rng: SmallRng::from_rng(&mut rand::rng()),
             retry_policy: RetryPolicy::new(now),
-            write_refused_at: None,
+            write_admission: WriteAdmission::new(now),
             statistics: ClientStatistics::default(),
             next_discovery_time: now,
             blocked_node_ids: Vec::new(),
@@ -257,8 +254,7 @@ impl Cluster {
         for (index, member) in members.iter().enumerate() {
             (self.router).record_write_bytes(index, member.node.connection.take_write_bytes());
         }
-        self.router.is_leader_overloaded =
-            (self.write_refused_at).is_some_and(|time| now - time < LEADER_OVERLOAD_PERIOD);
+        self.router.is_leader_overloaded = self.write_admission.is_leader_overloaded(now);
     }
 
     /// Returns the id of the leader, if one is known and reachable.

@@ -36,6 +36,8 @@ mod queue;
 mod router;
 mod session;
 mod subset;
+mod write_admission;
+mod write_limit;
 
 pub use client::{Client, ClientOptions, ClientStatistics, Route};
 pub use connection::{Connection, NodeHealth, PendingResponse};

@@ -1,0 +1,55 @@
+# Replacing a lost leader in 60 ms
+
+## Problem
+
+At 30,000 writes/s, losing the leader made 25,000 writes late. A 10 s window passes with 3,000. Raft campaigned 600 to
+800 ms after the last message, a write looked for a new leader every 100 ms, and the new leader then paced the log for 1 s.
+
+## Options
+
+- **Shorter Raft timeouts.** An election after 150 to 200 ms left 8,300 and 8,100 writes late. It also shortens the lease, without
+  which openraft refuses writes, and it is as short on a slow network as on a fast one.
+- **Ending the lease with openraft's transfer message.** Rejected on reading: the lease then stays off for the whole term, so false
+  suspicions would add up.
+- **Staggered campaigns by replica number.** Rejected on paper: the first candidates may be in the lost zone or have short logs.
+- **A failure detector above Raft** (built). Raft's timeouts stay as the fallback, and it uses only messages that release 0.1 understands.
+
+A follower pings the leader when a message is 12 ms overdue or a connection closes. The timeout starts with the ping, so a follower's
+own stall does not count. It is the longest of 35 ms, the interval between the leader's messages, and twice the longest round trip of
+the last 3 s. A late answer counts as a round trip, so a false suspicion makes the next one less likely. All suspecting followers ask for
+pre-votes at once, and each grants only the best candidate that it has seen. Connections between all members stay open, so neither the
+election nor the new leader's first entry waits for a handshake.
+
+Two causes outside the election were found by reading. A new leader's first entry has no timestamp, and clients follow the node with
+the highest watermark, so they could stay with a paused leader until the next tick, 1 s later. A leader now ticks at once, and clients prefer
+the reports of nodes that answer. The pacing is gone, since only about 2,000 writes wait.
+
+## Results
+
+Twelve 8-core VMs, 3M × 64, 150,000 searches/s and 30,000 writes/s. Late writes are those over 50 ms in the fault's 10 s window,
+which includes the victims' return. The cut blocks peer traffic only, so clients still reach the old leader.
+
+| Fault | Late writes in five runs | Slowest write | Windows that passed |
+|---|---|---|---|
+| SIGTERM | 487, 5, 12, 64, 68 | 92 ms | 5 |
+| SIGKILL | 4,596, 1,604, 2,447, 3,766, 3,522 | 180 ms | 2 |
+| Paused | 2,067, 2,499, 2,990, 1,857, 2,016 | 151 ms | 4 |
+| Paused with its zone | 2,396, 3,240, 2,643, 2,940, 2,241 | 157 ms | 4 |
+| Cut off | 2,523, 2,504, 2,872, 1,928, 2,547 | 136 ms | 5 |
+| Cut off with its zone | 2,560, 2,694, 2,402, 2,202, 2,857 | 141 ms | 5 |
+
+No write failed, 9 searches did, and search p99 stayed at or below 26 ms. The 30 faults caused 30 changes of leader.
+
+## Wrong guesses
+
+- **That SIGKILL is detected at once.** Campaigns began after 41 to 57 ms of silence, presumably because the kernel frees a process's
+  memory before it closes its sockets. It was then worse than a pause: a client retried through a follower, and 30 ms later sent a copy to the new leader too.
+  A retry now waits 100 ms before a copy.
+- **A ping timeout of 50 ms** gave campaigns after 75 ms, and 3,300 to 4,100 late writes: just too many.
+- **That a returning zone is harmless.** Its four followers each took their backlog from the leader, which made 5,200 writes late.
+  They now [pull from other followers](striped-replication.md), and the return makes almost none late.
+
+## A node that is cut off
+
+The same pings tell a node that it reaches no leader, no peer that has one, and no quorum. After 2 s of that it refuses: a search in under
+1 ms instead of 1 s, and a write in 12 ms instead of 5 s.

@@ -1,0 +1,20 @@
+# Replacing a slow leader
+
+## Problem
+
+A leader resigned only when its acknowledgements exceeded the 400 ms lease or its apply fell behind. With 25% packet loss it failed half
+of the writes, with 200 ms of delay their median was 419 ms, and one on a busy host delayed or failed writes for 53 s.
+
+## Options
+
+- **Resign when commits are slow.** Rejected on paper: when all nodes are slow, leadership would circle.
+- **The time until a quorum answers one round of pings.** Rejected on paper: at 25% loss, 6 of 11 still answer at once in 97% of the rounds.
+- **Each node measures itself the same way, and the leader compares** (built).
+
+Every node pings every other, twice a second, and the leader ten times. Its round trip is the mean over 1.5 s to the slowest member of its
+nearest quorum. The longest sample counts as zero, so one stall does not make a node slow. Pings hardly show a lack of CPU, because the log's
+thread has priority: with a quarter of its CPU, a leader's round trip was 9 ms while writes took 1 s. So a node also reports how long its threads wait in
+run queues for each second that they run.
+
+A leader resigns after 0.8 s of being four times as slow as most peers by either measure. It first waits for its batches in flight, so
+that the successor has the whole log even over a lossy link. The role itself costs CPU and network, so a successor that is slow from its start stays for 60 s.
