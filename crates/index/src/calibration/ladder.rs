@@ -27,7 +27,7 @@ const MAX_FAILURE_SHARE: f64 = 0.0013;
 const FAILURE_RATIO_PER_DOUBLING: f64 = 4.5;
 /// The direct count has the larger sampling error, and decides only if it is this much higher.
 const DIRECT_FAILURE_MARGIN: f64 = 1.3;
-const MIN_FAILURE_WEIGHT: f64 = 1_600.0;
+const MIN_FAILURE_WEIGHT: f64 = 2_400.0;
 
 /// The weighted sums of the curves of one kind of query.
 #[derive(Clone, Copy, Default)]

@@ -48,7 +48,7 @@ impl Location {
 /// each factor of 2 in squared norm is a band. The other metrics have a single band.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Pod, Zeroable)]
 #[repr(transparent)]
-pub(super) struct Band(u8);
+pub(super) struct Band(pub u8);
 
 impl Band {
     const EXPONENT_SHIFT: u32 = f32::MANTISSA_DIGITS - 1;

@@ -1,12 +1,14 @@
 //! Saving and loading the lists of rows.
 //!
-//! Only each list's centroid and slots are saved, since finding them is the costly part of a build.
-//! Loading encodes the rows again and rebuilds the layers above.
+//! Only centroids and slots are saved, since finding them is the costly part of a build. Loading
+//! encodes the rows again and rebuilds the top layer.
 //!
-//! Format, little-endian: the version and the rotated dimension as `u32`; then for each list its
-//! size as `u32`, its centroid as `f32` values and its slots as `u32`; then a size of zero.
-//! From version 3, the number of vectors at the last training follows, then the number of rows in copy
-//! sets and their slots.
+//! Format, in little-endian `u32` and `f32` words:
+//!
+//! 1. The version and the rotated dimension.
+//! 2. For each list of rows its size, its centroid and its slots; then a size of zero.
+//! 3. From version 3: the numbers of vectors at the last training, of rows in copy sets and of groups;
+//!    the slots of those rows; and the band and the centroid of each group.
 
 use std::sync::mpsc;
 use std::{io, thread};
@@ -71,12 +73,36 @@ pub(super) fn save_tree(tree: &Tree, writer: &mut dyn io::Write) -> io::Result<(
         }
     }
     let copies = tree.copy_sets.list_members();
+    let (layer, epoch) = (&tree.layers[1], tree.epochs.pin());
+    let (mut group_words, mut group_count) = (Vec::new(), 0);
+    for group in (0..layer.get_list_count()).filter(|&group| layer.get_length(group) > 0) {
+        layer.get_centroid(group).read(&mut centroid);
+        group_words.push(layer.get_band(group).0.into());
+        group_words.extend(centroid.iter().map(|value| value.to_bits()));
+        group_count += 1;
+    }
+    drop(epoch);
     let counts = [
         0,
         tree.get_trained_vector_count() as u32,
         copies.len() as u32,
+        group_count,
     ];
-    write_words(writer, counts.into_iter().chain(copies))
+    write_words(writer, counts.into_iter().chain(copies).chain(group_words))
+}
+
+fn read_centroid(reader: &mut dyn io::Read, dimension: usize) -> io::Result<Vec<f32>> {
+    let centroid = Vec::from_iter(
+        read_words(reader, dimension)?
+            .into_iter()
+            .map(f32::from_bits),
+    );
+    if !tidegate_kernels::compute_dot(&centroid, &centroid).is_finite() {
+        return Err(create_format_error(
+            "a centroid's norm is not finite".into(),
+        ));
+    }
+    Ok(centroid)
 }
 
 /// A list's centroid and slots.
@@ -87,6 +113,8 @@ struct SavedTree {
     lists: Vec<SavedList>,
     trained_vector_count: usize,
     copies: Vec<u32>,
+    /// Rows were placed through these groups, so searches find them best through the same ones.
+    groups: Vec<ListImage>,
 }
 
 fn read_tree(tree: &Tree, reader: &mut dyn io::Read) -> io::Result<SavedTree> {
@@ -104,15 +132,7 @@ fn read_tree(tree: &Tree, reader: &mut dyn io::Read) -> io::Result<SavedTree> {
                 "list size is {size}, expected at most {capacity}"
             )));
         }
-        let centroid: Vec<f32> = read_words(reader, dimension)?
-            .into_iter()
-            .map(f32::from_bits)
-            .collect();
-        if !tidegate_kernels::compute_dot(&centroid, &centroid).is_finite() {
-            return Err(create_format_error(
-                "a centroid's norm is not finite".into(),
-            ));
-        }
+        let centroid = read_centroid(reader, dimension)?;
         lists.push((centroid, read_words(reader, size)?));
     }
     let mut saved = SavedTree {
@@ -120,13 +140,19 @@ fn read_tree(tree: &Tree, reader: &mut dyn io::Read) -> io::Result<SavedTree> {
         ..SavedTree::default()
     };
     if header == expected {
-        let counts = read_words(reader, 2)?;
+        let counts = read_words(reader, 3)?;
         saved.trained_vector_count = counts[0] as usize;
         // A damaged count must not decide the size of an allocation.
         while let remaining_count @ 1.. = counts[1] as usize - saved.copies.len() {
             saved
                 .copies
                 .extend(read_words(reader, remaining_count.min(capacity))?);
+        }
+        for _ in 0..counts[2] {
+            let band = Band(read_words(reader, 1)?[0] as u8);
+            saved
+                .groups
+                .push(ListImage::new(band, read_centroid(reader, dimension)?, 0));
         }
     }
     Ok(saved)
@@ -153,6 +179,7 @@ impl Writer<'_> {
             mut lists,
             trained_vector_count,
             copies,
+            groups,
         } = read_tree(self.tree, reader)?;
         let mapped = self.map_chunks(&lists, 64, |lists| {
             let mapped = lists.iter().map(|(_, slots)| map_slots(slots, slot_map));
@@ -166,11 +193,14 @@ impl Writer<'_> {
         }
         lists.retain(|(_, slots)| !slots.is_empty());
         self.reserve_slots(lists.iter().filter_map(|(_, slots)| slots.last().copied()));
-        let centroids = lists
-            .iter()
-            .map(|(centroid, slots)| (self.find_band(slots[0]), &centroid[..]));
-        let mut grouping = Grouping::new(self.tree.get_dimension(), centroids);
-        while !grouping.advance(self) {}
+        if groups.is_empty() {
+            let centroids = lists
+                .iter()
+                .map(|(centroid, slots)| (self.find_band(slots[0]), &centroid[..]));
+            let mut grouping = Grouping::new(self.tree.get_dimension(), centroids);
+            while !grouping.advance(self) {}
+        }
+        self.add_lists(1, &groups);
 
         // Adding lists and adding hashes are serial, so both overlap with encoding later lists.
         let mut slot_hashes = std::mem::take(&mut self.state.slot_hashes);

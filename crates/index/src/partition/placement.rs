@@ -21,7 +21,7 @@ const LIST_BEAM: usize = 8;
 const ROW_GROUP_COUNT: usize = 10;
 
 /// Long vectors are harder to route, and a poor list costs their searches more.
-const MIN_LONG_DIMENSION: usize = 256;
+pub(super) const MIN_LONG_DIMENSION: usize = 256;
 const LONG_ROW_GROUP_COUNT: usize = 18;
 
 /// Each stage of planning runs for this many items, and prefetches for the next stage.

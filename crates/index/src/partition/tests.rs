@@ -337,7 +337,7 @@ fn an_offset_in_every_component_changes_neither_recall_nor_list_lengths() {
         let fixture = Fixture::<PartitionIndex>::build(metric, rows);
         fixture.assert_recall(&queries);
         let list_count = fixture.index.tree.load().layers[0].get_list_count();
-        assert!((100..160).contains(&list_count), "{metric:?}: {list_count}");
+        assert!((80..120).contains(&list_count), "{metric:?}: {list_count}");
     }
 }
 
@@ -346,9 +346,12 @@ fn a_file_of_the_released_version_loads_and_is_then_trained() {
     let mut fixture = build_fixture(5_000, 5_000);
     let mut saved = Vec::new();
     fixture.index.save(&mut saved).unwrap();
-    // Version 2 lacks the last two counts.
+    // Version 2 lacks three counts and the groups.
+    let group_count = fixture.index.generations.lock().current.state.layers[1]
+        .live_lists
+        .count_slots();
     saved[0] = 2;
-    saved.truncate(saved.len() - 8);
+    saved.truncate(saved.len() - 4 * (3 + 33 * group_count));
     fixture.index = PartitionIndex::new(32, Metric::Cosine);
     let slot_map = Vec::from_iter(0..5_000);
     fixture
@@ -366,4 +369,27 @@ fn a_file_of_the_released_version_loads_and_is_then_trained() {
 fn an_index_of_one_row_is_small() {
     let fixture = Fixture::<PartitionIndex>::build(Metric::Cosine, vec![vec![1.0; 768]]);
     assert!(fixture.index.get_memory_bytes() < 20 << 10);
+}
+
+#[test]
+fn a_loaded_index_has_the_saved_groups() {
+    let fixture = build_fixture(5_000, 5_000);
+    let (mut saved, loaded) = (Vec::new(), PartitionIndex::new(32, Metric::Cosine));
+    fixture.index.save(&mut saved).unwrap();
+    loaded
+        .load(
+            &mut &saved[..],
+            &Vec::from_iter(0..5_000),
+            fixture.get_context(),
+        )
+        .unwrap();
+    let [expected, actual] = [&fixture.index, &loaded].map(|index| {
+        let Generation { tree, state } = &index.generations.lock().current;
+        let groups = state.layers[1].live_lists.iter();
+        Vec::from_iter(
+            groups.map(|group| tree.layers[1].get_centroid(group).compute_dot(&[1.0; 32])),
+        )
+    });
+    assert!(expected.len() > 1);
+    assert_eq!(actual, expected);
 }

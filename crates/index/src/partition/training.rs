@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 
 use super::kmeans::KMeans;
 use super::layer::Band;
+use super::placement::MIN_LONG_DIMENSION;
 use super::rebuild::ListImage;
 use super::writer::{Generation, Writer};
 use crate::vector_index::UpdateContext;
@@ -22,8 +23,10 @@ const STEP_ROW_COUNT: usize = 1024;
 const MAX_CLUSTERED_ROW_COUNT: usize = 16_384;
 
 /// Lists double in length before the next training.
-const ROWS_PER_CENTROID: usize = 46;
-const ITERATION_COUNT: usize = 8;
+const ROWS_PER_CENTROID: usize = 64;
+/// The entries of long vectors cost more against the fixed cost of a list.
+const LONG_ROWS_PER_CENTROID: usize = 46;
+const ITERATION_COUNT: usize = 6;
 
 /// Groups have the size at which scanning this many costs as much as scoring all groups.
 const SCANNED_GROUP_COUNT: usize = 12;
@@ -227,12 +230,13 @@ fn cluster_group(current: &Writer, group: u32) -> Vec<(Seed, Vec<u32>)> {
 
 fn cluster_rows(current: &Writer, band: Band, slots: &[u32]) -> Vec<(Seed, Vec<u32>)> {
     let values = current.load_vectors(0, slots);
-    let mut clustering = KMeans::new(
-        values,
-        current.tree.get_dimension(),
-        ROWS_PER_CENTROID,
-        ITERATION_COUNT,
-    );
+    let dimension = current.tree.get_dimension();
+    let mean_size = if dimension < MIN_LONG_DIMENSION {
+        ROWS_PER_CENTROID
+    } else {
+        LONG_ROWS_PER_CENTROID
+    };
+    let mut clustering = KMeans::new(values, dimension, mean_size, ITERATION_COUNT);
     clustering.advance(usize::MAX);
     let seeds = clustering.list_clusters().into_iter().map(|cluster| {
         let seed = Seed {
