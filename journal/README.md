@@ -70,6 +70,8 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Running out of memory or disk space](space-alarm.md)
 - [The time that a restart takes](restart.md)
 - [The CPU cost of a request](request-cost.md)
+- [A frame as the unit of work](batched-requests.md)
+- [One queue for cheap reads, and even I/O threads](read-admission.md)
 - [Bounding what a request can cost](request-limits.md)
 - [Keeping costly requests from delaying others](read-isolation.md)
 - [Deleted counts, and staging costly writes](staged-writes.md)
@@ -78,6 +80,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 ## Clients
 
 - [Routing reads in the client](client-routing.md)
+- [One hedge rule](hedging.md)
 - [Coalescing requests into frames](client-coalescing.md)
 - [The Python client](python-client.md)
 - [The Python client across `fork`](python-fork.md)

@@ -1,5 +1,7 @@
 # Overload: keeping the queue where it can be seen
 
+The hand-off to a pool's queue is superseded by [read-admission.md](read-admission.md).
+
 ## Problem
 
 At twice the passing rate, on-time answers must stay above 80% of that rate. The first version

@@ -1,5 +1,7 @@
 # The CPU cost of a request
 
+Pacing has since been removed; see [read-admission.md](read-admission.md).
+
 ## Problem
 
 A replica serves 12,500 searches a second, and the budget for RPC and gate is 10 µs each. Trials

@@ -1,0 +1,51 @@
+# A frame as the unit of work
+
+## Problem
+
+Each request of a frame was decoded into owned messages and became a boxed future. A search made about 35 allocations and
+pinned its own view. A write took its own queue lock and completion. Shard subqueries had a second implementation.
+
+## Design
+
+- A frame is split into slices of its own buffer. Up to 16 searches are one job, and the single-row writes are one submission to the log.
+- A thread runs its queued jobs as one batch of up to 2 ms, with one view for each collection. HTTP reads and shard subqueries
+  join it through the same function, `try_read`. A view serves only reads that arrived before it was opened, in the same epoch.
+- Each search still has its own token checked. One that must wait, be forwarded or leave the thread continues as a future.
+- A response is encoded from hits that borrow from the view.
+
+| Option | Verdict |
+|---|---|
+| Borrowed request types with a handwritten decoder | Rejected on paper. It repeats the schema, and the vector needs one copy anyway, for alignment. |
+| Decoding into the previous request's buffers | Kept. A test compares it with the generated decoder on every truncation and one-byte change. |
+| Sending an unsharded search through the coordinator, as a layout of one shard | Not built. It would add a future, a query copy and a merge to each search. The two paths meet at `try_read`. |
+| Encoding a command directly into the log's batch | Not built. A refused write is retried alone and needs its own bytes. |
+| Lock-free pins | Not needed: pinning was 0.4% of the samples before, and now happens once in a batch. `pin_model.rs` checks the pins under loom. |
+
+## Results
+
+A further search in a frame makes 4 allocations, none of them in the serving layer; a test bounds that on a small collection.
+
+Commit 5833511 by itself, at 12,500 searches/s and 30,000 writes/s for each replica, in alternating runs:
+
+| Setting | Before | After |
+|---|---|---|
+| One replica, 300,000 rows, shared machine: cores of the I/O threads | 1.03, 1.02 | 0.72, 0.88 |
+| The same: cores of the process | 1.55, 1.51 | 1.29, 1.36 |
+| Three replicas, 3,000,000 rows, dedicated machine: cores for each | 2.33, 2.34, 2.22 | 2.10, 2.63, 2.35 |
+| The same: recall | 0.962, 0.962, 0.961 | 0.961, 0.969, 0.964 |
+
+In the first two rows, "before" is 535f0f2, so they also include the log's new admission. **The full-size runs show no gain.** We
+expected 0.2 core. Their cost rises with the recall at which calibration happened to settle within 20 s, and that spread exceeds the effect.
+
+Afterwards no function of the serving layer has more than 0.5% of the samples. The scan and the cache misses on candidate rows dominate.
+
+## The allocator's thread cache
+
+We expected that it would no longer pay. Three alternating pairs with the trained index, on 1,000,000, 500,000 and 500,000 rows:
+
+| | Cores | Allocator's share of the samples |
+|---|---|---|
+| With the cache | 1.15, 1.10, 1.03 | 2.3%, 2.0% |
+| mimalloc alone | 1.23, 1.23, 1.13 | 3.6%, 3.7% |
+
+The profile explains only part of that difference, but every pair favors the cache, so it stays.
