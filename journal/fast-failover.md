@@ -38,13 +38,17 @@ which includes the victims' return. The cut blocks peer traffic only, so clients
 | Cut off | 2,523, 2,504, 2,872, 1,928, 2,547 | 136 ms | 5 |
 | Cut off with its zone | 2,560, 2,694, 2,402, 2,202, 2,857 | 141 ms | 5 |
 
-No write failed, 9 searches did, and search p99 stayed at or below 26 ms. The 30 faults caused 30 changes of leader.
+No write failed, 9 searches did, and search p99 stayed at or below 26 ms. The 30 faults caused 30 changes of leader. Two runs of 600 s at that load without faults caused none.
+An election ends about 60 ms after the fault. Sending and committing the writes that waited takes as long again, and is what remains to shorten.
+
+In the log's own benchmark, an idle cluster that loses 5 of 12 replicas resumes writes after 0.32 to 0.52 s, against 0.73 to 0.92 s. We expected 0.32 s in
+every round, and 28 of 30 took 0.5 s. Late answers from the previous round may lengthen the timeout; we did not check.
 
 ## Wrong guesses
 
 - **That SIGKILL is detected at once.** Campaigns began after 41 to 57 ms of silence, presumably because the kernel frees a process's
   memory before it closes its sockets. It was then worse than a pause: a client retried through a follower, and 30 ms later sent a copy to the new leader too.
-  A retry now waits 100 ms before a copy.
+  A retry now waits 100 ms before a copy. That gave 2,985, 2,589, 2,630, 2,704 and 4,207 late writes, and three passing windows, so the gain is within the noise.
 - **A ping timeout of 50 ms** gave campaigns after 75 ms, and 3,300 to 4,100 late writes: just too many.
 - **That a returning zone is harmless.** Its four followers each took their backlog from the leader, which made 5,200 writes late.
   They now [pull from other followers](striped-replication.md), and the return makes almost none late.

@@ -18,3 +18,15 @@ run queues for each second that they run.
 
 A leader resigns after 0.8 s of being four times as slow as most peers by either measure. It first waits for its batches in flight, so
 that the successor has the whole log even over a lossy link. The role itself costs CPU and network, so a successor that is slow from its start stays for 60 s.
+
+## Results
+
+Twelve 8-core VMs at 150,000 searches/s and 30,000 writes/s.
+
+| The leader has | Replaced after | Notes |
+|---|---|---|
+| One core, shared with a busy loop; it got 0.7 | 1.5, 1.2 and 1.4 s | 56,000, 20,000 and 42,000 late writes |
+| 200 ms of delay | 0.1 s | The gap looks like silence to the [failure detector](fast-failover.md) |
+| 25% packet loss | 2.9 s | 2.4 s until it resigned; another node than its choice won. 24,000 writes were refused. |
+
+At 768 dimensions, leaders also resigned three times without an injected fault: twice during one bulk load, and once at the full load. Two had a round trip of 16 to 17 ms.

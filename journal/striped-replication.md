@@ -38,3 +38,25 @@ follower pulls from the other zones. Fragments need cluster version 2, so during
 Fragments are slices of the entry, written after their headers and relayed from the read buffer. The leader copies a vector when it encodes the command, joins the
 entry, encodes the log frame, stores the row and writes the checkpoint. Handshakes, fragments, forwarded writes and catch-up run on two network threads. Appends under 64 KiB stay on
 Raft's thread, where a hand-off would add two wake-ups to every small write.
+
+## Results
+
+At 1M × 768 and 150,000 searches/s, all 30,000 writes/s commit for 200 s, against 18,000. The run does not pass: the median write takes 33 ms, and p99
+is 42 to 98 ms by window. In traced runs a batch spent 5 ms in the queue and a median of 19 to 21 ms until its result, of which fsync and apply took 1 ms each.
+Followers had 15% to 40% of their CPU idle. With each pair limited to 40 MB/s and 30,000 searches/s, p99 was 39 to 99 ms.
+
+Our first runs showed latencies of 1 s because the load generator's default of two threads a machine was saturated. It now adds threads with the dimension.
+
+| Bulk load of 768 dimensions, on three sets of VMs | Rows/s |
+|---|---|
+| 8 batches in flight, to the leader | 24,000 |
+| 16, through all nodes in turn | 33,800; 21,900 with CUBIC instead of BBR |
+| 32, through all nodes in turn | 23,800 |
+| 32, through the node with the fewest in flight (kept) | 23,200; 32,300 |
+
+The first row was bound by the client's one link: a commit took 12 ms of each batch's 55. We expected that spreading would reach 50,000, and it did not. In a trace of the last
+design the log took 60 to 190 MB/s, with a full window and a commit time of 51 ms, so replication is now the limit. The leader sends three times that rate. One node alone loads 80,000 rows/s.
+Clients also count a write's bytes as load on the leader, whose I/O threads fell from 1.9 to 0.5 cores, together with a change of the index.
+
+At a replica share of 64 dimensions the log's threads still take about 0.2 cores. A profile has no function above a tenth of that; the largest are context switches, the disk's
+notification and apply itself. We did not try a longer batch interval.

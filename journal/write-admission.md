@@ -34,4 +34,7 @@ backstop, and now starts at 100 ms of queueing instead of 30, which replication 
 |---|---|---|
 | Before | 155%, 166%, 163% | 46%, 81%, 79% |
 | The leader's rule alone (5c334ef) | 27%, 18%, 20% | 19%, 9%, 7% |
-| With the client's backstop (kept) | 119% | 70% |
+| With the client's backstop (kept) | 119%, 160%, 148% | 70%, 108%, 97% |
+
+The first two rows alternated. The last two also contain other changes of the read path and the index. On twelve VMs, 200,000 writes/s of 64 dimensions
+and 30,000 of 768 now commit without a refusal.
