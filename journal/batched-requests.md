@@ -39,6 +39,17 @@ expected 0.2 core. Their cost rises with the recall at which calibration happene
 
 Afterwards no function of the serving layer has more than 0.5% of the samples. The scan and the cache misses on candidate rows dominate.
 
+ae43746, which also has the trained index, against release 0.1.0, alternating on a busy machine with 200,000 rows:
+
+| | ae43746 | 0.1.0 |
+|---|---|---|
+| Median of a lone search on a stream, ms | 0.63, 0.72, 0.76 | 0.94, 0.74, 0.72 |
+| The same over HTTP | 1.46, 0.80, 0.66 | 1.07, 0.68, 0.61 |
+| Two shards at 10,000 searches/s: p99, ms | 23, 38, 96, 71; 251 in an earlier run | 381, 101, 52, 46 |
+| Two shards at 50,000: on time | 30,400 | 22,400 |
+
+We did not find out why the lone HTTP search was slower in each pair.
+
 ## The allocator's thread cache
 
 We expected that it would no longer pay. Three alternating pairs with the trained index, on 1,000,000, 500,000 and 500,000 rows:

@@ -2,7 +2,7 @@
 //!
 //! mimalloc links its free blocks, and goes through a whole page of them before it reuses one.
 //! Searches evict those from the CPU's caches, so each allocation would wait for a load. The stacks
-//! here are arrays, and their top blocks were used last. See `journal/replica-share.md`.
+//! here are arrays, and their top blocks were used last. See `journal/batched-requests.md`.
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
