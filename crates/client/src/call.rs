@@ -339,12 +339,13 @@ impl<'a, O: Operation> Call<'a, O> {
             .then_some(now + delay)
     }
 
-    /// A node that refuses the credentials or the token says nothing about other copies.
+    /// A node that refuses the credentials or the token says nothing about other copies. Nor does an
+    /// expired `request_id`: a clock can jump between two copies.
     fn convert_refusal(&self, error: Error) -> Error {
-        use ErrorCode::{InvalidToken, PermissionDenied, Unauthenticated};
+        use ErrorCode::{InvalidToken, PermissionDenied, RequestExpired, Unauthenticated};
         let is_node_local = matches!(
             error.code,
-            InvalidToken | PermissionDenied | Unauthenticated
+            InvalidToken | PermissionDenied | RequestExpired | Unauthenticated
         );
         if is_node_local {
             self.account_for_other_copies(error)

@@ -32,6 +32,7 @@ _NEWEST_TIMESTAMP = 2**64 - 1
 _NODE_LOCAL_CODES = RETRYABLE_CODES | {
     ErrorCode.INVALID_TOKEN,
     ErrorCode.PERMISSION_DENIED,
+    ErrorCode.REQUEST_EXPIRED,
     ErrorCode.UNAUTHENTICATED,
 }
 """Errors that say nothing about other copies of a write."""

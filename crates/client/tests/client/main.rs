@@ -100,6 +100,7 @@ async fn write_that_may_have_applied_is_never_reported_as_not_applied() {
         Error::unavailable("no leader"),
         Error::overloaded("full", 1),
         Error::new(ErrorCode::Unauthenticated, "key changed"),
+        Error::new(ErrorCode::RequestExpired, "the clock jumped"),
     ];
     for refusal in refusals {
         for first in [
