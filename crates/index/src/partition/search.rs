@@ -18,6 +18,10 @@ use crate::vector_index::{IndexQuery, Reranker};
 const GROUPS_PER_LIST: f32 = 0.45;
 const BASE_GROUP_COUNT: f32 = 14.0;
 
+/// Under `dot`, the groups of the longest rows rank first whatever their direction, so a search needs
+/// this many times as many to reach the other bands.
+const DOT_GROUP_FACTOR: usize = 4;
+
 /// More groups are scanned until they have this many lists for each one to scan.
 const MIN_CHOICES_PER_LIST: usize = 4;
 
@@ -218,6 +222,9 @@ impl Search<'_> {
         let descent = &mut self.scratch.descent;
         let scanned_count = descent.get_scanned_list_count(1);
         let mut group_count = (list_count as f32 * GROUPS_PER_LIST + BASE_GROUP_COUNT) as usize;
+        if self.tree.metric == Metric::Dot {
+            group_count *= DOT_GROUP_FACTOR;
+        }
         if descent.get_scored_list_count() < MIN_CHOICES_PER_LIST * list_count {
             group_count = group_count.max(2 * self.requested_group_count);
         }
