@@ -48,6 +48,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Recall calibration](recall-calibration.md)
 - [Calibrating in small steps](continual-calibration.md)
 - [One stopping rule for every k and filter](stopping-rule.md)
+- [Trained lists, and a scan with no work for each list](trained-lists.md)
 - [Filters](filters.md)
 - [Filters that no search has used before](filter-codes.md)
 - [Broad filters and conjunctions](filter-columns.md)

@@ -1,5 +1,7 @@
 # The partitioned index
 
+[trained-lists.md](trained-lists.md) supersedes the list storage, the scan and the maintenance described here.
+
 ## Problem
 
 A replica share is 12,500 searches, 22,500 inserts and 22,500 removals a second. A graph insert costs

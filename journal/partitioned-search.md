@@ -1,5 +1,7 @@
 # Searching the partitioned index
 
+[trained-lists.md](trained-lists.md) supersedes the list storage, the scan and the maintenance described here.
+
 ## Problem and roofline
 
 The first working version took 130 to 190 µs a search on 3M × 64, against a budget of 40. Its profile
