@@ -30,3 +30,10 @@ Twelve 8-core VMs at 150,000 searches/s and 30,000 writes/s.
 | 25% packet loss | 2.9 s | 2.4 s until it resigned; another node than its choice won. 24,000 writes were refused. |
 
 At 768 dimensions, leaders also resigned three times without an injected fault: twice during one bulk load, and once at the full load. Two had a round trip of 16 to 17 ms.
+
+## A handover when every link slowed down
+
+`the_leader_stays_when_all_links_are_slow` failed once in a full run, and then in 32 of 60 copies run at once. The leader pings five times
+as often as a follower, so its mean rose over a second before theirs, and it resigned to a peer that was just as slow. A node now reports the
+greater of its mean and its newest round trip, and opening lanes no longer postpones the next ping. The unchanged test then passed in 120 of 120
+copies. The results above precede this fix.

@@ -11,7 +11,7 @@ use tidegate_core::Timestamp;
 use crate::config::{ReplicaId, format_node_id};
 use crate::consensus::{Consensus, LEADER_LEASE};
 use crate::context::Context;
-use crate::health::{NodeHealth, get_local_health};
+use crate::health::{NodeHealth, get_sustained_health};
 use crate::proposer::MAX_BATCHES_IN_FLIGHT;
 use crate::status::PeerReport;
 
@@ -137,7 +137,7 @@ pub(crate) async fn resign_when_slow(context: &Context, consensus: &Consensus) {
         // A failed handover passes through a state without a leader.
         while context.wait_for_leader().await == replica {
             tokio::time::sleep(COMPARISON_INTERVAL).await;
-            let own = get_local_health(context);
+            let own = get_sustained_health(context);
             let mut peers = context.health.list_peer_healths();
             peers.retain(|&peer, _| context.view.borrow().is_voter(peer));
             let peer_count = peers.len();

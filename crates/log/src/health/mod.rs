@@ -102,12 +102,29 @@ impl HealthMonitor {
     }
 }
 
+/// Returns the health that this node reports. A follower's mean trails the leader's by over a second,
+/// so the newest round trip counts too. Otherwise it would look faster whenever all links slow down.
 pub(crate) fn get_local_health(context: &Context) -> NodeHealth {
+    compute_health(context, |peer| {
+        let newest = peer.iter_round_trips(MEAN_WINDOW).last();
+        peer.compute_mean_round_trip().max(newest)
+    })
+}
+
+/// Returns the health by which a leader judges itself, which ignores a single stall.
+pub(crate) fn get_sustained_health(context: &Context) -> NodeHealth {
+    compute_health(context, PeerState::compute_mean_round_trip)
+}
+
+fn compute_health(
+    context: &Context,
+    get_round_trip: fn(&PeerState) -> Option<Duration>,
+) -> NodeHealth {
     let (monitor, view) = (&context.health, context.view.borrow().clone());
     let peers = monitor.peers.lock();
     let voters = view.membership.voter_ids();
     let mut round_trips = vec![Duration::ZERO];
-    round_trips.extend(voters.filter_map(|voter| peers.get(&voter)?.compute_mean_round_trip()));
+    round_trips.extend(voters.filter_map(|voter| get_round_trip(peers.get(&voter)?)));
     round_trips.sort();
     NodeHealth {
         leader: view.leader,
@@ -182,7 +199,9 @@ pub(crate) async fn monitor_peers(context: Arc<Context>) {
 async fn monitor_peer(context: &Arc<Context>, replica: ReplicaId) {
     let mut due_at = Instant::now();
     loop {
-        if ping_peer(context.clone(), replica, due_at).await.is_some()
+        let health = ping_peer(context.clone(), replica, due_at).await;
+        let answered_at = Instant::now();
+        if health.is_some()
             && context.required_version.get() > ClusterVersion::V1
             && let Some(peer) = context.get_peer(replica)
         {
@@ -195,12 +214,13 @@ async fn monitor_peer(context: &Arc<Context>, replica: ReplicaId) {
         }
         let is_follower =
             (context.view.borrow().leader).is_some_and(|l| l != context.get_replica());
-        due_at = Instant::now()
+        due_at = answered_at
             + if is_follower {
                 PING_INTERVAL
             } else {
                 SHORT_PING_INTERVAL
             };
+        due_at = due_at.max(Instant::now());
         sleep_until(due_at).await;
     }
 }
