@@ -56,3 +56,14 @@ outside the windows.
 On a debug build with 3 and with 12 replicas on one machine, the clocks of one, most and all nodes were
 moved an hour each way for 2 s. A write with a new id succeeded 0.01 to 0.13 s after each of the 12
 corrections.
+
+## `REQUEST_EXPIRED` for a write that had applied
+
+One of 12 parallel copies of a fault test at 768 dimensions reported a missing row some seconds after a clock jump. Its history was not kept.
+The first guesses were a delete that applied twice, a write refused after it was appended, and a row lost with a torn file.
+
+Fourteen runs with only `large-clock-jump`, at 1,500 steps/s on 12 cores, gave five failures. In each, a write was visible although the Rust
+client had returned `REQUEST_EXPIRED`: one of its copies applied, and another met the jumped clock. The checker counts a client's call as one
+copy, so it takes such a write as refused, and such a delete looks like a lost row. That fits the first failure, but does not prove its cause.
+
+The manual allowed this result. The clients now return `OUTCOME_UNKNOWN` instead, so the checker stays as strict. The same 14 runs then passed.
