@@ -111,6 +111,8 @@ pub fn run(args: CheckArgs) -> Result<ExitCode> {
         };
         let mut termination =
             tokio::signal::unix::signal(tokio::signal::unix::SignalKind::terminate())?;
+        // The nodes ignore SIGHUP, so the process that stops them must survive it too.
+        let _hangup = tokio::signal::unix::signal(tokio::signal::unix::SignalKind::hangup())?;
         // Dropping the run stops the processes that it started, also the paused ones.
         tokio::select! {
             outcome = run => outcome,

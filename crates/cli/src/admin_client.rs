@@ -22,16 +22,34 @@ pub struct Unreachable(String);
 /// The flags that select a node.
 #[derive(Args)]
 pub struct NodeArgs {
-    /// URL of any node
-    #[arg(long, env = "TIDEGATE_URL", default_value = "http://127.0.0.1:7420")]
-    pub url: String,
+    /// URLs of one or more nodes, separated by commas
+    #[arg(
+        long,
+        env = "TIDEGATE_URL",
+        value_delimiter = ',',
+        default_value = "http://127.0.0.1:7420"
+    )]
+    pub url: Vec<String>,
     #[command(flatten)]
     pub credentials: CredentialArgs,
 }
 
 impl NodeArgs {
-    pub fn create_client(&self) -> anyhow::Result<AdminClient> {
-        AdminClient::new(&self.url, &self.credentials)
+    /// Returns a client of the only node in `url`, or of the first that answers.
+    pub async fn select_node(&self) -> anyhow::Result<AdminClient> {
+        if let [url] = self.url.as_slice() {
+            return AdminClient::new(url, &self.credentials);
+        }
+        let mut errors = Vec::new();
+        for url in &self.url {
+            let client = AdminClient::new(url, &self.credentials)?;
+            match client.get_status().await {
+                Ok(_) => return Ok(client),
+                Err(error) => errors.push(format!("{error:#}")),
+            }
+        }
+        errors.dedup();
+        bail!(errors.join("; "))
     }
 }
 

@@ -11,7 +11,7 @@ use tidegate_client::proto::{OnLag, ReadOptions, SearchRequest, SearchResponse, 
 use tidegate_client::{Client, ClientOptions, Metric, Route, Session};
 
 use crate::cluster::{LocalCluster, NodePlanner};
-use crate::process::StopSignals;
+use crate::process::{StopSignals, ignore_hangup_signals};
 
 const REPLICA_COUNT: usize = 3;
 const COLLECTION: &str = "tickets";
@@ -65,6 +65,7 @@ impl Note {
 }
 
 pub async fn run() -> anyhow::Result<()> {
+    ignore_hangup_signals()?;
     let mut signals = StopSignals::install()?;
     let directory = tempfile::Builder::new()
         .prefix("tidegate-demo-")

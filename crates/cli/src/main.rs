@@ -56,7 +56,7 @@ enum Command {
     Backup(tidegate_transfer::BackupArgs),
     /// Load a backup into a cluster
     Restore(tidegate_transfer::RestoreArgs),
-    /// Load rows, run the main job against a cluster and check the answers
+    /// Load rows, run a write-then-search workload against a cluster and check the answers
     Bench(Box<tidegate_bench::BenchArgs>),
     /// Inject faults into a temporary cluster under load and check every promise
     Check(Box<tidegate_check::CheckArgs>),

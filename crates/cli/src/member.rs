@@ -1,11 +1,18 @@
 //! `tidegate member`: membership changes.
 
+use std::time::{Duration, Instant};
+
 use clap::Subcommand;
 use reqwest::Method;
 use serde_json::json;
 use tidegate_log::{format_node_id, parse_node_id};
 
-use crate::admin_client::NodeArgs;
+use crate::admin_client::{AdminClient, NodeArgs, Unreachable};
+use crate::status::describe_state;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
+const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Subcommand)]
 pub enum MemberCommand {
@@ -49,12 +56,17 @@ pub async fn run(command: MemberCommand) -> anyhow::Result<()> {
         MemberCommand::Add { new_url, node } => {
             eprintln!("waiting for {new_url} to catch up");
             let body = json!({"url": new_url});
-            node.create_client()?.call(Method::POST, PATH, body).await?;
+            node.select_node()
+                .await?
+                .call(Method::POST, PATH, body)
+                .await?;
+            wait_until_ready(&new_url, &node).await?;
             println!("added {new_url}");
         }
         MemberCommand::Remove { node_id, node } => {
             let path = format!("{PATH}/{node_id}");
-            node.create_client()?
+            node.select_node()
+                .await?
                 .call(Method::DELETE, &path, json!({}))
                 .await?;
             println!("removed {node_id}; its process can be stopped");
@@ -66,9 +78,43 @@ pub async fn run(command: MemberCommand) -> anyhow::Result<()> {
         } => {
             eprintln!("waiting for {new_url} to catch up");
             let (path, body) = (format!("{PATH}/{node_id}"), json!({"url": new_url}));
-            node.create_client()?.call(Method::PUT, &path, body).await?;
+            node.select_node()
+                .await?
+                .call(Method::PUT, &path, body)
+                .await?;
+            wait_until_ready(&new_url, &node).await?;
             println!("replaced {node_id} with {new_url}");
         }
     }
     Ok(())
+}
+
+/// Waits until the new member at `url` serves reads. It votes before its indexes are built.
+async fn wait_until_ready(url: &str, node: &NodeArgs) -> anyhow::Result<()> {
+    let client = AdminClient::new(url, &node.credentials)?;
+    let (mut answered_at, mut reported_at) = (Instant::now(), Instant::now());
+    loop {
+        match client.get_status().await {
+            Ok(status) if status.is_ready && status.is_voter => return Ok(()),
+            Ok(status) => {
+                answered_at = Instant::now();
+                if reported_at.elapsed() >= PROGRESS_INTERVAL {
+                    reported_at = answered_at;
+                    eprintln!(
+                        "{} is a member, {}",
+                        status.node_id,
+                        describe_state(&status)
+                    );
+                }
+            }
+            Err(error)
+                if error.is::<Unreachable>() && answered_at.elapsed() < UNREACHABLE_TIMEOUT => {}
+            Err(error) => {
+                return Err(error.context(format!(
+                    "the membership has changed, but the readiness of {url} is unknown"
+                )));
+            }
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
 }

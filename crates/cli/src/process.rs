@@ -38,6 +38,19 @@ impl StopSignals {
     }
 }
 
+/// Keeps the process running on SIGHUP, which a closed terminal or a log rotation sends.
+pub fn ignore_hangup_signals() -> io::Result<()> {
+    let mut hangups = signal(SignalKind::hangup())?;
+    tokio::spawn(async move {
+        while hangups.recv().await.is_some() {
+            tracing::warn!(
+                "ignoring SIGHUP; restart the node to load new settings or certificates"
+            );
+        }
+    });
+    Ok(())
+}
+
 /// Runs before `main`, because the standard library allocates before it calls that.
 #[cfg(target_os = "linux")]
 #[expect(unsafe_code, reason = "the section holds only function pointers")]

@@ -7,7 +7,7 @@ use serde_json::json;
 use crate::admin_client::NodeArgs;
 
 pub async fn run(args: NodeArgs) -> anyhow::Result<()> {
-    let client = args.create_client()?;
+    let client = args.select_node().await?;
     let response = client.call(Method::POST, "/v1/cluster/purge", json!({}));
     let response = response.await?;
     for node in response["nodes"].as_array().into_iter().flatten() {

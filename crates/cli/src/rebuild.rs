@@ -27,7 +27,7 @@ pub async fn run(args: RebuildArgs) -> anyhow::Result<()> {
         index: args.index.unwrap_or_default(),
         options: None,
     };
-    let client = Client::connect([args.node.url], options).await?;
+    let client = Client::connect(args.node.url, options).await?;
     client.write(request, &Route::Any).await?;
     println!("every replica is building the new index; `tidegate status` shows the progress");
     Ok(())

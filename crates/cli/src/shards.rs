@@ -115,7 +115,7 @@ fn parse_path_segment(text: &str) -> Result<String, &'static str> {
 pub async fn run(command: ShardsCommand) -> anyhow::Result<()> {
     let (change, method, path, body) = match command {
         ShardsCommand::Status { json, node } => {
-            return print_status(&node.create_client()?, json).await;
+            return print_status(&node.select_node().await?, json).await;
         }
         ShardsCommand::Set { settings, change } => {
             let fields = [
@@ -136,7 +136,7 @@ pub async fn run(command: ShardsCommand) -> anyhow::Result<()> {
             (change, Method::DELETE, path, json!({}))
         }
     };
-    let client = change.node.create_client()?;
+    let client = change.node.select_node().await?;
     client.call(method, &path, body).await?;
     if change.wait {
         wait_until_settled(&client, 0).await?;

@@ -23,7 +23,7 @@ pub struct StatusArgs {
 
 /// Asks one node for the members, and then each member for its own state.
 pub async fn run(args: StatusArgs) -> anyhow::Result<()> {
-    let client = args.node.create_client()?;
+    let client = args.node.select_node().await?;
     if args.json {
         writeln!(io::stdout(), "{:#}", client.get_status_as::<Value>().await?)?;
         return Ok(());
@@ -195,7 +195,7 @@ fn get_role(status: &NodeStatus) -> &'static str {
     }
 }
 
-fn describe_state(status: &NodeStatus) -> String {
+pub fn describe_state(status: &NodeStatus) -> String {
     let readiness = describe_readiness(status.is_ready);
     let details = status.catch_up.as_ref().map(describe_progress);
     let checksum_problem = status

@@ -17,7 +17,7 @@ const FLOW_CONTROL_WINDOW_BYTES: u32 = 8 << 20;
 /// Settings of a [`Connection`](crate::Connection).
 #[derive(Clone)]
 pub struct ConnectionOptions {
-    /// Sent as `Authorization: Bearer KEY`.
+    /// Sent as `Authorization: Bearer KEY`, without surrounding whitespace such as a key file's newline.
     pub api_key: Option<String>,
     /// The certificate authority of `https` URLs, as PEM. The default is the system's trust store.
     pub ca_certificate_pem: Option<Vec<u8>>,
@@ -91,6 +91,7 @@ impl ConnectionOptions {
         let Some(api_key) = &self.api_key else {
             return Ok(None);
         };
+        let api_key = api_key.trim_ascii();
         let mut value = AsciiMetadataValue::try_from(format!("Bearer {api_key}"))
             .map_err(|_| Error::invalid_argument("api_key must contain only printable ASCII"))?;
         value.set_sensitive(true);

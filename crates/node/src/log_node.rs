@@ -7,7 +7,8 @@ use std::sync::Arc;
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 use tidegate_proto::{
-    GetLayoutRequest, HeartbeatRequest, PullChangesRequest, PurgeNodeRequest, request, response,
+    CommitRestoreRequest, DeleteCollectionRequest, GetLayoutRequest, HeartbeatRequest,
+    PullChangesRequest, PurgeNodeRequest, request, response,
 };
 use tokio::sync::Semaphore;
 
@@ -103,8 +104,6 @@ impl LogNode {
                     Err(error) => response::Body::Error(error.into()),
                 }
             }
-            Body::DeleteCollection(request) => self.execute_write(request).await,
-            Body::CommitRestore(request) => self.execute_write(request).await,
             Body::RebuildIndex(request) => self.execute_write(request).await,
             Body::Status(_) => response::Body::Status(self.get_status()),
             // Boxed, so that the future of a search stays small.
@@ -116,6 +115,24 @@ impl LogNode {
         use request::Body;
         let topology = &self.sharding.topology;
         match request {
+            Body::DeleteCollection(request) => {
+                let collection = request.collection.clone();
+                let result = self.commit(request).await;
+                if result.is_ok() {
+                    tracing::info!(collection, "deleted a collection");
+                }
+                wrap_result::<DeleteCollectionRequest>(result)
+            }
+            Body::CommitRestore(request) => {
+                let collections =
+                    Vec::from_iter(request.collections.iter().map(|entry| entry.name.clone()));
+                let replace = request.replace;
+                let result = self.commit(request).await;
+                if result.is_ok() {
+                    tracing::info!(?collections, replace, "restored collections");
+                }
+                wrap_result::<CommitRestoreRequest>(result)
+            }
             Body::PullChanges(request) => {
                 wrap_result::<PullChangesRequest>(self.sharding.pull_changes(request).await)
             }

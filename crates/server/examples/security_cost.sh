@@ -1,5 +1,5 @@
 #!/bin/bash
-# Runs the main job on 3 replicas twice: without security, then with TLS, API keys and encrypted
+# Runs the reference workload on 3 replicas twice: without security, then with TLS, API keys and encrypted
 # peer traffic. Prints the server cores of each run.
 #
 # Usage: security_cost.sh BINARY BASE_PORT [BENCH FLAGS...]

@@ -48,6 +48,8 @@ impl Router {
             self.origin_policy
                 .check_request(request.uri(), request.headers())
                 .err()
+                // A browser sends `Origin` for a module script, and a proxy may replace `Host`.
+                .filter(|_| request.uri().path() != http::STATUS_SCRIPT_PATH)
         });
         let response: BoxFuture<_> = match (refusal, &self.service.node) {
             (Some(error), _) => ready(create_error_response(error, is_grpc)).boxed(),

@@ -40,6 +40,7 @@ pub struct Server {
     service: Arc<Service>,
     connections: TaskTracker,
     _acceptor: AbortOnDropHandle<()>,
+    _expiry_monitor: Option<AbortOnDropHandle<()>>,
     _threads: ThreadPoolGuard,
 }
 
@@ -52,11 +53,12 @@ impl Server {
         let is_encrypted = config.tls.is_some() || config.is_plaintext_allowed;
         (config.credentials).check_listen_address(address, is_encrypted)?;
         let api_keys = config.credentials.apply_to(&mut config.node)?;
-        let tls = config
+        let (tls, expiry_monitor) = config
             .tls
             .as_ref()
             .map(TlsFiles::load_acceptor)
-            .transpose()?;
+            .transpose()?
+            .unzip();
         let url = &config.node.member.url;
         let advertised_url: Uri = url
             .parse()
@@ -90,6 +92,7 @@ impl Server {
             service,
             connections,
             _acceptor: AbortOnDropHandle::new(tokio::spawn(acceptor.run(listener))),
+            _expiry_monitor: expiry_monitor,
             _threads: threads,
         })
     }

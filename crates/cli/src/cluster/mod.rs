@@ -93,7 +93,7 @@ async fn proceed_without_members(args: ProceedArgs) -> anyhow::Result<()> {
          will be lost; start {names} if possible, or else repeat with --accept-data-loss"
     );
     let body = json!({"node_ids": args.node_ids});
-    let client = args.node.create_client()?;
+    let client = args.node.select_node().await?;
     let response = client
         .call(Method::POST, "/v1/cluster/proceed-without", body)
         .await?;

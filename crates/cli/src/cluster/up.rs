@@ -14,7 +14,7 @@ use tidegate_store::file::sync_directory;
 
 use super::{LocalCluster, NodePlanner};
 use crate::admin_client::AdminClient;
-use crate::process::{StopSignals, lock_directory};
+use crate::process::{StopSignals, ignore_hangup_signals, lock_directory};
 use crate::serve::{SECRETS_HELP, Settings, SharedSettings};
 use crate::shards::set_shard_count;
 
@@ -122,6 +122,7 @@ pub async fn run(args: UpArgs) -> anyhow::Result<()> {
         fs::remove_file(&cluster_file)?;
     }
 
+    ignore_hangup_signals()?;
     let mut signals = StopSignals::install()?;
     let mut cluster = LocalCluster::default();
     cluster.spawn_nodes(log_nodes, &[])?;

@@ -18,7 +18,7 @@ use tracing_subscriber::EnvFilter;
 
 use self::settings::LogFormat;
 pub use self::settings::{MemberSettings, Settings, SharedSettings};
-use crate::process::{StopSignals, lock_directory};
+use crate::process::{StopSignals, ignore_hangup_signals, lock_directory};
 
 const DEFAULT_LISTEN_ADDRESS: &str = "127.0.0.1:7420";
 const LISTEN_BACKLOG: i32 = 4096;
@@ -43,6 +43,7 @@ pub struct ServeArgs {
 pub async fn run(args: ServeArgs) -> anyhow::Result<()> {
     let settings = Settings::load(args.member, args.shared)?;
     start_logging(settings.shared.log_format);
+    ignore_hangup_signals()?;
     let data_directory = settings.member.data_dir.as_ref();
     let data_directory = data_directory.context("--data-dir is required")?.clone();
     let is_new = !data_directory.exists();

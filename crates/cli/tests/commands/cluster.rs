@@ -26,8 +26,16 @@ async fn cluster_survives_a_node_and_restarts_from_its_directory() {
     assert_eq!(json!(fields), json!(["r2", 2, "c", url]));
     let token = save_note(&connect(&url, Default::default()).await).await;
 
+    process.send_signal(Signal::HUP);
     let mut restart = kill_node(&nodes[0]);
-    let table = expect_success(&mut create_command(&format!("status --url {url}")));
+    let stopped_url = nodes[0]["url"].as_str().unwrap();
+    expect_failure(
+        &mut create_command(&format!("status --url {stopped_url},{stopped_url}")),
+        &format!("cannot reach {stopped_url}:"),
+    );
+    let table = expect_success(&mut create_command(&format!(
+        "status --url {stopped_url},{url}"
+    )));
     assert!(
         table
             .lines()
@@ -60,7 +68,7 @@ async fn members_are_founded_added_replaced_and_removed() {
     let seeds = urls[..2].join(",");
     let start_node = |replica| {
         let flags = format!(
-            "--replica {replica} --listen 127.0.0.1:{} --seeds {seeds}",
+            "--replica {replica} --listen 127.0.0.1:{} --seeds {seeds} --enable-fault-injection",
             port + replica
         );
         Process::spawn(
@@ -85,10 +93,23 @@ async fn members_are_founded_added_replaced_and_removed() {
 
     run(format!("cluster init --url {seeds}"));
     let token = save_note(&connect(&urls[0], Default::default()).await).await;
+    // With this delay a new node votes before its indexes are ready.
+    for url in &urls[2..] {
+        let builder = ConnectionOptions::default().create_http_builder(url);
+        let request = builder
+            .unwrap()
+            .build()
+            .unwrap()
+            .put(format!("{url}/v1/faults"));
+        let response = request.json(&json!({"index_delay_ms": 800})).send().await;
+        response.unwrap().error_for_status().unwrap();
+    }
     run(format!("member add {}", urls[2]));
+    assert_eq!(get_status(&urls[2])["is_ready"], true);
     wait_for_members(&["r0", "r1", "r2"]);
     processes[1].stop(Signal::KILL);
     run(format!("member replace r1 {}", urls[3]));
+    assert_eq!(get_status(&urls[3])["is_ready"], true);
     wait_for_members(&["r0", "r2", "r3"]);
     run("member remove r2".to_owned());
     wait_for_members(&["r0", "r3"]);
@@ -144,6 +165,8 @@ async fn secured_cluster_forwards_reads_and_stores_no_secret() {
     let mut status = create_command(&format!("status --url {url} --tls-ca cert.pem"));
     expect_failure(status.current_dir(&directory), "UNAUTHENTICATED");
     assert!(expect_success(status.env("TIDEGATE_API_KEY", ADMIN_KEY)).contains("follower"));
+    expect_success(status.env("TIDEGATE_API_KEY", format!("{ADMIN_KEY}\r\n")));
+    expect_failure(status.env("TIDEGATE_API_KEY", "a\nb"), "printable ASCII");
 
     #[expect(deprecated, reason = "the server uses the same provider")]
     rustls::crypto::ring::default_provider()
@@ -190,6 +213,10 @@ async fn secured_cluster_forwards_reads_and_stores_no_secret() {
         .unwrap();
     assert_eq!(response.hits[0].id, "note");
     assert_ne!(response.receipt.unwrap().served_by, "r1");
+
+    let mut rebuild = create_command(&format!("rebuild notes --url {url} --tls-ca cert.pem"));
+    rebuild.env("TIDEGATE_API_KEY", format!("{ADMIN_KEY}\n"));
+    expect_success(rebuild.current_dir(&directory));
 
     expect_failure(&mut kill_node(&nodes[2]), "there is no API key");
     assert!(process.stop(Signal::TERM).success());

@@ -74,9 +74,13 @@ impl Process {
         self.0.try_wait().unwrap().is_none()
     }
 
+    pub fn send_signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.0), signal).unwrap();
+    }
+
     pub fn stop(&mut self, signal: Signal) -> ExitStatus {
         if self.is_running() {
-            kill_process(Pid::from_child(&self.0), signal).unwrap();
+            self.send_signal(signal);
         }
         self.0.wait().unwrap()
     }

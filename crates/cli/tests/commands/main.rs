@@ -4,6 +4,7 @@ mod bench;
 mod cluster;
 mod connections;
 mod harness;
+mod logging;
 mod serve;
 mod shards;
 mod transfer;

@@ -49,6 +49,8 @@ async fn sharded_cluster_restarts_nodes_and_changes_its_map() {
     assert_eq!(get_shards()["active"]["shard_count"], 2);
 
     let mut restart = kill_node(&nodes[5]);
+    let stopped_url = nodes[5]["url"].as_str().unwrap();
+    assert!(run(&format!("shards status --url {stopped_url},{url}")).contains("of 4 index nodes"));
     fs::remove_dir_all(nodes[5]["data_dir"].as_str().unwrap()).unwrap();
     let restarted = Process::spawn(&mut restart);
     for node in &nodes {

@@ -28,6 +28,7 @@ use utoipa_axum::router::OpenApiRouter;
 
 pub(crate) use self::error::HttpError;
 pub(crate) use self::search::is_search_path;
+pub(crate) use self::status_page::STATUS_SCRIPT_PATH;
 use crate::service::Service;
 
 type ApiRouter = OpenApiRouter<Arc<Service>>;

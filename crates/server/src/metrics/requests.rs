@@ -12,7 +12,7 @@ use tidegate_proto::response;
 use super::Labels;
 use crate::endpoint::OperationKind;
 
-/// Upper bounds in seconds. One is the main job's latency target of 50 ms.
+/// Upper bounds in seconds. One is the reference workload's latency target of 50 ms.
 const DURATION_BUCKETS: [f64; 16] = [
     0.00005, 0.0001, 0.00025, 0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0,
     2.5, 5.0,

@@ -8,6 +8,9 @@ use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::{ServerConfig, crypto};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::expiry::monitor_expiry;
 
 /// The PEM files of a node's TLS identity.
 #[derive(Clone, Debug)]
@@ -19,7 +22,8 @@ pub struct TlsFiles {
 }
 
 impl TlsFiles {
-    pub(crate) fn load_acceptor(&self) -> anyhow::Result<TlsAcceptor> {
+    /// Returns the acceptor, and a task that logs the expiry of its certificates.
+    pub(crate) fn load_acceptor(&self) -> anyhow::Result<(TlsAcceptor, AbortOnDropHandle<()>)> {
         let certificates = CertificateDer::pem_file_iter(&self.certificate)
             .and_then(Iterator::collect::<Result<Vec<_>, _>>)
             .with_context(|| format!("cannot read the TLS certificate {:?}", self.certificate))?;
@@ -33,7 +37,7 @@ impl TlsFiles {
         let mut config = ServerConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()?
             .with_no_client_auth()
-            .with_single_cert(certificates, private_key)
+            .with_single_cert(certificates.clone(), private_key)
             .with_context(|| {
                 format!(
                     "{:?} and {:?} are not a certificate and its private key",
@@ -41,6 +45,10 @@ impl TlsFiles {
                 )
             })?;
         config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
-        Ok(TlsAcceptor::from(Arc::new(config)))
+        let monitor = tokio::spawn(monitor_expiry(self.certificate.clone(), certificates));
+        Ok((
+            TlsAcceptor::from(Arc::new(config)),
+            AbortOnDropHandle::new(monitor),
+        ))
     }
 }

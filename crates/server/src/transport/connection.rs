@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -33,6 +34,7 @@ use super::socket::MigratingSocket;
 use super::unsent::{ChargedBody, UnsentFrames};
 use crate::payload::BULK_PAYLOAD_BYTES;
 use crate::router::{Router, is_grpc_request};
+use crate::security::log_refusal;
 use crate::service::Service;
 
 /// The content type of the record that starts a TLS handshake.
@@ -70,9 +72,9 @@ impl Acceptor {
                 Ok((stream, address)) => {
                     let registration = table.register(limit);
                     let eviction = registration.eviction.clone();
-                    let dispatch = self
-                        .clone()
-                        .dispatch_connection(stream, registration, limit);
+                    let dispatch =
+                        self.clone()
+                            .dispatch_connection(stream, address, registration, limit);
                     tokio::spawn(async move {
                         if let Some(Err(error)) = eviction.run_until_cancelled(dispatch).await {
                             tracing::debug!(%address, %error, "connection failed");
@@ -90,6 +92,7 @@ impl Acceptor {
     async fn dispatch_connection(
         self: Arc<Self>,
         stream: TcpStream,
+        address: SocketAddr,
         registration: Registration,
         limit: usize,
     ) -> io::Result<()> {
@@ -113,7 +116,7 @@ impl Acceptor {
         let is_tls = first_byte == [TLS_HANDSHAKE_BYTE];
         let connection =
             self.clone()
-                .serve_client(MigratingSocket::new(stream), registration, is_tls);
+                .serve_client(MigratingSocket::new(stream), address, registration, is_tls);
         let connection = self.connections.track_future(connection).map(|result| {
             if let Err(error) = result {
                 tracing::debug!(%error, "client connection failed");
@@ -126,6 +129,7 @@ impl Acceptor {
     async fn serve_client(
         self: Arc<Self>,
         socket: MigratingSocket,
+        address: SocketAddr,
         registration: Registration,
         is_tls: bool,
     ) -> io::Result<()> {
@@ -136,14 +140,15 @@ impl Acceptor {
                 let stream = timeout(IDLE_TIMEOUT, handshake)
                     .await?
                     .ok_or(io::ErrorKind::ConnectionAborted)??;
-                self.serve_http(stream, registration, None).await
+                self.serve_http(stream, address, registration, None).await
             }
             (Some(_), false) => {
                 let error = Error::invalid_argument("this node requires TLS: use an https:// URL");
-                self.serve_http(socket, registration, Some(error)).await
+                self.serve_http(socket, address, registration, Some(error))
+                    .await
             }
             (None, true) => Err(io::Error::other("the client started TLS, which is off")),
-            (None, false) => self.serve_http(socket, registration, None).await,
+            (None, false) => self.serve_http(socket, address, registration, None).await,
         }
     }
 
@@ -151,6 +156,7 @@ impl Acceptor {
     async fn serve_http<S>(
         self: Arc<Self>,
         stream: S,
+        address: SocketAddr,
         registration: Registration,
         refusal: Option<Error>,
     ) -> io::Result<()>
@@ -169,7 +175,8 @@ impl Acceptor {
                 set_bulk_connection(is_sequential && size.lower() > BULK_PAYLOAD_BYTES as u64);
             };
             select_thread(request.size_hint());
-            let request = if is_grpc_request(&request) {
+            let is_grpc = is_grpc_request(&request);
+            let request = if is_grpc {
                 request.map(Body::new)
             } else {
                 request.map(|body| Body::new(LingeringBody::new(body)))
@@ -180,7 +187,10 @@ impl Acceptor {
                 select_thread(body.size_hint());
                 ChargedBody::new(body, frames)
             };
-            response.map(|response| Ok::<_, Infallible>(response.map(charge_body)))
+            response.map(move |response| {
+                log_refusal(&response, is_grpc, address);
+                Ok::<_, Infallible>(response.map(charge_body))
+            })
         });
         let executor = InlineExecutor::default();
         let builder = create_builder(executor.clone());

@@ -231,6 +231,27 @@ async fn web_pages_of_other_origins_cannot_write() {
     Reply::receive(curl_default).await.expect_success();
 }
 
+#[tokio::test]
+async fn status_page_loads_through_a_proxy_that_replaces_the_host() {
+    let node = TestNode::start().await;
+    for (path, has_origin, expected) in [
+        ("/", false, 200),
+        ("/status.css", false, 200),
+        ("/status.js", true, 200),
+        ("/v1/status", false, 200),
+        ("/metrics", false, 200),
+        ("/v1/status", true, 403),
+    ] {
+        let mut request = node
+            .create_request(Method::GET, path)
+            .header("host", "upstream");
+        if has_origin {
+            request = request.header("origin", "https://db.example.test");
+        }
+        assert_eq!(request.send().await.unwrap().status(), expected, "{path}");
+    }
+}
+
 async fn expect_start_error(address: &str, configure: fn(&mut ServerConfig), fragment: &str) {
     let directory = tempfile::tempdir().unwrap();
     let listener = TcpListener::bind(address).unwrap();

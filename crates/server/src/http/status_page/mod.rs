@@ -15,6 +15,8 @@ const SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 
     connect-src 'self'; img-src data:; form-action 'none'; frame-ancestors 'none'; \
     base-uri 'none'; require-trusted-types-for 'script'";
 
+pub(crate) const STATUS_SCRIPT_PATH: &str = "/status.js";
+
 /// Path, content type and content.
 const FILES: [(&str, &str, &str); 3] = [
     ("/", "text/html; charset=utf-8", include_str!("index.html")),
@@ -24,7 +26,7 @@ const FILES: [(&str, &str, &str); 3] = [
         include_str!("status.css"),
     ),
     (
-        "/status.js",
+        STATUS_SCRIPT_PATH,
         "text/javascript; charset=utf-8",
         include_str!("status.js"),
     ),

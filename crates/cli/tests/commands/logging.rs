@@ -1,0 +1,117 @@
+//! The events that a node must log.
+
+use std::fs::{self, File};
+use std::time::{Duration, Instant, SystemTime};
+
+use rustix::process::Signal;
+use tempfile::TempDir;
+use tidegate_client::ConnectionOptions;
+
+use crate::harness::*;
+
+const ADMIN_KEY: &str = "admin-key-for-the-tests";
+
+struct LoggedNode {
+    process: Process,
+    url: String,
+    directory: TempDir,
+}
+
+impl LoggedNode {
+    fn start(directory: TempDir, flags: &[&str]) -> Self {
+        let address = format!("127.0.0.1:{}", find_free_ports(1));
+        let process = Process::spawn(
+            create_command(&format!("serve --listen {address} --data-dir data"))
+                .args(flags)
+                .current_dir(&directory)
+                .env("TIDEGATE_ADMIN_KEY", ADMIN_KEY)
+                .env_remove("TIDEGATE_LOG")
+                .stderr(File::create(directory.path().join("log")).unwrap()),
+        );
+        let url = format!("http://{address}");
+        let node = Self {
+            process,
+            url,
+            directory,
+        };
+        node.wait_for_line(&["listening"]);
+        node
+    }
+
+    fn read_log(&self) -> String {
+        fs::read_to_string(self.directory.path().join("log")).unwrap()
+    }
+
+    #[track_caller]
+    fn wait_for_line(&self, fragments: &[&str]) {
+        let is_match = |line: &str| fragments.iter().all(|fragment| line.contains(fragment));
+        wait_until(|| self.read_log().lines().any(is_match));
+    }
+}
+
+#[test]
+fn sighup_is_logged_and_the_node_keeps_serving() {
+    let mut node = LoggedNode::start(TempDir::new().unwrap(), &[]);
+    node.process.send_signal(Signal::HUP);
+    node.wait_for_line(&["ignoring SIGHUP"]);
+    let status = format!("status --url {} --api-key {ADMIN_KEY}", node.url);
+    expect_success(&mut create_command(&status));
+    assert!(node.process.stop(Signal::TERM).success());
+}
+
+#[test]
+fn refused_keys_are_logged_at_a_bounded_rate_without_their_values() {
+    const WRONG_KEY: &str = "wrong-key-for-the-tests";
+    let node = LoggedNode::start(TempDir::new().unwrap(), &[]);
+    let started_at = Instant::now();
+    for (command, protocol) in [("status", "is_grpc=false"), ("rebuild a", "is_grpc=true")] {
+        let arguments = format!("{command} --url {} --api-key {WRONG_KEY}", node.url);
+        wait_until(|| {
+            expect_failure(&mut create_command(&arguments), "not valid");
+            node.read_log().contains(protocol)
+        });
+        node.wait_for_line(&["WARN", "API key", "address=127.0.0.1:", protocol]);
+    }
+    let log = node.read_log();
+    let line_count = log.matches("refused a request").count() as u64;
+    assert!(line_count <= 1 + started_at.elapsed().as_secs(), "{log}");
+    assert!(!log.contains(WRONG_KEY), "{log}");
+}
+
+#[tokio::test]
+async fn deleted_collection_is_logged() {
+    let node = LoggedNode::start(TempDir::new().unwrap(), &[]);
+    let options = ConnectionOptions {
+        api_key: Some(ADMIN_KEY.to_owned()),
+        ..Default::default()
+    };
+    let session = connect(&node.url, options).await;
+    save_note(&session).await;
+    session.delete_collection("absent").await.unwrap_err();
+    session.delete_collection("notes").await.unwrap();
+    node.wait_for_line(&["deleted a collection", "notes"]);
+    assert_eq!(node.read_log().matches("deleted a collection").count(), 1);
+}
+
+#[test]
+fn certificate_validity_is_logged_at_the_start_and_at_expiry() {
+    const DAY: Duration = Duration::from_secs(24 * 3600);
+    let now = SystemTime::now();
+    for (not_before, not_after, expected) in [
+        (now - DAY, now + Duration::from_secs(2), "has expired"),
+        (now - 2 * DAY, now - DAY, "has expired"),
+        (now - DAY, now + DAY, "expires soon"),
+        (now + DAY, now + 90 * DAY, "is not yet valid"),
+    ] {
+        let mut parameters = rcgen::CertificateParams::new(["127.0.0.1".to_owned()]).unwrap();
+        parameters.not_before = not_before.into();
+        parameters.not_after = not_after.into();
+        let key = rcgen::KeyPair::generate().unwrap();
+        let certificate = parameters.self_signed(&key).unwrap();
+        let directory = TempDir::new().unwrap();
+        fs::write(directory.path().join("cert.pem"), certificate.pem()).unwrap();
+        fs::write(directory.path().join("key.pem"), key.serialize_pem()).unwrap();
+        let flags = ["--tls-cert", "cert.pem", "--tls-key", "key.pem"];
+        LoggedNode::start(directory, &flags).wait_for_line(&[expected, "cert.pem"]);
+    }
+}
