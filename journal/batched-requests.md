@@ -52,7 +52,8 @@ We did not find out why the lone HTTP search was slower in each pair.
 
 ## The allocator's thread cache
 
-We expected that it would no longer pay. Three alternating pairs with the trained index, on 1,000,000, 500,000 and 500,000 rows:
+b3ec3d8 added the cache because mimalloc's free lists missed the CPU's caches on every allocation of a request, which took 6% of
+a replica's CPU. We expected that it would no longer pay. Three alternating pairs with the trained index, on 1,000,000, 500,000 and 500,000 rows:
 
 | | Cores | Allocator's share of the samples |
 |---|---|---|

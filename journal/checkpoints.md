@@ -72,6 +72,6 @@ miss, in growing ranges if the addresses ascend. On the same machine:
 
 In the first of those restarts, the indexes took 96 of the 107 s.
 
-## Not solved
+## Solved later
 
-Mapped vectors are verified at start, in a transfer and before compaction, but not on each read.
+Mapped vectors were verified at start, in a transfer and before compaction, but not on each read. Each read now verifies a CRC-32.

@@ -1,5 +1,7 @@
 # Routing reads in the client
 
+[One hedge rule](hedging.md) supersedes the hedge condition described here.
+
 ## Problem
 
 With 3 of 12 replicas 2 s behind, or a zone paused, searches must keep a p99 of 50 ms and fail at
@@ -30,7 +32,7 @@ at most once per 8 requests. An idle client sends nothing.
 
 12 replicas and the load generator on 6 cores, 50,000 rows, 6,000 searches/s, 1,200 writes/s and 1,600
 sessions, which keeps the reference rate per session. The fault starts 2 s into a 10 s window. Parts
-were switched off in a throwaway build, and variants alternated. Compilers saturated the machine's
+were switched off in a throwaway build, and variants alternated. Other processes saturated the machine's
 other cores, and some runs show it; all are listed.
 
 | Fault | Variant | Search p99, ms | Failures, % |

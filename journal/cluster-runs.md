@@ -1,7 +1,7 @@
 # Runs on separate machines
 
 Twelve 4-core VMs in three zones, with TLS and a round trip of at least 2 ms. Their traffic passes
-through tunnels that take 0.4 to 0.8 of a node's cores at the full load, and identical nodes differed
+through a user-space overlay network that takes 0.4 to 0.8 of a node's cores at the full load, and identical nodes differed
 by 1.6 times in CPU for the same work. Each line is one run.
 
 ## Toward the full load: not reached
@@ -26,7 +26,7 @@ fell from 32 to 23 ms.
 
 These VMs were slower: the first build, which had passed 120,000 + 24,000, failed it with a p99 of
 147 ms. `/proc/stat` showed why. Hosts took up to 1.3 of a replica's 4 cores and 2 of a load machine's 8,
-changing by the minute. We replaced four VMs, which helped only for a while. The tunnel is a process and
+changing by the minute. We replaced four VMs, which helped only for a while. The overlay is a process and
 competed with the server as an equal scheduler group, so later runs lowered the server's group.
 
 | Attempt, at 150,000 + 30,000, each on top of the last | Seconds | Search p99 | Write p50, p99 | Failed |
@@ -40,9 +40,9 @@ competed with the server as an equal scheduler group, so later runs lowered the 
 Short runs look better than the steady state. In the long one, the indexer rose from 0.25 core to 0.55 and to 0.44 in two
 periods, and most shedding falls in them or where the hosts took more.
 
-**The limit is CPU.** The tunnel, the kernel and the host leave a replica about 2.2 cores. The log and the
+**The limit is CPU.** The overlay, the kernel and the host leave a replica about 2.2 cores. The log and the
 indexer take about 0.65, so 12,500 searches/s may cost 125 µs each, including protocol and hedges; they cost
-about 128. In a profile of the leader at the start, distance kernels had 20% of all samples, the tunnel 10%, and
+about 128. In a profile of the leader at the start, distance kernels had 20% of all samples, the overlay 10%, and
 exact scoring, the allocator and the scanner with the centroid search 5% each. With three replicas lagging or a
 zone down, the rest answered 119,000 searches/s. Passing those needs about 80 µs a search on these VMs.
 
@@ -86,7 +86,7 @@ entries small for good. We found this by arithmetic, after the interval had been
 
 **The roofline.** Between idle VMs of the third set, one connection carried 200 MB/s, and one VM sent 450 MB/s to three others or 570 to
 eleven. The leader must receive 70 MB/s and send 210, and it writes 140 to its disk. At 16,700 writes/s its profile was: I/O threads
-17%, the tunnel 12% and its kernel workers 7%, the indexer 9%, the log 8%, calibration 7%, checkpoints 5%, apply 4%, and 24% idle.
+17%, the overlay 12% and its kernel workers 7%, the indexer 9%, the log 8%, calibration 7%, checkpoints 5%, apply 4%, and 24% idle.
 No function had over 6%. Without calibration that is 165 µs a write, so 30,000 need 4.9 of its 4 cores.
 
 | Attempt, one run each | Offered | Committed | Write p99 |

@@ -1,10 +1,10 @@
 # Design review, and what the code assumes of its libraries
 
-A review by a model that wrote none of the code. [The log's audit](log-audit.md) covers openraft.
+[The log's audit](log-audit.md) covers openraft.
 
 ## What was read
 
-Every production file was read in full, without its tests, by a reviewer that did not write it.
+Every production file was read in full, without its tests.
 
 | Review | Code |
 |---|---|

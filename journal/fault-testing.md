@@ -84,7 +84,7 @@ Two things are looser. The wait can end after one round of writes instead of two
 
 ## Does the checker see errors of sharding?
 
-This and the next two sections are by a reviewer, a model, that wrote none of the product's code. Each change was made alone, and run for 8 to 25 s on 3 replicas of 4 shards with 3 × 12,000 rows.
+Each change was made alone, and run for 8 to 25 s on 3 replicas of 4 shards with 3 × 12,000 rows.
 
 | Change | Reported |
 |---|---|

@@ -4,7 +4,7 @@
 
 A read may be served only at a watermark that covers its token and its staleness bound, and the test
 runs on every search. The budget for RPC and gate together is about 10 µs. The gate must also
-behave when the test fails, which is routine: the main job searches on another replica right after
+behave when the test fails, which is routine: the reference workload searches on another replica right after
 a write, so the entry is often a millisecond away.
 
 ## One requirement, one test

@@ -43,15 +43,15 @@ Three runs each, not alternated, on a busy machine. The two changes were not tim
 
 ## Second list of the promises
 
-A second reviewer, a model that wrote none of the product or of the checker before this, listed the promises in the brief, the API contract and `docs/`, and compared them with the checker's code.
+The promises of the API and `docs/` were listed a second time, and compared with the checker's code.
 
 | Promise | Source | Checked in histories by |
 |---|---|---|
-| An acknowledged write survives a minority's crashes, lost disks and partitions, and a power loss on all nodes | Brief, P1, operations | `Durability`, and every read before the read-back |
-| No deleted or overwritten row; every committed row is eligible | Brief, P2, P3 | `NoStaleRow`, `Eligibility`, `NeverSilentlyOld` |
-| W is reported and covers T, also for `NOT_FOUND` | Brief, P4 | `Watermark` |
-| No silent answer from an old index, also after a restart; `on_lag` is obeyed | Brief, P5, indexes | `NeverSilentlyOld`, `Snapshot` |
-| A session's watermarks never decrease; tokens work on any node and can be merged | Brief, P6 | `MonotonicSession` |
+| An acknowledged write survives a minority's crashes, lost disks and partitions, and a power loss on all nodes | P1, operations | `Durability`, and every read before the read-back |
+| No deleted or overwritten row; every committed row is eligible | P2, P3 | `NoStaleRow`, `Eligibility`, `NeverSilentlyOld` |
+| W is reported and covers T, also for `NOT_FOUND` | P4 | `Watermark` |
+| No silent answer from an old index, also after a restart; `on_lag` is obeyed | P5, indexes | `NeverSilentlyOld`, `Snapshot` |
+| A session's watermarks never decrease; tokens work on any node and can be merged | P6 | `MonotonicSession` |
 | One snapshot, across shards, batches and changes of the layout; atomic writes | P7, sharding | `Snapshot`, `Eligibility` |
 | Own rows, at most once, commit order | P8 to P10 | `OwnWrite`, `AtMostOnce`, `CommitOrder` |
 | `strong`, `max_staleness_ms` | API | `StrongRead`, `StalenessBound` |

@@ -9,7 +9,7 @@ refuse the old tokens, because it may lack writes that they cover.
 |---|---|
 | Paged `scan` | Each page has its own watermark. |
 | Copy a checkpoint's files, and start nodes from them | The fastest restore, and it keeps commit timestamps. But it needs access to the nodes' disks, holds up to 1.7 times the rows, and ties backups to the store's format. |
-| Stream one snapshot (`Dump`), and restore by ordinary writes | Chosen. It needs only a URL, can restore one collection, and a new cluster has a new identity anyway. |
+| Stream one snapshot (`Dump`), and restore by ordinary writes | Chosen. It needs only a URL, can restore one collection, and a new cluster has a new identity anyway. The restore has since become [atomic](atomic-restore.md). |
 
 The dump passes the gate and then pins the row store, not an index view, which would keep every
 version that expires later too. A client that stops reading loses its snapshot after 60 s.

@@ -1,6 +1,6 @@
 # Review of the interfaces
 
-A review by a model that wrote none of the code. It continues [the design review](design-review.md).
+This continues [the design review](design-review.md).
 
 Read in full, without tests: `cli`, `check`, `transfer`, `core`, the Python package, and
 the JSON handlers of `server`. The commands of the README (except the
@@ -86,6 +86,6 @@ refuse strings would need `deserialize_any`, which rounds a float32 twice.
 
 - Colliding ids slow the id table, as above.
 - Replica 0 with an empty directory and no seeds cannot be told from a new single node.
-- A crash between the two renames of a `.npy` export with `--overwrite` leaves old vectors beside new ids.
-- An interrupted export or backup leaves its `tidegate-output-*.tmp` directory.
+- A crash between the two renames of a `.npy` export with `--overwrite` leaves old vectors beside new ids. [Since fixed](import-export.md#output-that-survives-a-kill).
+- An interrupted export or backup leaves its `tidegate-output-*.tmp` directory. Fixed likewise.
 - `transfer` depends on `store` only for its checksummed file format.

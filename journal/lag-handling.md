@@ -55,6 +55,6 @@ and slowed it further; timeouts then closed connections and kept that going.
 One run each, with three replicas lagging. A forwarding node also waits longer for its first
 connections now: until most peers have reported, at most 300 ms instead of 50. That was not measured
 by itself. HTTP fails at 40,000 searches/s on these VMs even without a fault, because every request
-is a packet through the tunnel. At 60% of that rate, lag causes no spike at all.
+is a packet through the overlay network. At 60% of that rate, lag causes no spike at all.
 
 Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).

@@ -19,6 +19,8 @@ cost on a machine whose cores other programs saturate: the workers starve first,
 
 ## What failed
 
+Spilling, in the first item, is superseded by [one queue for cheap reads](read-admission.md).
+
 1. **Spilling by share of time.** Reads left the I/O thread when they took over 75% of it. With cheap
    searches, decoding and writes take more than the other 25%, so the thread saturated first and the
    queue grew in HTTP/2 buffers. At 40,000 searches/s on 1,000 rows, 192 a second were answered while
@@ -74,12 +76,14 @@ because any other program would starve the workers.
 
 ## Plain HTTP, and writes behind searches
 
-These runs used 500,000 rows on one machine whose other cores ran compilers. Two cores passed from
+These runs used 500,000 rows on one machine whose other cores were busy. Two cores passed from
 under 8,000 to 13,000 HTTP searches/s, changing by the minute, so only large differences mean anything. Each figure is the
 on-time rate during 10 s at twice a base rate, as a share of that base rate. "Before" is c6f6e53 or a few commits later, and
 "kept" also has other changes of the same half hour.
 
 ### A fifth queue
+
+The probe task is superseded by [one queue for cheap reads](read-admission.md).
 
 With HTTP/1.1, each waiting request is a runnable task of an I/O thread. That thread parsed every one and handed it
 to the pool, which then shed it. The pool's queue stayed at 10 ms while the run queue and the client's
@@ -144,9 +148,9 @@ The limits of this section were replaced by [one rule at the leader](write-admis
 A third set of twelve VMs passed 140,000 searches/s and 28,000 writes/s. At twice that, all 56,000 writes/s
 were committed, and between 6% and 71% of the passing rate were on time, depending on which VM led.
 
-**The profile.** The leader had 7% of its CPU idle: I/O threads 29%, the tunnel 13%, the indexer 11%, the log 10% and read
+**The profile.** The leader had 7% of its CPU idle: I/O threads 29%, the overlay network 13%, the indexer 11%, the log 10% and read
 workers 10%. A write spent a median of 5 ms in the log's queue and 24 to 37 ms until its result, but the client measured 119 ms.
-The rest was in the tunnel and the leader's sockets, where the log's limit cannot see it. A write costs the leader about 70 µs
+The rest was in the overlay network and the leader's sockets, where the log's limit cannot see it. A write costs the leader about 70 µs
 in all, so 56,000 a second need all four cores.
 
 | Option | Verdict |

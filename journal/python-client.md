@@ -1,5 +1,7 @@
 # The Python client
 
+The client no longer uses grpcio; see [python-fork.md](python-fork.md).
+
 ## Transport
 
 Bulk load must reach 100,000 rows/s from one process, which allows 10 µs a row, and the client must

@@ -7,7 +7,7 @@ The rounds described here have since become [continual steps](continual-calibrat
 Recall@10 must be at least 0.95 on unseen data with nothing to tune, in every sample of 1,000 queries.
 No fixed effort does that: the work for one recall differs several times between data sets. Any margin
 is expensive, though. On 3M × 64 rows, the first partitioned index measured 0.972 at effort 2.0 and
-about 0.955 at effort 1, and search is the largest cost of the main job.
+about 0.955 at effort 1, and search is the largest cost of the reference workload.
 
 ## Design
 

@@ -1,6 +1,7 @@
 # The rejoin rule
 
-`docs/rejoin.md` has the rule and its argument. This is how it got there.
+`docs/rejoin.md` has the rule and its argument. This is how it got there. [The flush record](flush-record.md)
+supersedes it for a process that restarts without a reboot.
 
 ## Problem
 
@@ -55,8 +56,8 @@ they may be the only copy.
 | Two emptied nodes waited forever when each was the only live seed of the other (fault runner) | Any answer from a seed ruled out those peers, even one without a cluster | Then it believes a peer whose cluster has a leader. A leftover member has none, so it cannot capture nodes that wait for `cluster init`. |
 | A clean restart reinserted every row (failure-case test) | No row checkpoint existed below 64 MiB of writes | Checkpoint at shutdown |
 
-Still open: a replica that is removed while it is cut off keeps reporting `is_voter`. It has no leader,
-so it serves nothing.
+A replica that was removed while it was cut off kept reporting `is_voter`, although it served nothing.
+Since 3a9e0b6 it asks the other members, and reports that it is not one.
 
 ## A side effect
 

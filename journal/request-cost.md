@@ -46,7 +46,7 @@ was ruled out by the earlier trials.
 **Pacing** gained 8% to 15%, less than we guessed. A thread that is 50% to 70% busy already finds
 several messages on many wake-ups, and the read and the write of each remain. At 6,000 a second the
 stream showed no gain (45–50 against 38–49) and HTTP 9% (60–67 against 54–63). An interval of 1 ms
-saved no more than 500 µs and doubled the latency. In the main job, whose client already batches,
+saved no more than 500 µs and doubled the latency. In the reference workload, whose client already batches,
 there was no measurable effect: 2.33–2.63 cores for three replicas with pacing and 2.13–2.73 without.
 It stays on for the callers that cannot batch, at 0.4 ms of a 50 ms target, and only above 4,000
 messages a second on a thread.

@@ -50,6 +50,7 @@ seconds of one compute thread (7.6 s at a load average of 116), because serde es
   built until they are written. Not counted: the one that each thread is building, and those that a
   stalled stream has collected but not encoded. A client that withholds HTTP/2 window but answers
   pings can hold the whole limit; `TCP_USER_TIMEOUT` frees only those stalled at the TCP level.
+  7e90aa7 and 0c7454c fixed that by closing such a connection.
 - schemathesis found that `8227498.0` is an integer in JSON Schema but not to serde, that the
   generated query parameters had lost their maxima, and that the schema forbade an empty batch which
   the server accepts. Two of its default checks cannot hold: opaque tokens, vector dimensions and the

@@ -4,7 +4,7 @@
 
 A replica with 3M × 64 rows on 4 cores must serve within 5 s of a restart with a short backlog. Two VMs took 4.6 and 6.6 s.
 
-All runs here are on one machine whose other cores ran compilers. One of three replicas is killed under 16,000 writes/s and
+All runs here are on one machine whose other cores were busy. One of three replicas is killed under 16,000 writes/s and
 2,000 searches/s, and starts again 2 s later on 4 cores of its own. The time runs until `/readyz` and a strong search succeed.
 
 ## Where the time went

@@ -1,12 +1,12 @@
 # Scaling out to 1,000 machines
 
 The target was 1.5M searches/s with 300,000 writes/s on 1,000 machines. **It was missed by a factor of
-more than ten.** No run at 200 or at 980 machines passed, and the fault case at 980 was not measured. The
-machine budget ended after two 10 s measurements at 980. Every figure here is one run of 10 s on 3M × 64
+more than ten.** No run at 200 or at 980 machines passed, and the fault case at 980 was not measured. Only
+two 10 s measurements were made at 980. Every figure here is one run of 10 s on 3M × 64
 rows, without TLS, unless it says otherwise. None broke a promise.
 
-Log nodes had 8 cores, index nodes one, and load machines 6 or 8. Traffic passes through a tunnel process
-on each machine, with a round trip of about 3 ms. The servers ran at nice 15 so that the tunnel is not starved.
+Log nodes had 8 cores, index nodes one, and load machines 6 or 8. Traffic passes through an overlay network with a process
+on each machine, with a round trip of about 3 ms. The servers ran at nice 15 so that the overlay is not starved.
 `benchmarks/scaling` is the driver.
 
 ## Bottleneck 1: packets on an index node
@@ -29,7 +29,7 @@ every 3.5 ms, and with 8 shards one every 8 ms, on a path that waits for three o
 | 9 index nodes a client instead of 12, so that each has one client | Not measured alone |
 | The final build on 36 nodes | 833 searches/s a node with no failure at CPU 0.65 and p50 15 ms, p99 116 ms |
 
-A profile at 555 searches/s, with the fixed interval: I/O thread 26%, indexer 11%, applying changes 5%, tunnel and
+A profile at 555 searches/s, with the fixed interval: I/O thread 26%, indexer 11%, applying changes 5%, overlay and
 its kernel threads 18%, idle 37%. The largest function is the scan kernel, at 3%. The I/O thread needs
 360 µs a search, for 1.7 shard searches with cold caches.
 
@@ -44,7 +44,7 @@ probably too high: it would choose 26 shards for 80 nodes a replica.
 | 300,000 and 30,000 | 1,057 ms; 44% failed | 96% failed | 4.0, 1.2 | 116,000 | 0.61 |
 
 Twice the searches and three times the writes sent no more segments, while half of a log node's cores were idle.
-The tunnel seems to stop there; its own limit was not measured separately. Replication shares that path, so
+The overlay seems to stop there; its own limit was not measured separately. Replication shares that path, so
 writes fail first. A log node serves 80 index nodes. Nearly every search has it score the session's own rows, and
 at 160 searches/s a node those requests share no frames; the tick is off, because the *index* node is idle. It
 also sends each change to 26 copies, about 260 MB/s at 30,000 writes/s. So 300,000 writes/s was not attempted.
@@ -72,7 +72,7 @@ Recall is still 0.98 after minutes, so searches cost more than they must. On a o
 At 200 machines the p99 alternated by second (90, 156, 77, 151, …) even at 220 searches/s a node. The sampling
 script was suspected first, but its period could change without effect. A profile showed gaps of 12 to 34 ms with no sample at
 all, 100 ms apart and recurring every 2 s: the host was pausing the VM. The pattern vanished once the network had
-over 256 machines, from where its tunnels keep fewer links alive. The 200-machine figures predate that and the
+over 256 machines, from where the overlay keeps fewer links alive. The 200-machine figures predate that and the
 fix above, and the repeat failed for a scripting error, so they are no baseline for efficiency at 1,000.
 
 ## Clients
@@ -86,8 +86,8 @@ was a limit, so it was left as it is. Two load machines were left out because th
 
 ## Found and left
 
-- `shards set` is refused with `OVERLOADED` while most copies are rebuilding, like any write.
+- `shards set` is refused with `OVERLOADED` while most copies are rebuilding, like any write. Fixed in ea698a3.
 - Three fault runs on the VMs ended early, with no violation in 480,000 operations, because a restarted node's port was
-  taken: their ephemeral ports overlap the runner's range of 20,000 to 32,000.
+  taken: their ephemeral ports overlap the runner's range of 20,000 to 32,000. Fixed in 1274690.
 - The first 204-process fault run timed out waiting for statuses on a machine with a load average above 100.
   The second, on a later build and a quieter machine, passed. The cause was not established.

@@ -1,5 +1,7 @@
 # The cost of a search in the serving process
 
+[Batches](batched-requests.md) supersede the request path described here, and [trained lists](trained-lists.md) the scan.
+
 ## Problem
 
 A replica share cost 1.6 to 3.0 cores against a target of 1.5. A search took 100 to 175 µs in the

@@ -1,5 +1,7 @@
 # Fewer lines a search: stopping, vacancies and page walks
 
+[One stopping rule](stopping-rule.md) supersedes the yield and the contrast for lists of rows.
+
 This continues [search-in-process.md](search-in-process.md).
 
 ## Problem

@@ -37,7 +37,7 @@ own message quotes the line.
 rustls with ring, which is small and needs only a C compiler. rustls marks this provider as
 deprecated because it has no post-quantum key exchange; aws-lc-rs has one and was not tried.
 
-`crates/server/examples/security_cost.sh` ran the main job on 3 replicas in one 8-core VM (300,000
+`crates/server/examples/security_cost.sh` ran the reference workload on 3 replicas in one 8-core VM (300,000
 rows, 18,000 searches/s, 10,000 writes/s, 10 s), in six alternating pairs. Every second pair had
 wake-up pacing off.
 

@@ -70,6 +70,9 @@ now removes all others at once.
 
 ## The automatic shard count
 
+This formula is superseded: the planner takes the least count that memory and the limit on copies allow.
+See [sharding](../docs/sharding.md) and [the cost of packets](scaling.md).
+
 With n nodes in a replica and S shards, a search costs probes(S) shard requests and a write n / S insertions. Measured
 probes on synthetic data are 1.8, 3.0, 4.1 and 7.7 at 4, 16, 28 and 80 shards. The reference load has 2.4 writes for
 each search of a replica. Assuming 45 µs a probe and 12 µs an insertion, a search and its share of the writes cost:

@@ -73,7 +73,7 @@ and copying about 10%, mostly the strings of hits. Nothing else exceeded 1%. Pac
 buffer would save about 4% and was not built.
 
 **Wrong guess: 25 µs a packet.** On one-core virtual machines a packet cost about 100 µs, mostly in the
-tunnel and the hypervisor, and 36 index nodes saturated below 1,100 searches a second each. The
+overlay network and the hypervisor, and 36 index nodes saturated below 1,100 searches a second each. The
 client's pacer did not help, because it suspends lingering when Poisson noise looks like a falling
 rate. An index node now sends at most one frame on each stream for each tick of a shared clock. The
 tick grows from 0 to 6 ms as its CPUs go from 30% to 70% busy, so an idle cluster keeps its latency.
@@ -95,7 +95,8 @@ a core. Exact, filtered and batch searches vary too much in cost for one limit, 
 pools still shed them.
 
 A busy coordinator hedges only when a copy has been silent for 20 ms. A hedge to a copy that is merely
-slow opens another stream, whose frames add to the load that made it slow.
+slow opens another stream, whose frames add to the load that made it slow. This is superseded by
+[early hedges](log-node-packets.md) and [one hedge rule](hedging.md).
 
 Log nodes of a sharded cluster have no vector index, so at first nothing slowed a writer that outran
 the index nodes. Heartbeats now say whether a copy is behind, and writers get `OVERLOADED` while most

@@ -24,7 +24,7 @@ were saturated in all four runs, and shed 2% to 10% of the requests.
 
 The roofline for a follower's answer is 2 ms of round trip, 1 to 2 of wire time and 1 of fsync. The
 rest is waiting for a core: the leader's threads waited 2 to 3 times as long as they ran, and so must
-the tunnel. Half of the client's median is outside the log, in its linger, the network and the
+the overlay network. Half of the client's median is outside the log, in its linger, the network and the
 leader's I/O threads, which also search. So the log alone cannot meet the target on a saturated leader.
 
 | Option | Result |

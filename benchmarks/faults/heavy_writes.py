@@ -1,5 +1,5 @@
-"""Run the main job while 32 clients send the costliest writes that the limits allow to another
-collection."""
+"""Run the reference workload while 32 clients send the costliest writes that the limits allow to
+another collection."""
 
 import collections
 import itertools
