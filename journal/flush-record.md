@@ -14,7 +14,7 @@ two restarts did the same, although 8 replicas ran with intact disks.
 | A fence from N - quorum + 1 nodes that never restarted | Stops: it needs 2 such nodes | 2 | Not built. The counts are calculated. It would cover two reboots of 12, which the record does not. |
 | A marker written at a clean shutdown | Stops after SIGKILL | 1 after SIGKILL | Not built. A copy of the directory has the marker too. |
 | Inode numbers and change times of the log files | Recovers | 8 | Not built. A block-level snapshot restores both. |
-| **A record of the last flush in shared memory** | Recovers | 8 | Chosen. It needs no peer message and no stored format, so it works in a mixed cluster. |
+| **A record of the last flush in shared memory** | Recovers | 8 | Chosen. |
 
 ## What the record must hold
 
@@ -36,11 +36,25 @@ record, and may itself be old. The record must equal the state after one of the 
 
 ## The record comes last
 
-A node waits 1 s after a quorum has reported before it uses the record. A record cannot know that its
-replica has run on another machine since. Whenever a leader or all members are there, they decide, as
-before. What remains is a replica that moves away under the same URL, returns to the directory that it
-left on a machine that has not rebooted, and finds no leader and a member missing. Closing that needs
-peers that store each member's latest start, which was not built.
+A node waits 1 s after a quorum has reported before it uses the record. Whenever a leader or all members
+are there, they decide, as before.
+
+## A replica that ran elsewhere
+
+The first version could lose a write: a replica moves away under the same URL, acknowledges a write, returns to the
+directory that it left on a machine that has not rebooted, and finds no leader and a member missing. Its record matches.
+
+| Option | Verdict |
+|---|---|
+| Trust the record only if no peer has a newer log | Rejected on paper: a follower is nearly always behind |
+| Peers report each member's last rejoin entry | Rejected on paper: an admission by reports writes no entry |
+| Any rejoin entry invalidates the record | Rejected on paper: a restarted node asks a leader that has just lost its quorum, and so invalidates its own record |
+| Peers confirm the record's id | Fails the model with 5 replicas: two that return together confirm each other's past |
+| The same, counting only confirmed or admitted peers | Fails the model with 3: a returned node is admitted by its peers, and keeps old confirmations |
+| The same, keeping at admission only the confirmations of the confirming *members* | We believed this safe. The model failed it in 7 steps: the member was there under another record. |
+| **The same, keeping only those of the confirming *records*** | Kept. Safe in 5.2M states (3 replicas, 6 restarts) and 4.5M (5 replicas, of which 2 restart 4 times). |
+
+The model is `crates/simulation/src/record_model.rs`. The price is two peer messages, so a cluster at version 1 waits for all members, as release 0.1 did.
 
 ## Result
 

@@ -6,19 +6,22 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use tidegate_core::ClusterVersion;
 use tokio::time::Instant;
 
 use crate::config::{Member, ReplicaId};
 use crate::consensus::Consensus;
 use crate::context::Context;
 use crate::raft_types::to_position;
-use crate::rejoin::LogPosition;
+use crate::record_exchange::{fetch_record_report, report_record};
+use crate::rejoin::{Fence, LogPosition, RecordId, RecordReport, find_latest_records};
 use crate::status::RecoveryCause;
 use crate::transport::{
     CONTROL_TIMEOUT, Lane, NodeDescription, Peer, PeerError, Request, Response,
@@ -27,7 +30,7 @@ use crate::{admin, view};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a node prefers evidence from its peers to its own flush record. The record cannot show
-/// that the replica ran on another machine in between, or how far behind the node is.
+/// how far behind the node is.
 const PEER_EVIDENCE_TIMEOUT: Duration = Duration::from_secs(1);
 
 enum Answer {
@@ -37,6 +40,7 @@ enum Answer {
         description: Result<Box<NodeDescription>, PeerError>,
     },
     RejoinEntry(Option<LogPosition>),
+    RecordReport(ReplicaId, Option<RecordReport>),
 }
 
 struct Admission<'a> {
@@ -55,6 +59,10 @@ struct Admission<'a> {
     has_seed_answered: bool,
     has_seed_named_cluster: bool,
     quorum_reported_at: Option<Instant>,
+    record_reports: BTreeMap<ReplicaId, RecordReport>,
+    pending_record_reports: BTreeSet<ReplicaId>,
+    /// The records that are proved to be the latest, if that gave this node its fence.
+    latest_records: BTreeMap<ReplicaId, RecordId>,
 }
 
 /// Returns once this node is admitted and has caught up with its fence.
@@ -77,6 +85,9 @@ pub(crate) async fn run_admission(context: &Arc<Context>, consensus: &Consensus)
         has_seed_answered: false,
         has_seed_named_cluster: false,
         quorum_reported_at: None,
+        record_reports: BTreeMap::new(),
+        pending_record_reports: BTreeSet::new(),
+        latest_records: BTreeMap::new(),
         untried_seeds: context.iter_peer_seeds().cloned().collect(),
     };
     let mut poll_timer = tokio::time::interval(POLL_INTERVAL);
@@ -94,8 +105,7 @@ pub(crate) async fn run_admission(context: &Arc<Context>, consensus: &Consensus)
         let fence = consensus.rejoin.lock().get_fence();
         if let Some(fence) = fence.filter(|&fence| Some(fence) != stored_fence) {
             stored_fence = Some(fence);
-            consensus.wal.set_fence(fence);
-            if let Err(error) = consensus.wal.flush().await {
+            if let Err(error) = admission.store_fence(fence).await {
                 tracing::error!(%error, "cannot store the fence");
                 return consensus.restart_requested.notify_one();
             }
@@ -159,6 +169,22 @@ impl Admission<'_> {
             self.is_rejoin_entry_pending = true;
             self.requests.push(request_rejoin_entry(context).boxed());
         }
+        if !is_fenced && self.quorum_reported_at.is_some() {
+            self.request_record_reports();
+        }
+    }
+
+    fn request_record_reports(&mut self) {
+        let context = self.context;
+        for (&replica, member) in &self.members {
+            if replica != context.get_replica() && self.pending_record_reports.insert(replica) {
+                let member = member.clone();
+                let request = async move {
+                    Answer::RecordReport(replica, fetch_record_report(context, &member).await)
+                };
+                self.requests.push(request.boxed());
+            }
+        }
     }
 
     fn record_answer(&mut self, answer: Answer) {
@@ -197,6 +223,11 @@ impl Admission<'_> {
                     Err(_) => {}
                 }
             }
+            Answer::RecordReport(replica, report) => {
+                self.pending_record_reports.remove(&replica);
+                self.record_reports
+                    .extend(report.map(|report| (replica, report)));
+            }
             Answer::RejoinEntry(position) => {
                 self.is_rejoin_entry_pending = false;
                 if let Some(position) = position {
@@ -213,10 +244,35 @@ impl Admission<'_> {
             && let Some(fence) = self.consensus.wal.get_fence()
             && (self.quorum_reported_at.get_or_insert_with(Instant::now)).elapsed()
                 >= PEER_EVIDENCE_TIMEOUT
+            && let Some(latest_records) = self.find_confirming_quorum()
         {
-            tracing::info!("the flush record matches the log; not waiting for missing members");
+            tracing::info!("the flush record is current; not waiting for missing members");
             rejoin.record_previous_fence(fence);
+            self.latest_records = latest_records;
         }
+    }
+
+    /// Returns the voters' confirmed records, if this node's is among them.
+    fn find_confirming_quorum(&self) -> Option<BTreeMap<ReplicaId, RecordId>> {
+        let (replica, voters) = (
+            self.context.get_replica(),
+            &self.newest.as_ref()?.report.voters,
+        );
+        let mut reports = self.record_reports.clone();
+        reports.insert(replica, report_record(self.context));
+        reports.retain(|member, _| voters.contains(member));
+        Some(find_latest_records(&reports, voters.len() / 2 + 1))
+            .filter(|records| records.contains_key(&replica))
+    }
+
+    /// A fence makes peers trust this record's confirmations, so those that may predate a run
+    /// under another record are revoked first.
+    async fn store_fence(&mut self, fence: Fence) -> io::Result<()> {
+        if let Some(record_file) = &self.context.record_file {
+            record_file.retain_confirmations(&self.latest_records)?;
+        }
+        self.consensus.wal.set_fence(fence);
+        self.consensus.wal.flush().await
     }
 
     fn warn_once(&mut self, url: String, cause: impl Display) {
@@ -299,7 +355,13 @@ impl Admission<'_> {
 
 async fn request_rejoin_entry(context: &Arc<Context>) -> Answer {
     let replica = context.get_replica();
-    let response = context.call_leader(Lane::Control, Request::Rejoin { replica }, CONTROL_TIMEOUT);
+    let request = match context.get_record_id() {
+        Some(record_id) if context.required_version.get() >= ClusterVersion::V2 => {
+            Request::RejoinWithRecord { replica, record_id }
+        }
+        _ => Request::Rejoin { replica },
+    };
+    let response = context.call_leader(Lane::Control, request, CONTROL_TIMEOUT);
     Answer::RejoinEntry(match response.await {
         Ok(Response::Rejoined(position)) => Some(position),
         _ => None,

@@ -27,7 +27,7 @@ use crate::rejoin::{MemberReport, Refusal, Rejoin, get_epoch};
 use crate::state_machine::{Applier, StateMachine, get_checkpoint_state};
 use crate::status::RecoveryCause;
 use crate::transport::{NodeDescription, RequestError, Response};
-use crate::wal::{RecordLocation, Wal, WalGuard, WalOptions};
+use crate::wal::{Wal, WalGuard, WalOptions};
 
 pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// A follower campaigns after the leader's lease, which lasts the maximum, plus a random time in
@@ -61,10 +61,7 @@ impl OpenLog {
                 checkpoint: get_checkpoint_state(&context.store)?.last_applied,
                 is_verifying_all,
                 can_discard_entries: context.iter_peer_seeds().next().is_some(),
-                record_location: (context.config.flush_record_directory.clone()).map(|directory| {
-                    let member = context.config.member.clone();
-                    RecordLocation { directory, member }
-                }),
+                record_file: context.record_file.clone(),
                 faults: context.faults.subscribe(),
             })
         };

@@ -27,7 +27,7 @@ use crate::health::HealthMonitor;
 use crate::identity::Identity;
 use crate::proposer::MAX_BATCHES_IN_FLIGHT;
 use crate::queue::CommandQueue;
-use crate::rejoin::{get_epoch, get_first_term};
+use crate::rejoin::{RecordId, get_epoch, get_first_term};
 use crate::replication::{FragmentStore, ReplicationRouter};
 use crate::required_version::RequiredVersion;
 use crate::service;
@@ -37,6 +37,7 @@ use crate::transport::{
     Connection, Lane, Peer, PeerError, PeerPool, PeerTls, Request, RequestError, Response, Runtimes,
 };
 use crate::view::ClusterView;
+use crate::wal::RecordFile;
 
 /// How long a replaced leader may still deliver the results of what it has committed.
 const LEADER_LOSS_GRACE: Duration = Duration::from_millis(100);
@@ -72,6 +73,9 @@ pub(crate) struct Context {
     pub(crate) consensus: ArcSwapOption<Consensus>,
     /// Makes a recovering node ask its peers now.
     pub(crate) admission_wakeup: Notify,
+    pub(crate) record_file: Option<Arc<RecordFile>>,
+    /// Makes an admitted node ask now for the flush records that it has not confirmed.
+    pub(crate) record_wakeup: watch::Sender<()>,
     pub(crate) pacer: Pacer,
     /// Signals that this follower has flushed entries and is about to acknowledge them.
     pub(crate) entries_flushed: Notify,
@@ -116,6 +120,8 @@ impl Context {
             sent_bytes: AtomicU64::new(0),
             consensus: ArcSwapOption::empty(),
             admission_wakeup: Notify::new(),
+            record_file: open_record_file(&config),
+            record_wakeup: watch::Sender::default(),
             pacer: Pacer::default(),
             entries_flushed: Notify::new(),
             checkpoint_leases: CheckpointLeases::default(),
@@ -131,6 +137,10 @@ impl Context {
 
     pub(crate) fn get_replica(&self) -> ReplicaId {
         self.config.member.replica
+    }
+
+    pub(crate) fn get_record_id(&self) -> Option<RecordId> {
+        self.record_file.as_ref().map(|file| file.get_id())
     }
 
     /// Returns the seeds other than this node.
@@ -273,4 +283,13 @@ impl Context {
         }
         status
     }
+}
+
+/// A node works without the record, but then needs a leader or all members after each restart.
+fn open_record_file(config: &LogConfig) -> Option<Arc<RecordFile>> {
+    let directory = config.flush_record_directory.as_ref()?;
+    RecordFile::open(directory, &config.member, &config.directory)
+        .inspect_err(|error| tracing::warn!(%error, ?directory, "cannot keep a flush record"))
+        .ok()
+        .map(Arc::new)
 }

@@ -44,6 +44,7 @@ mod purge;
 mod queue;
 mod raft_network;
 mod raft_types;
+mod record_exchange;
 pub mod rejoin;
 mod replication;
 mod required_version;

@@ -9,7 +9,7 @@ use tidegate_core::{Result, Timestamp};
 
 use crate::batch::CommandBatch;
 use crate::config::{Member, ReplicaId};
-use crate::rejoin::LogPosition;
+use crate::rejoin::{LogPosition, RecordId};
 use crate::state_machine::StateMachine;
 
 openraft::declare_raft_types!(
@@ -46,13 +46,20 @@ pub(crate) enum Proposal {
     },
     /// Marks a position that a quorum reached after `replica` restarted.
     Rejoin { replica: ReplicaId },
+    /// The same for a replica with a flush record. Needs cluster version 2.
+    RejoinWithRecord {
+        replica: ReplicaId,
+        record_id: RecordId,
+    },
 }
 
 impl fmt::Display for Proposal {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Commands { timestamp, batch } => write!(formatter, "{batch:?} at {timestamp}"),
-            Self::Rejoin { replica } => write!(formatter, "rejoin of replica {replica}"),
+            Self::Rejoin { replica } | Self::RejoinWithRecord { replica, .. } => {
+                write!(formatter, "rejoin of replica {replica}")
+            }
         }
     }
 }
@@ -73,6 +80,17 @@ pub(crate) fn get_batch(entry: &Entry) -> Option<&CommandBatch> {
 pub(crate) fn get_batch_mut(entry: &mut Entry) -> Option<&mut CommandBatch> {
     match &mut entry.payload {
         EntryPayload::Normal(Proposal::Commands { batch, .. }) => Some(batch),
+        _ => None,
+    }
+}
+
+/// Returns the replica that requested `entry`, and its flush record, if `entry` is a rejoin entry.
+pub(crate) fn get_rejoining_replica(entry: &Entry) -> Option<(ReplicaId, Option<RecordId>)> {
+    match entry.payload {
+        EntryPayload::Normal(Proposal::Rejoin { replica }) => Some((replica, None)),
+        EntryPayload::Normal(Proposal::RejoinWithRecord { replica, record_id }) => {
+            Some((replica, Some(record_id)))
+        }
         _ => None,
     }
 }

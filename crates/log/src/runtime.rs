@@ -16,8 +16,8 @@ use crate::state_machine::Applier;
 use crate::status::RecoveryCause;
 use crate::transport::Runtimes;
 use crate::{
-    admission, catch_up, checksums, failover, freshness, health, leadership, proposer, retention,
-    view,
+    admission, catch_up, checksums, failover, freshness, health, leadership, proposer,
+    record_exchange, retention, view,
 };
 
 const RESTART_DELAY: Duration = Duration::from_secs(1);
@@ -167,12 +167,16 @@ async fn run_consensus(
 ) -> io::Result<()> {
     let OpenLog { wal, guard } = opened?;
     let consensus = Arc::new(Consensus::start(context, applier.clone(), wal).await?);
+    (context.required_version).raise(context.store.get_cluster_version())?;
     context.consensus.store(Some(consensus.clone()));
     let run_tasks = async {
         tokio::join!(
             async {
                 admission::run_admission(context, &consensus).await;
-                view::detect_removal(context).await;
+                tokio::join!(
+                    view::detect_removal(context),
+                    record_exchange::confirm_peer_records(context)
+                );
             },
             catch_up::run_catch_up(context, &consensus),
             retention::run_retention(context, &consensus),

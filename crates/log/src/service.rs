@@ -12,7 +12,8 @@ use crate::consensus::Consensus;
 use crate::context::Context;
 use crate::proposer::FORWARD_TIMEOUT;
 use crate::queue::Waiter;
-use crate::raft_types::{Proposal, to_position};
+use crate::raft_types::{Proposal, Raft, to_position};
+use crate::record_exchange::report_record;
 use crate::transport::{Confirmation, Request, RequestError, Response};
 use crate::{catch_up, health, membership, replication, transfer};
 
@@ -57,10 +58,12 @@ pub(crate) async fn handle_request(
             Response::Confirmed(confirm_commit(context, &consensus, is_urgent).await?)
         }
         Request::Rejoin { replica } => {
-            let written = raft.client_write(Proposal::Rejoin { replica }).await;
-            let log_id = written.map_err(|_| RequestError::NotLeader)?.log_id;
-            Response::Rejoined(to_position(log_id))
+            commit_rejoin_entry(raft, Proposal::Rejoin { replica }).await?
         }
+        Request::RejoinWithRecord { replica, record_id } => {
+            commit_rejoin_entry(raft, Proposal::RejoinWithRecord { replica, record_id }).await?
+        }
+        Request::FetchRecordReport => Response::RecordReport(report_record(context)),
         Request::Describe => Response::Description(consensus.describe(context).await?),
         Request::Waive(waiver) => {
             tracing::warn!(?waiver, "an operator proceeds without some members");
@@ -92,6 +95,12 @@ pub(crate) async fn handle_request(
             Response::Chunk(transfer::read_chunk(context, request).await?)
         }
     })
+}
+
+async fn commit_rejoin_entry(raft: &Raft, entry: Proposal) -> Result<Response, RequestError> {
+    let written = raft.client_write(entry).await;
+    let log_id = written.map_err(|_| RequestError::NotLeader)?.log_id;
+    Ok(Response::Rejoined(to_position(log_id)))
 }
 
 async fn commit_batch(context: &Context, batch: CommandBatch) -> Result<Response, RequestError> {

@@ -214,7 +214,8 @@ impl Applier {
             EntryPayload::Membership(membership) => {
                 state.membership = StoredMembership::new(Some(entry.log_id), membership);
             }
-            EntryPayload::Normal(Proposal::Rejoin { .. }) | EntryPayload::Blank => {}
+            EntryPayload::Normal(Proposal::Rejoin { .. } | Proposal::RejoinWithRecord { .. })
+            | EntryPayload::Blank => {}
         }
         Vec::new()
     }

@@ -1,3 +1,4 @@
 //! Checks of the replication protocol that explore more schedules than real processes can.
 
 pub mod model;
+pub mod record_model;

@@ -49,6 +49,7 @@ pub(super) async fn write_greeting(
     let trailer = GreetingTrailer {
         build: BuildVersion::get_current(),
         cluster_id: context.identity.get_cluster_id(),
+        record_id: context.get_record_id(),
     };
     let mut buffer = Vec::new();
     encode_frame(&mut buffer, &(greeting, trailer), 0)?;
@@ -71,10 +72,15 @@ pub(super) async fn read_greeting(
     socket.read_exact(&mut buffer).await?;
     let (greeting, rest): (Greeting, _) =
         postcard::take_from_bytes(&buffer).map_err(io::Error::other)?;
-    let GreetingTrailer { build, cluster_id } = match rest {
+    let GreetingTrailer {
+        build,
+        cluster_id,
+        record_id,
+    } = match rest {
         [] => GreetingTrailer {
             build: BuildVersion::get_first_release(),
             cluster_id: None,
+            record_id: None,
         },
         _ => postcard::from_bytes(rest).map_err(io::Error::other)?,
     };
@@ -83,6 +89,9 @@ pub(super) async fn read_greeting(
             exit_on_uninterpretable_entry(error);
         }
         return Err(io::Error::other(error));
+    }
+    if let Some(record_file) = &context.record_file {
+        record_file.revoke_other_records(greeting.replica, record_id)?;
     }
     let may_be_member = (context.view.borrow().get_member(greeting.replica))
         .is_none_or(|member| member.url == greeting.url);

@@ -22,7 +22,7 @@ use crate::raft_types::{
     AppendRequest, CommandResults, Entry, LogId, StoredMembership, Types, Vote, VoteRequest,
     VoteResponse,
 };
-use crate::rejoin::{LogPosition, MemberReport, Waiver};
+use crate::rejoin::{LogPosition, MemberReport, RecordId, RecordReport, Waiver};
 use crate::replication::{Fragment, FragmentRequest, RelayedAppend, StripedAppend};
 use crate::transfer::{CheckpointOffer, ChunkRequest};
 
@@ -61,6 +61,7 @@ pub(super) struct Greeting {
 pub(super) struct GreetingTrailer {
     pub(super) build: BuildVersion,
     pub(super) cluster_id: Option<u64>,
+    pub(super) record_id: Option<RecordId>,
 }
 
 /// A request, or the reply to the request with the same `id`.
@@ -117,6 +118,11 @@ pub(crate) enum Request {
     StripedAppend(StripedAppend),
     Fragment(Fragment),
     FetchFragment(FragmentRequest),
+    RejoinWithRecord {
+        replica: ReplicaId,
+        record_id: RecordId,
+    },
+    FetchRecordReport,
 }
 
 /// The body of an envelope.
@@ -169,6 +175,7 @@ pub(crate) enum Response {
     },
     Checksums(ChecksumReport),
     Health(NodeHealth),
+    RecordReport(RecordReport),
 }
 
 impl Response {

@@ -25,9 +25,7 @@ use tokio::sync::{oneshot, watch};
 
 use self::frame::HardState;
 use self::index::{EntryIndex, EntrySource};
-use self::record_file::RecordFile;
-pub(crate) use self::record_file::RecordLocation;
-use self::recovery::RecoveredLog;
+pub(crate) use self::record_file::RecordFile;
 use self::writer::Writer;
 use crate::faults::LogFaults;
 use crate::raft_types::{Entry, LogId, Vote, to_position};
@@ -52,7 +50,7 @@ pub(crate) struct WalOptions {
     /// Discards entries that damage has cut off from the checkpoint, instead of failing. Only a
     /// replica with peers can get them back.
     pub(crate) can_discard_entries: bool,
-    pub(crate) record_location: Option<RecordLocation>,
+    pub(crate) record_file: Option<Arc<RecordFile>>,
     pub(crate) faults: watch::Receiver<LogFaults>,
 }
 
@@ -69,6 +67,7 @@ struct State {
 struct Shared {
     state: Mutex<State>,
     flush_requested: Condvar,
+    record_file: Option<Arc<RecordFile>>,
 }
 
 /// A handle to the open log. Clones share it.
@@ -112,19 +111,24 @@ impl Wal {
             }
             tracing::warn!("{message}; the later entries will be fetched from peers");
         }
-        let record_file = open_record_file(&options, &log);
+        let current = summarize_state(log.hard_state, log.index.get_last());
+        let fence = match &options.record_file {
+            Some(record_file) => record_file.verify_log(&log.recent_states, current)?,
+            None => None,
+        };
         let shared = Arc::new(Shared {
             state: Mutex::new(State {
                 hard_state: log.hard_state,
-                fence: record_file.as_ref().and_then(RecordFile::get_fence),
+                fence,
                 index: log.index,
                 callbacks: Vec::new(),
                 seal_requests: Vec::new(),
                 is_closed: false,
             }),
             flush_requested: Condvar::new(),
+            record_file: options.record_file.clone(),
         });
-        let writer = Writer::create(shared.clone(), options, log.segments, record_file)?;
+        let writer = Writer::create(shared.clone(), options, log.segments)?;
         let thread = if let Some(simulator) = crate::host::get_simulator() {
             tokio::spawn(writer.run_simulated(simulator));
             None
@@ -233,17 +237,6 @@ impl Wal {
         drop(state);
         self.shared.flush_requested.notify_one();
     }
-}
-
-/// A node works without the record, but then needs its peers after each restart.
-fn open_record_file(options: &WalOptions, log: &RecoveredLog) -> Option<RecordFile> {
-    let location = options.record_location.as_ref()?;
-    let current = summarize_state(log.hard_state, log.index.get_last());
-    RecordFile::open(location, &options.directory, &log.recent_states, current)
-        .inspect_err(|error| {
-            tracing::warn!(%error, directory = ?location.directory, "cannot keep a flush record");
-        })
-        .ok()
 }
 
 fn summarize_state(hard_state: HardState, last_log_id: Option<LogId>) -> FlushedState {

@@ -8,7 +8,7 @@ use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{LogState, RaftLogReader};
 
 use super::{MAX_READ_BYTES, Wal};
-use crate::raft_types::{Entry, LogId, Types, Vote};
+use crate::raft_types::{Entry, LogId, Types, Vote, get_rejoining_replica};
 
 impl RaftLogReader<Types> for Wal {
     async fn try_get_log_entries<R>(&mut self, range: R) -> io::Result<Vec<Entry>>
@@ -73,7 +73,14 @@ impl RaftLogStorage<Types> for Wal {
         I: IntoIterator<Item = Entry> + Send,
     {
         let mut state = self.shared.state.lock();
-        entries.into_iter().for_each(|e| state.index.append(e));
+        for entry in entries {
+            if let Some((replica, record_id)) = get_rejoining_replica(&entry)
+                && let Some(record_file) = &self.shared.record_file
+            {
+                record_file.revoke_other_records(replica, record_id)?;
+            }
+            state.index.append(entry);
+        }
         drop(state);
         self.request_flush(Box::new(|result| callback.io_completed(result)));
         Ok(())

@@ -3,74 +3,158 @@
 //!
 //! A machine has one file for each advertised URL. Removing a file is always safe.
 
+use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::fs::{self, DirBuilder, File};
 use std::io;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
+use parking_lot::Mutex;
 use ring::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
 
-use crate::config::Member;
-use crate::rejoin::{Fence, FlushRecord, FlushedState};
+use crate::config::{Member, ReplicaId};
+use crate::rejoin::{Fence, FlushRecord, FlushedState, RecordId};
 
-const FORMAT_VERSION: u32 = 1;
-
-/// Selects the file of one replica.
-pub(crate) struct RecordLocation {
-    pub(crate) directory: PathBuf,
-    pub(crate) member: Member,
-}
+const FORMAT_VERSION: u32 = 2;
 
 #[derive(Serialize, Deserialize)]
 struct Content {
     format_version: u32,
     /// The file is obsolete once this path no longer exists.
     log_directory: Vec<u8>,
+    id: RecordId,
     record: FlushRecord,
+    confirmations: BTreeMap<ReplicaId, RecordId>,
 }
 
-pub(super) struct RecordFile {
-    file: File,
+struct State {
     content: Content,
+    /// How often each peer has named a record that is not confirmed.
+    revocation_counts: BTreeMap<ReplicaId, u64>,
+}
+
+pub(crate) struct RecordFile {
+    file: File,
+    state: Mutex<State>,
 }
 
 impl RecordFile {
-    /// Opens the file for the log in `log_directory`, whose state is `current`. The stored fence
-    /// is kept only if the stored state is among `recent_states`.
-    pub(super) fn open(
-        location: &RecordLocation,
+    /// Opens or creates the file in `directory` for `member`, whose log is in `log_directory`.
+    pub(crate) fn open(
+        directory: &Path,
+        member: &Member,
         log_directory: &Path,
+    ) -> io::Result<Self> {
+        tidegate_store::file::create_directory(log_directory)?;
+        create_private_directory(directory)?;
+        remove_obsolete_files(directory)?;
+        let path = directory.join(format_file_name(member));
+        let mut content = read_content(&path).unwrap_or_else(|| Content {
+            format_version: FORMAT_VERSION,
+            log_directory: Vec::new(),
+            id: rand::random(),
+            record: FlushRecord::default(),
+            confirmations: BTreeMap::new(),
+        });
+        content.log_directory = log_directory.canonicalize()?.into_os_string().into_vec();
+        let mut options = File::options();
+        Ok(Self {
+            file: options.write(true).create(true).open(path)?,
+            state: Mutex::new(State {
+                content,
+                revocation_counts: BTreeMap::new(),
+            }),
+        })
+    }
+
+    pub(crate) fn get_id(&self) -> RecordId {
+        self.state.lock().content.id
+    }
+
+    /// Returns the stored fence if the stored state is among the log's `recent_states`, and
+    /// otherwise erases it and the confirmations. Then records the log's `current` state.
+    pub(super) fn verify_log(
+        &self,
         recent_states: &[FlushedState],
         current: FlushedState,
-    ) -> io::Result<Self> {
-        create_private_directory(&location.directory)?;
-        remove_obsolete_files(&location.directory)?;
-        let path = location.directory.join(format_file_name(&location.member));
-        let fence = read_content(&path).and_then(|old| old.record.find_fence(recent_states));
-        let mut options = File::options();
-        let mut record_file = Self {
-            file: options.write(true).create(true).open(path)?,
-            content: Content {
-                format_version: FORMAT_VERSION,
-                log_directory: log_directory.canonicalize()?.into_os_string().into_vec(),
-                record: FlushRecord::default(),
-            },
+    ) -> io::Result<Option<Fence>> {
+        let content = &mut self.state.lock().content;
+        let fence = content.record.find_fence(recent_states);
+        if fence.is_none() {
+            content.confirmations.clear();
+        }
+        content.record = FlushRecord {
+            state: current,
+            fence,
         };
-        record_file.write(current, fence)?;
-        Ok(record_file)
+        self.write_content(content).map(|()| fence)
     }
 
-    pub(super) fn get_fence(&self) -> Option<Fence> {
-        self.content.record.fence
+    pub(super) fn record_flush(&self, state: FlushedState, fence: Option<Fence>) -> io::Result<()> {
+        let content = &mut self.state.lock().content;
+        content.record = FlushRecord { state, fence };
+        self.write_content(content)
     }
 
-    /// Replaces the record with one system call, which a signal does not tear.
-    pub(super) fn write(&mut self, state: FlushedState, fence: Option<Fence>) -> io::Result<()> {
-        self.content.record = FlushRecord { state, fence };
-        let bytes = postcard::to_stdvec(&self.content).map_err(io::Error::other)?;
+    pub(crate) fn list_confirmations(&self) -> BTreeMap<ReplicaId, RecordId> {
+        self.state.lock().content.confirmations.clone()
+    }
+
+    pub(crate) fn has_confirmation(&self, peer: ReplicaId) -> bool {
+        self.state.lock().content.confirmations.contains_key(&peer)
+    }
+
+    pub(crate) fn get_revocation_count(&self, peer: ReplicaId) -> u64 {
+        *self.state.lock().revocation_counts.entry(peer).or_default()
+    }
+
+    /// Confirms `record_id`, unless `peer` has named another record since the report was
+    /// requested, at `revocation_count`.
+    pub(crate) fn confirm_record(
+        &self,
+        peer: ReplicaId,
+        record_id: RecordId,
+        revocation_count: u64,
+    ) -> io::Result<()> {
+        let mut state = self.state.lock();
+        if state.revocation_counts.get(&peer) == Some(&revocation_count) {
+            state.content.confirmations.insert(peer, record_id);
+        }
+        self.write_content(&state.content)
+    }
+
+    /// Revokes the confirmation of any record of `peer` other than `record_id`.
+    pub(crate) fn revoke_other_records(
+        &self,
+        peer: ReplicaId,
+        record_id: Option<RecordId>,
+    ) -> io::Result<()> {
+        let mut state = self.state.lock();
+        if record_id.is_none() || state.content.confirmations.get(&peer) != record_id.as_ref() {
+            state.content.confirmations.remove(&peer);
+            (state.revocation_counts.entry(peer)).and_modify(|count| *count += 1);
+        }
+        self.write_content(&state.content)
+    }
+
+    /// Revokes the confirmations of all records other than `records`.
+    pub(crate) fn retain_confirmations(
+        &self,
+        records: &BTreeMap<ReplicaId, RecordId>,
+    ) -> io::Result<()> {
+        let content = &mut self.state.lock().content;
+        content
+            .confirmations
+            .retain(|peer, id| records.get(peer) == Some(id));
+        self.write_content(content)
+    }
+
+    /// Replaces the content with one system call, which a signal does not tear.
+    fn write_content(&self, content: &Content) -> io::Result<()> {
+        let bytes = postcard::to_stdvec(content).map_err(io::Error::other)?;
         self.file.write_all_at(&bytes, 0)
     }
 }

@@ -21,7 +21,7 @@ fn make_options(directory: &Path, checkpoint: Option<LogId>) -> WalOptions {
         checkpoint,
         is_verifying_all: true,
         can_discard_entries: true,
-        record_location: None,
+        record_file: None,
         faults: watch::channel(LogFaults::default()).1,
     }
 }
@@ -215,7 +215,7 @@ fn open_with_record(root: &Path, name: &str) -> (Wal, WalGuard) {
     };
     let directory = root.join("records");
     let options = WalOptions {
-        record_location: Some(RecordLocation { directory, member }),
+        record_file: (RecordFile::open(&directory, &member, &root.join(name)).ok()).map(Arc::new),
         ..make_options(&root.join(name), None)
     };
     Wal::open(options).unwrap()
@@ -289,4 +289,43 @@ fn opening_a_log_removes_the_records_of_deleted_logs() {
     fs::remove_dir_all(root.path().join("deleted")).unwrap();
     open_with_record(root.path(), "new");
     assert_eq!(root.path().join("records").read_dir().unwrap().count(), 2);
+}
+
+#[tokio::test]
+async fn a_rejoin_entry_revokes_the_confirmation_of_any_other_record() {
+    let with_record = |record_id| Proposal::RejoinWithRecord {
+        replica: 1,
+        record_id,
+    };
+    let without_record = Proposal::Rejoin { replica: 1 };
+    for (proposal, expected) in [
+        (with_record(7), true),
+        (with_record(8), false),
+        (without_record, false),
+    ] {
+        let root = tempfile::tempdir().unwrap();
+        let (mut wal, guard) = open_with_record(root.path(), "log");
+        wal.set_fence(FENCE);
+        let record_file = wal.shared.record_file.clone().unwrap();
+        let revocation_count = record_file.get_revocation_count(1);
+        record_file.confirm_record(1, 7, revocation_count).unwrap();
+        let entry = Entry {
+            log_id: make_log_id(1, 0),
+            payload: openraft::EntryPayload::Normal(proposal),
+        };
+        wal.append([entry], IOFlushed::noop()).await.unwrap();
+        // A report that was requested before the entry arrives after it.
+        record_file.confirm_record(1, 7, revocation_count).unwrap();
+        drop(guard);
+        let (reopened, _guard) = open_with_record(root.path(), "log");
+        assert_eq!(
+            reopened
+                .shared
+                .record_file
+                .as_ref()
+                .unwrap()
+                .has_confirmation(1),
+            expected
+        );
+    }
 }

@@ -9,7 +9,6 @@ use std::{fs, io, mem};
 use openraft::LogIdOptionExt;
 
 use super::frame::Frame;
-use super::record_file::RecordFile;
 use super::segment::Segment;
 use super::{FlushCallback, Shared, WalOptions, summarize_state};
 use crate::TIMING_TARGET;
@@ -45,7 +44,6 @@ pub(super) struct Writer {
     /// Older segments are deleted instead, because a reused file keeps some of its content.
     first_reusable_sequence: u64,
     buffer: Vec<u8>,
-    record_file: Option<RecordFile>,
     failure: Option<io::Error>,
 }
 
@@ -56,7 +54,6 @@ impl Writer {
         shared: Arc<Shared>,
         options: WalOptions,
         mut sealed: Vec<SealedSegment>,
-        record_file: Option<RecordFile>,
     ) -> io::Result<Self> {
         let sequence = sealed.last().map_or(0, |last| last.segment.sequence + 1);
         // Each failed attempt on a full disk leaves an empty file.
@@ -75,7 +72,6 @@ impl Writer {
             reusable: Vec::new(),
             first_reusable_sequence: sequence,
             buffer: Vec::new(),
-            record_file,
             failure: None,
         };
         writer.write_frame()?;
@@ -148,9 +144,9 @@ impl Writer {
             .file
             .write_all_at(&self.buffer[start..], offset)?;
         self.active.sync()?;
-        if let Some(record_file) = &mut self.record_file {
+        if let Some(record_file) = &self.options.record_file {
             let last_log_id = entries.last().map(|entry| entry.log_id).or(previous);
-            record_file.write(summarize_state(hard_state, last_log_id), fence)?;
+            record_file.record_flush(summarize_state(hard_state, last_log_id), fence)?;
         }
         let (bytes, flush_us) = (self.buffer.len(), started_at.elapsed().as_micros());
         tracing::trace!(target: TIMING_TARGET, bytes, flush_us);

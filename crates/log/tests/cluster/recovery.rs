@@ -134,6 +134,54 @@ async fn an_old_disk_forms_no_quorum_that_lacks_an_acknowledged_write() {
     assert!(outsider.has_row("a"));
 }
 
+/// The directory and the flush record on the first machine match, but both lack the row.
+#[tokio::test]
+async fn a_replica_that_returns_to_an_earlier_machine_forms_no_quorum_that_lacks_a_write() {
+    for (has_second_record, is_admitted_by_reports) in [(true, false), (false, false), (true, true)]
+    {
+        let mut cluster = Cluster::start(3, |_| {}).await;
+        // The peers have confirmed the first record once it has served for a restart.
+        cluster.nodes[0].stop();
+        cluster.nodes[1].upsert("first").await;
+        cluster.nodes[1].stop();
+        cluster.nodes[1].start();
+        cluster.nodes[1].upsert("second").await;
+        cluster.nodes[0].start();
+        cluster.wait_until_converged().await;
+
+        let mover = &mut cluster.nodes[1];
+        mover.stop();
+        mover.save_directory();
+        let second_record = has_second_record.then(|| mover.directory.with_extension("second"));
+        let first_record =
+            std::mem::replace(&mut mover.config.flush_record_directory, second_record);
+        if is_admitted_by_reports {
+            cluster.nodes.iter().for_each(Node::stop);
+            cluster.nodes.iter().for_each(Node::start);
+        } else {
+            cluster.nodes[1].start();
+        }
+        cluster.wait_until_converged().await;
+        cluster.nodes[2].stop();
+        cluster.nodes[0].upsert("a").await;
+        cluster.nodes.iter().for_each(Node::stop);
+
+        cluster.nodes[1].config.flush_record_directory = first_record;
+        let [holder, mover, outsider] = [0, 1, 2].map(|index| &cluster.nodes[index]);
+        mover.roll_back_directory();
+        mover.start();
+        outsider.start();
+        for _ in 0..2 {
+            let error = mover.try_upsert("c").await.unwrap_err();
+            assert_eq!(error.code, ErrorCode::Unavailable);
+        }
+        wait_for_cause(mover, RecoveryCause::AwaitingMembers(vec![0])).await;
+        holder.start();
+        cluster.wait_until_converged().await;
+        assert!(outsider.has_row("a"));
+    }
+}
+
 #[tokio::test]
 async fn proceeding_without_a_member_starts_an_epoch_that_refuses_lost_tokens() {
     let cluster = Cluster::start(3, |_| {}).await;

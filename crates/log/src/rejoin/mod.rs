@@ -9,7 +9,8 @@
 //! 2. two rounds of reports from all voters, the second requested after the first is complete.
 //!    One round is not enough: a promise made before the start can still be counted while that
 //!    round runs, by a member that then crashes and reports nothing of it;
-//! 3. its previous fence, if a [`FlushRecord`] proves that the disk has lost nothing since.
+//! 3. its previous fence, if a [`FlushRecord`] proves that the disk has lost nothing since, and a
+//!    quorum confirms that the replica has not run under another record.
 //!
 //! From then on it behaves as if it had voted in the fence's term and held the fence's log.
 //! `docs/rejoin.md` has the safety argument.
@@ -17,10 +18,13 @@
 //! This module only decides. It has no clock, randomness or I/O, so a model checker can run it.
 //! The caller must pass it only answers to requests that were sent after [`Rejoin::new`].
 
+mod confirmation;
+
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::confirmation::{RecordId, RecordReport, find_latest_records};
 use crate::config::ReplicaId;
 
 const EPOCH_SHIFT: u32 = 32;
@@ -185,7 +189,8 @@ impl Rejoin {
         });
     }
 
-    /// Records the fence that [`FlushRecord::find_fence`] returned at this start.
+    /// Records the fence that [`FlushRecord::find_fence`] returned at this start. Call it only
+    /// if [`find_latest_records`] includes this replica.
     pub fn record_previous_fence(&mut self, fence: Fence) {
         self.fence.get_or_insert(fence);
     }

@@ -1,0 +1,80 @@
+//! Keeps this node's confirmations of its peers' flush records complete. See [`crate::rejoin`].
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tidegate_core::ClusterVersion;
+
+use crate::config::Member;
+use crate::context::Context;
+use crate::rejoin::RecordReport;
+use crate::transport::{Peer, Request, Response};
+use crate::wal::RecordFile;
+
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Confirms the record of each member that is admitted. Run it only while this node is admitted.
+pub(crate) async fn confirm_peer_records(context: &Arc<Context>) {
+    let Some(record_file) = &context.record_file else {
+        return;
+    };
+    loop {
+        let view = context.view.borrow().clone();
+        let members = view.list_members();
+        let peers = (members.iter()).filter(|member| member.replica != context.get_replica());
+        let confirm_all = async {
+            join_all(peers.map(|peer| confirm_record(context, record_file, peer))).await;
+            std::future::pending().await
+        };
+        tokio::select! {
+            () = confirm_all => {}
+            _ = context.wait_for_view(|newer| newer.membership != view.membership) => {}
+        }
+    }
+}
+
+async fn confirm_record(context: &Arc<Context>, record_file: &RecordFile, peer: &Member) {
+    let mut wakeup = context.record_wakeup.subscribe();
+    loop {
+        let revocation_count = record_file.get_revocation_count(peer.replica);
+        if !record_file.has_confirmation(peer.replica)
+            && let Some(report) = fetch_record_report(context, peer).await
+            && let Some(record_id) = report.record_id.filter(|_| report.is_admitted)
+        {
+            match record_file.confirm_record(peer.replica, record_id, revocation_count) {
+                // The greeting of a new connection discards the report, so check the result.
+                Ok(()) => continue,
+                Err(error) => tracing::warn!(%error, "cannot write the flush record"),
+            }
+        }
+        let _ = tokio::time::timeout(RETRY_INTERVAL, wakeup.changed()).await;
+    }
+}
+
+pub(crate) async fn fetch_record_report(
+    context: &Arc<Context>,
+    member: &Member,
+) -> Option<RecordReport> {
+    if context.required_version.get() < ClusterVersion::V2 {
+        return None;
+    }
+    let peer = Peer::from_member(context, member);
+    match peer.call_control(Request::FetchRecordReport).await {
+        Ok(Response::RecordReport(report)) => Some(report),
+        _ => None,
+    }
+}
+
+/// Answers [`Request::FetchRecordReport`]. A peer sends it as soon as it is admitted, so it also
+/// makes this node ask for the records that it lacks.
+pub(crate) fn report_record(context: &Context) -> RecordReport {
+    context.record_wakeup.send_replace(());
+    let is_admitted = context.get_recovery_cause().is_none();
+    let record_file = context.record_file.as_ref();
+    RecordReport {
+        record_id: context.get_record_id(),
+        is_admitted,
+        confirmations: (record_file.map(|file| file.list_confirmations())).unwrap_or_default(),
+    }
+}
