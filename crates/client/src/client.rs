@@ -232,6 +232,7 @@ impl Client {
         route: &Route,
     ) -> Result<O::Response> {
         self.start_discovery_if_due();
+        let is_search = request.get_first_search().is_some();
         let options = request.get_options_mut();
         let minimum = if options.consistency() == Consistency::Strong {
             Timestamp::MAX
@@ -240,7 +241,7 @@ impl Client {
         } else {
             options.token.parse::<SessionToken>()?.get_timestamp()
         };
-        let cluster = if O::IS_SEARCH && !options.is_forwarded {
+        let cluster = if is_search && !options.is_forwarded {
             self.select_search_nodes(route)
         } else {
             &self.cluster

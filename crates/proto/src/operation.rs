@@ -19,8 +19,9 @@ pub trait Operation: Clone + Send + Sync + 'static {
 
 /// A request that passes through the gate.
 pub trait ReadOperation: Operation {
-    /// Whether the request uses a vector index, which in a sharded cluster is on the index nodes.
-    const IS_SEARCH: bool;
+    /// Returns the collection and the first query vector of a request that uses a vector index. In a
+    /// sharded cluster the index nodes answer exactly these reads, and pass all others on.
+    fn get_first_search(&self) -> Option<(&str, &[f32])>;
 
     /// Returns the read options, inserting the defaults if they are absent.
     fn get_options_mut(&mut self) -> &mut ReadOptions;
@@ -64,13 +65,16 @@ macro_rules! implement_operation {
 
 macro_rules! implement_read_operation {
     ($variant:ident: $request:ident => $response:ident) => {
-        implement_read_operation!($variant: $request => $response, is_search: false);
+        implement_read_operation!($variant: $request => $response, get_first_search: |_| None);
     };
-    ($variant:ident: $request:ident => $response:ident, is_search: $is_search:literal) => {
+    ($variant:ident: $request:ident => $response:ident, get_first_search: $get:expr) => {
         implement_operation!($request as $variant => $response as $variant);
 
         impl ReadOperation for crate::$request {
-            const IS_SEARCH: bool = $is_search;
+            fn get_first_search(&self) -> Option<(&str, &[f32])> {
+                let get: fn(&Self) -> Option<(&str, &[f32])> = $get;
+                get(self)
+            }
 
             fn get_options_mut(&mut self) -> &mut ReadOptions {
                 self.options.get_or_insert_default()
@@ -103,8 +107,10 @@ implement_operation!(GetLayoutRequest as GetLayout => GetLayoutResponse as GetLa
 implement_operation!(ExchangeReportsRequest as ExchangeReports => ExchangeReportsResponse as ExchangeReports);
 implement_operation!(PurgeNodeRequest as PurgeNode => PurgeNodeResponse as PurgeNode);
 implement_operation!(PullChangesRequest as PullChanges => PullChangesResponse as PullChanges);
-implement_read_operation!(Search: SearchRequest => SearchResponse, is_search: true);
-implement_read_operation!(BatchSearch: BatchSearchRequest => BatchSearchResponse, is_search: true);
+implement_read_operation!(Search: SearchRequest => SearchResponse,
+    get_first_search: |request| Some((&request.collection, &request.vector)));
+implement_read_operation!(BatchSearch: BatchSearchRequest => BatchSearchResponse,
+    get_first_search: |request| Some((&request.collection, &request.searches.first()?.vector)));
 implement_read_operation!(Count: CountRequest => CountResponse);
 implement_read_operation!(Scan: ScanRequest => ScanResponse);
 implement_read_operation!(Get: GetRequest => GetResponse);
