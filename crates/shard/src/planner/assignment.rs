@@ -38,21 +38,24 @@ struct Replica {
 }
 
 impl Round<'_> {
-    pub(super) fn assign_copies(&mut self) {
+    /// Returns whether copies of the next layout remain to be assigned in later rounds.
+    pub(super) fn assign_copies(&mut self) -> bool {
         let replicas = self.list_replicas();
         if replicas.iter().any(|replica| replica.is_changing) {
             self.set_activity(|| "waiting for more index nodes to join".into());
         }
         let (active, next) = (self.map.active.clone(), self.map.next.clone());
+        let mut is_idle = Vec::new();
         if let Some(active) = &active {
             self.assign_layout(active, &replicas, next.is_some());
+            is_idle = self.find_idle_shards(active);
         }
-        if let Some(next) = &next {
-            let incomplete_replicas = self.assign_layout(next, &replicas, false);
-            if let Some(active) = &active {
-                self.vacate_replica(active, next, &incomplete_replicas, replicas.len());
-            }
-        }
+        let Some(next) = &next else { return false };
+        let previous_counts = Vec::from_iter(self.map.nodes.iter().map(|node| node.copies.len()));
+        let incomplete_replicas = self.assign_layout(next, &replicas, false);
+        let Some(active) = &active else { return false };
+        self.vacate_replica(active, next, &incomplete_replicas, replicas.len());
+        self.defer_builds((active, next), &is_idle, &previous_counts)
     }
 
     fn list_replicas(&mut self) -> Vec<Replica> {

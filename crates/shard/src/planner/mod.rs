@@ -10,6 +10,7 @@ mod load;
 mod membership;
 mod observation;
 mod pool;
+mod staging;
 #[cfg(test)]
 mod tests;
 mod timers;
@@ -74,9 +75,9 @@ impl Planner {
         };
         round.update_membership();
         round.drop_obsolete_layouts();
-        round.assign_copies();
+        let has_deferred_builds = round.assign_copies();
         round.release_copies();
-        if round.map == *map {
+        if round.map == *map && !has_deferred_builds {
             round.activate_next_layout();
         }
         let layout_request = round.request_layout();

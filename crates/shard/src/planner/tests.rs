@@ -508,6 +508,52 @@ fn a_stuck_node_does_not_block_a_new_layout() {
 }
 
 #[test]
+fn a_new_layout_under_searches_occupies_few_copies_of_each_shard_at_a_time() {
+    for (search_rate, expected_peak_count) in [(1000.0, 2), (0.0, 12)] {
+        let mut cluster = Cluster::start(8, 2, None);
+        cluster.search_rates = vec![search_rate; 2];
+        cluster.run_for(5);
+        cluster.map.settings.shard_count = Some(4);
+        let (old_layout, mut peak_count) = (cluster.get_active().clone(), 0);
+        for round in 0.. {
+            assert!(round < 200, "the layout was not replaced");
+            if round == 4 {
+                cluster.change_leader();
+            }
+            cluster.run_round();
+            if *cluster.get_active() != old_layout {
+                break;
+            }
+            for copies in cluster.map.group_copies(&old_layout) {
+                let building = copies.iter().filter(|&&(index, _)| {
+                    let mut copies = cluster.map.nodes[index].copies.iter();
+                    copies.any(|copy| copy.state == CopyState::Building)
+                });
+                peak_count = building.count().max(peak_count);
+            }
+        }
+        assert_eq!(peak_count, expected_peak_count);
+        (0..3).for_each(|replica| assert_eq!(cluster.count_copies(replica), [2; 4]));
+        assert_eq!(cluster.built_copy_count, 48);
+    }
+}
+
+#[test]
+fn a_stuck_node_does_not_block_the_builds_that_wait_for_it() {
+    let mut cluster = Cluster::start(2, 2, None);
+    cluster.search_rates = vec![1000.0; 2];
+    cluster.run_for(5);
+    cluster.map.rebalance_count += 1;
+    while cluster.nodes["i0"].copies.len() < 2 {
+        cluster.run_round();
+    }
+    let copies = &mut cluster.nodes.get_mut("i0").unwrap().copies;
+    copies.last_entry().unwrap().insert(Duration::MAX);
+    cluster.run_for(400);
+    assert_eq!(cluster.get_active().rebalance_count, 1);
+}
+
+#[test]
 fn random_failures_and_requests_end_in_complete_replicas() {
     for seed in 0..40 {
         let mut rng = SmallRng::seed_from_u64(seed);

@@ -17,6 +17,12 @@ pub(super) enum Condition {
     Building(LayoutId),
     /// Every shard of the layout has half of its copies.
     HalfBuilt(LayoutId),
+    /// The logarithm of the rows that the node has built is in this bucket.
+    BuildProgress(String, u32),
+    /// The shard of the active layout has no searches.
+    IdleShard(u32),
+    /// The layout is active, whether or not another is being built.
+    Observed(LayoutId),
     Active(LayoutId),
     Retired(LayoutId),
     /// A collection has outgrown its placement.
