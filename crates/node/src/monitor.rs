@@ -5,6 +5,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use tidegate_core::Timestamp;
+use tidegate_index::EngineStatus;
 use tidegate_log::NodeReport;
 
 use crate::LogNode;
@@ -43,43 +44,46 @@ pub(crate) async fn run(node: Weak<LogNode>) {
         replica
             .engine
             .set_paused(replay.is_some_and(ReplayProgress::is_long));
+        let sharded_backlogs = node.sharding.list_lagging_collections();
         let space = node.get_space_status();
         replica.log.set_local_report(NodeReport {
             space_alarm: space.alarm.map(|(resource, _)| resource),
             is_space_exhausted: space.is_exhausted,
             watermark,
             is_ready,
-            is_index_behind: node.sharding.is_any_shard_behind()
+            is_index_behind: !sharded_backlogs.is_empty()
                 || (now - marker.1 > MAX_INDEX_DELAY
                     && replica.engine.get_status().backlog_rows >= MIN_BACKLOG_ROWS),
             lag_ms: replica.get_lag_ms(),
             load: node.reader.get_reads_per_second(),
         });
-        record_lagging_collections(&node, now - marker.1 >= INTERVAL);
+        record_lagging_collections(&node, now - marker.1 >= INTERVAL, sharded_backlogs);
         drop(node);
         tokio::time::sleep(INTERVAL).await;
     }
 }
 
-/// Collects the collections that have a backlog here, until neither this replica nor most are behind.
-fn record_lagging_collections(node: &LogNode, is_behind: bool) {
-    let mut names = BTreeSet::new();
-    // A log node does not see the backlogs of shards.
-    if (is_behind || node.replica.log.check_index_backlog().is_err())
-        && !node.reader.coordinator.has_routes()
-    {
-        names.clone_from(&node.lagging_collections.load());
-        let mut indexes = node.replica.engine.get_status().indexes;
-        indexes.retain(|index| {
-            index.backlog_rows >= MIN_BACKLOG_ROWS && index.watermark.0 > Timestamp::ZERO
-        });
-        // One indexer serves all collections, so the oldest backlog delays the others.
-        names.extend(
-            indexes
-                .into_iter()
-                .min_by_key(|index| index.watermark.0)
-                .map(|index| index.collection),
-        );
+/// Collects the collections that have a backlog here or on a shard, until neither this replica nor
+/// most are behind.
+fn record_lagging_collections(node: &LogNode, is_behind: bool, mut names: BTreeSet<String>) {
+    if is_behind || node.replica.log.check_index_backlog().is_err() {
+        names.extend(node.lagging_collections.load().iter().cloned());
+        names.extend(find_lagging_collection(node.replica.engine.get_status()));
+    }
+    // A shard is behind without naming a collection, so all are delayed.
+    if names.contains("") {
+        names.clear();
     }
     node.lagging_collections.store(Arc::new(names));
+}
+
+/// Returns the collection with the oldest large backlog. One indexer serves all collections, so
+/// that backlog delays the others.
+pub(crate) fn find_lagging_collection(status: EngineStatus) -> Option<String> {
+    (status.indexes.into_iter())
+        .filter(|index| {
+            index.backlog_rows >= MIN_BACKLOG_ROWS && index.watermark.0 > Timestamp::ZERO
+        })
+        .min_by_key(|index| index.watermark.0)
+        .map(|index| index.collection)
 }

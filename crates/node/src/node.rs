@@ -102,6 +102,12 @@ impl Node {
         dispatch!(self, node => node.is_ready() && node.list_unavailable_shards().is_empty())
     }
 
+    /// Returns whether the node has recently reached a quorum of the log, whatever the state of the
+    /// indexes and the shards.
+    pub fn is_ready_for_writes(&self) -> bool {
+        dispatch!(self, node => node.is_ready_for_writes())
+    }
+
     /// Returns the version whose commands, messages and formats the node may use.
     pub fn get_cluster_version(&self) -> ClusterVersion {
         match self {

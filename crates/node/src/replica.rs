@@ -71,11 +71,13 @@ impl Replica {
 
     /// Returns whether the gate would admit a read that has no token and default options.
     pub(crate) fn is_ready(&self) -> bool {
-        let floor = self
-            .log
-            .get_freshness_floor(Duration::from_millis(DEFAULT_MAX_STALENESS_MS.into()));
-        self.engine.is_ready()
-            && floor.is_some_and(|floor| self.engine.get_watermark().covers(floor))
+        self.engine.is_ready() && self.is_fresh(self.engine.get_watermark().0)
+    }
+
+    /// Returns whether a quorum has shown `timestamp` to be within the default staleness bound.
+    pub(crate) fn is_fresh(&self, timestamp: Timestamp) -> bool {
+        let max_staleness = Duration::from_millis(DEFAULT_MAX_STALENESS_MS.into());
+        (self.log.get_freshness_floor(max_staleness)).is_some_and(|floor| timestamp >= floor)
     }
 
     /// Returns how far the watermark is behind a recently confirmed commit timestamp.

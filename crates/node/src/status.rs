@@ -17,6 +17,10 @@ impl LogNode {
         self.replica.is_ready()
     }
 
+    pub(crate) fn is_ready_for_writes(&self) -> bool {
+        (self.replica).is_fresh(self.replica.store.get_applied_timestamp())
+    }
+
     pub(crate) fn list_unavailable_shards(&self) -> Vec<u32> {
         self.sharding
             .topology

@@ -42,6 +42,10 @@ impl Service {
         self.node.is_ready() && !self.shutdown.is_cancelled()
     }
 
+    pub(crate) fn is_ready_for_writes(&self) -> bool {
+        self.node.is_ready_for_writes() && !self.shutdown.is_cancelled()
+    }
+
     /// Refuses a search before any work is spent on it, if the node is overloaded.
     pub(crate) fn check_capacity(&self, kind: OperationKind) -> Result<()> {
         if !matches!(kind, OperationKind::Search | OperationKind::BatchSearch) {

@@ -74,6 +74,10 @@ async fn isolated_leader_stops_answering_and_still_reports_status() -> Result<()
                 "/readyz succeeds"
             );
             ensure!(
+                isolated.0.get_text("/readyz/writes").await?.0 != 200,
+                "/readyz/writes succeeds"
+            );
+            ensure!(
                 isolated.0.get_status().await?["is_ready"] == false,
                 "is_ready is true"
             );

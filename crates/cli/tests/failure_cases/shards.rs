@@ -135,6 +135,8 @@ async fn check_unavailable_shards(client: &Client, expected: serde_json::Value) 
         (503, 0.0)
     };
     assert_eq!(client.0.get_text("/readyz").await?.0, probe_status);
+    assert_eq!(client.0.get_text("/readyz/writes").await?.0, 200);
+    client.load_rows(0..1).await?;
     assert_eq!(client.get_metric("tidegate_ready").await?, ready_gauge);
     assert_eq!(
         client.get_metric("tidegate_unavailable_shards").await?,
@@ -144,7 +146,7 @@ async fn check_unavailable_shards(client: &Client, expected: serde_json::Value) 
 }
 
 #[tokio::test]
-async fn no_node_is_ready_while_a_shard_has_no_copy() -> Result<()> {
+async fn nodes_are_ready_only_for_writes_while_a_shard_has_no_copy() -> Result<()> {
     let mut fixture =
         Fixture::start_with(&ClusterOptions::new(BINARY, 1).with_shards(2, 1)).await?;
     let (log_node, index_node) = (fixture.clients[0].clone(), fixture.clients[1].clone());

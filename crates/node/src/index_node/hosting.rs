@@ -1,7 +1,7 @@
 //! Hosts the shards that the map assigns to this node, and keeps the coordinator's routes current.
 
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 use std::{fs, io};
@@ -21,7 +21,7 @@ use super::IndexNode;
 use super::cluster::ClusterView;
 use crate::counters::Counter;
 use crate::divergence::DIVERGED_PREFIX;
-use crate::monitor::MIN_BACKLOG_ROWS;
+use crate::monitor::{MIN_BACKLOG_ROWS, find_lagging_collection};
 use crate::sharded::{SubquerySource, create_route_builder};
 use crate::{Node, NodeConfig};
 
@@ -32,8 +32,9 @@ pub(super) struct HostedCopy {
     pub key: ShardKey,
     pub shard: HostedShard,
     pub search_count: Counter,
-    /// Whether its indexes cannot keep up with the writes.
-    pub is_behind: AtomicBool,
+    /// The collection with whose writes its indexes cannot keep up. It is empty if the backlog
+    /// consists of many small ones.
+    pub lagging_collection: Mutex<Option<String>>,
 }
 
 impl SubquerySource for HostedCopy {
@@ -127,14 +128,23 @@ impl Hosting {
         watermarks.max().unwrap_or_default()
     }
 
-    /// Marks the copies that have a large backlog and have not reached `expected`.
+    /// Marks the copies that have a large backlog and have not reached `expected`. The backlog of a
+    /// copy that is being built is not due to the writes, so delaying those would not help.
     pub fn measure_lag(&self, expected: Timestamp) {
         for Assignment { copy, .. } in self.assignments.load().iter() {
-            let is_behind = !copy.shard.get_watermark().covers(expected)
-                && (copy.shard.get_engine_status())
-                    .is_some_and(|status| status.backlog_rows >= MIN_BACKLOG_ROWS);
-            copy.is_behind.store(is_behind, Ordering::Relaxed);
+            let shard = &copy.shard;
+            let is_late = shard.has_caught_up() && !shard.get_watermark().covers(expected);
+            let status = is_late.then(|| shard.get_engine_status()).flatten();
+            *copy.lagging_collection.lock() = status
+                .filter(|status| status.backlog_rows >= MIN_BACKLOG_ROWS)
+                .map(|status| find_lagging_collection(status).unwrap_or_default());
         }
+    }
+
+    /// Returns whether a copy is loading its rows or indexing them.
+    pub fn is_building(&self) -> bool {
+        let assignments = self.assignments.load();
+        (assignments.iter()).any(|entry| !entry.copy.shard.has_caught_up())
     }
 
     pub fn subscribe_watermarks(&self) -> watch::Receiver<()> {
@@ -211,7 +221,7 @@ impl Hosting {
             key,
             shard,
             search_count: Counter::default(),
-            is_behind: AtomicBool::new(false),
+            lagging_collection: Mutex::default(),
         })
     }
 

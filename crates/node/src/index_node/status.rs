@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use tidegate_core::Timestamp;
 use tidegate_core::limits::DEFAULT_MAX_STALENESS_MS;
 use tidegate_log::{ChecksumState, format_node_id};
 use tidegate_proto::{
@@ -18,13 +19,15 @@ use crate::status::{build_index_status, describe_indexing, format_cluster_id};
 /// Shard requests queue in sockets, where the node cannot count them. So that clients spare it, each
 /// percent of CPU load above this counts as one pending read.
 const QUEUEING_BUSY_PERCENT: u32 = 80;
+/// Building a copy takes precedence over searches. It counts as this many pending reads, at which
+/// clients prefer any other copy.
+const BUILDING_PENDING_READS: u32 = 256;
 
 impl IndexNode {
     /// Returns whether the node coordinates searches, and its copies in the active layout are
     /// caught up and within the default staleness bound.
     pub(crate) fn is_ready(&self) -> bool {
-        let max_staleness = Duration::from_millis(DEFAULT_MAX_STALENESS_MS.into());
-        let Some(floor) = self.cluster.freshness.get_floor(max_staleness) else {
+        let Some(floor) = self.get_freshness_floor() else {
             return false;
         };
         let assignments = self.hosting.assignments.load();
@@ -32,6 +35,16 @@ impl IndexNode {
             (assignments.iter().filter(|entry| entry.is_active)).map(|entry| &entry.copy.shard);
         self.reader.coordinator.has_routes()
             && shards.all(|shard| shard.is_ready() && shard.get_watermark().covers(floor))
+    }
+
+    /// Returns whether a log node that has a quorum has answered recently.
+    pub(crate) fn is_ready_for_writes(&self) -> bool {
+        self.get_freshness_floor().is_some()
+    }
+
+    fn get_freshness_floor(&self) -> Option<Timestamp> {
+        let max_staleness = Duration::from_millis(DEFAULT_MAX_STALENESS_MS.into());
+        self.cluster.freshness.get_floor(max_staleness)
     }
 
     pub(crate) fn get_state(&self) -> NodeState {
@@ -42,7 +55,9 @@ impl IndexNode {
         NodeState {
             busy_percent,
             frame_interval_ms: tidegate_core::coalescing::get_interval().as_millis() as u32,
-            pending_reads: state.pending_reads + busy_percent.saturating_sub(QUEUEING_BUSY_PERCENT),
+            pending_reads: state.pending_reads
+                + busy_percent.saturating_sub(QUEUEING_BUSY_PERCENT)
+                + BUILDING_PENDING_READS * u32::from(self.hosting.is_building()),
             ..state
         }
     }
@@ -85,13 +100,15 @@ impl IndexNode {
         let copies = assignments.iter().map(|entry| {
             let status = entry.copy.shard.get_status();
             let (epoch, checksums) = entry.copy.shard.list_checksums();
+            let lagging_collection = entry.copy.lagging_collection.lock().clone();
             CopyReport {
                 layout: entry.copy.key.layout,
                 shard: entry.copy.key.shard,
                 is_ready: status.is_ready,
                 watermark: status.watermark.to_u64(),
                 row_count: status.row_count,
-                is_behind: entry.copy.is_behind.load(Ordering::Relaxed),
+                is_behind: lagging_collection.is_some(),
+                lagging_collection: lagging_collection.unwrap_or_default(),
                 search_count: entry.copy.search_count.get(),
                 checksums,
                 epoch,

@@ -1,7 +1,7 @@
 //! What a log node does once its cluster has a shard map: it feeds the index nodes, answers their
 //! heartbeats, scores own rows, and coordinates the searches that it receives.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
@@ -85,27 +85,34 @@ impl Sharding {
         overview.state.map.nodes.iter().map(describe).collect()
     }
 
-    /// Returns whether most copies of some shard cannot keep up with the writes. Shards keep only
-    /// a short history, so searches fail once one of them lags far behind the others.
-    pub(crate) fn is_any_shard_behind(&self) -> bool {
+    /// Returns the collections with whose writes most copies of some shard cannot keep up. Shards
+    /// keep only a short history, so searches fail once one of them lags far behind the others.
+    pub(crate) fn list_lagging_collections(&self) -> BTreeSet<String> {
+        let mut names = BTreeSet::new();
         if self.topology.get_map().map.active.is_none() {
-            return false;
+            return names;
         }
         let overview = self.topology.get_overview();
         let map = &overview.state.map;
         let Some(layout) = &map.active else {
-            return false;
+            return names;
         };
-        (0..).zip(map.group_copies(layout)).any(|(shard, copies)| {
-            let reports = copies.into_iter().filter_map(|(node_index, state)| {
+        for (shard, copies) in (0..).zip(map.group_copies(layout)) {
+            let reports = copies.iter().filter_map(|&(node_index, state)| {
                 let node = overview.find_live_node(&map.nodes[node_index].id)?;
                 let mut reports = node.report.copies.iter();
                 let report =
                     reports.find(|copy| (copy.layout, copy.shard) == (layout.id, shard))?;
-                Some((state == CopyState::Serving, report.is_behind))
+                Some((state == CopyState::Serving, report))
             });
-            are_most_copies_behind(&reports.collect::<Vec<_>>())
-        })
+            let states =
+                (reports.clone()).map(|(is_serving, report)| (is_serving, report.is_behind));
+            if are_most_copies_behind(&states.collect::<Vec<_>>()) {
+                let lagging = reports.filter(|(_, report)| report.is_behind);
+                names.extend(lagging.map(|(_, report)| report.lagging_collection.clone()));
+            }
+        }
+        names
     }
 
     /// Returns an index node that is low on memory, if that holds for most copies of one of its shards.
@@ -146,8 +153,8 @@ impl Sharding {
     }
 }
 
-/// Takes whether each copy serves and whether it is behind. Copies that are being built count only
-/// if none serves.
+/// Takes whether each copy serves and whether it is behind. Copies that have stopped serving count
+/// only if none serves.
 fn are_most_copies_behind(copies: &[(bool, bool)]) -> bool {
     let has_serving = copies.iter().any(|&(is_serving, _)| is_serving);
     let counted = copies.iter().filter(|copy| copy.0 == has_serving);

@@ -1,4 +1,5 @@
-//! The standard gRPC health service. `SERVING` means what a successful `/readyz` means.
+//! The standard gRPC health service. `SERVING` means what a successful `/readyz` means, and for
+//! the service name `writes` what a successful `/readyz/writes` means.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,6 +14,7 @@ use tonic_health::pb::{HealthCheckRequest, HealthCheckResponse};
 use super::SERVICE_NAME;
 use crate::service::Service;
 
+const WRITES_NAME: &str = "writes";
 /// Readiness also expires with time, so `Watch` samples it.
 const WATCH_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -24,6 +26,8 @@ impl HealthService {
         match service_name {
             "" | SERVICE_NAME if self.0.is_ready() => ServingStatus::Serving,
             "" | SERVICE_NAME => ServingStatus::NotServing,
+            WRITES_NAME if self.0.is_ready_for_writes() => ServingStatus::Serving,
+            WRITES_NAME => ServingStatus::NotServing,
             _ => ServingStatus::ServiceUnknown,
         }
     }
@@ -39,7 +43,7 @@ impl Health for HealthService {
     ) -> Result<Response<HealthCheckResponse>, Status> {
         match self.get_status(&request.get_ref().service) {
             ServingStatus::ServiceUnknown => Err(Status::not_found(format!(
-                "service must be empty or {SERVICE_NAME:?}"
+                "service must be empty, {SERVICE_NAME:?} or {WRITES_NAME:?}"
             ))),
             status => Ok(Response::new(HealthCheckResponse {
                 status: status.into(),

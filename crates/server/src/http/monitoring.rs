@@ -24,6 +24,7 @@ pub(super) fn create_routes() -> ApiRouter {
     ApiRouter::new()
         .routes(routes!(check_health))
         .routes(routes!(check_readiness))
+        .routes(routes!(check_write_readiness))
         .routes(routes!(get_metrics))
 }
 
@@ -52,10 +53,25 @@ async fn check_readiness(State(service): State<Arc<Service>>) -> HttpResult<Json
     }
     let message = "the node is catching up, cut off or shutting down, or a shard has no ready \
                    copy; see /v1/status";
-    Err(Error::new(ErrorCode::NotReady, message)
+    Err(build_refusal(&service, message).into())
+}
+
+/// Check that the node reaches a quorum of the log. It then accepts writes, even if searches fail.
+#[utoipa::path(get, path = "/readyz/writes", tag = "monitoring", security(()),
+    responses((status = OK, description = "The node accepts writes", body = Success)))]
+async fn check_write_readiness(State(service): State<Arc<Service>>) -> HttpResult<Json<Success>> {
+    if service.is_ready_for_writes() {
+        return Ok(SUCCESS);
+    }
+    let message = "the node is replaying the log, cut off from its quorum or shutting down; see \
+                   /v1/status";
+    Err(build_refusal(&service, message).into())
+}
+
+fn build_refusal(service: &Service, message: &str) -> Error {
+    Error::new(ErrorCode::NotReady, message)
         .with_watermark(Watermark(Timestamp(service.node.get_state().watermark)))
         .with_retry_after_ms(READINESS_RETRY_AFTER_MS)
-        .into())
 }
 
 /// Get the node's Prometheus metrics.

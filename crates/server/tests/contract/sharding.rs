@@ -16,6 +16,7 @@ use tonic::transport::Endpoint;
 use crate::harness::{GET, NOTES, SEARCH, TestNode, WRITE, get_ids, parse_timestamp};
 
 const SHARDS: &str = "/v1/cluster/shards";
+const BATCH_SEARCH: &str = "/v1/collections/notes/search/batch";
 const ROW_COUNT: usize = 300;
 
 struct ShardedCluster {
@@ -109,7 +110,7 @@ async fn every_node_answers_like_a_cluster_without_shards() {
     let (cluster, reference) = tokio::join!(ShardedCluster::start(3, 3), TestNode::start());
     let token = write_rows(&cluster.index_nodes[0], 1).await;
     let reference_token = write_rows(&reference, 1).await;
-    let batch = "/v1/collections/notes/search/batch";
+    let batch = BATCH_SEARCH;
     let absent_batch = "/v1/collections/absent/search/batch";
     let query = json!({"vector": [1, 2], "k": 10});
     let requests = [
@@ -213,8 +214,11 @@ async fn a_session_finds_its_own_write_under_placement_by_neighborhood() {
 }
 
 #[tokio::test]
-async fn writers_are_held_up_while_a_shard_cannot_keep_up() {
+async fn only_the_writers_of_its_collection_are_delayed_while_a_shard_cannot_keep_up() {
+    const OTHER: &str = "/v1/collections/other";
     let cluster = ShardedCluster::start(2, 2).await;
+    let settings = json!({"dimension": 1, "metric": "l2"});
+    (cluster.log_node.send(Method::PUT, OTHER, settings).await).expect_success();
     let node = &cluster.index_nodes[0];
     node.set_faults(json!({"index_delay_ms": 600_000})).await;
     let mut next_id = 0..;
@@ -232,10 +236,55 @@ async fn writers_are_held_up_while_a_shard_cannot_keep_up() {
         while write().await.status != 429 {
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
+        let other_write = json!({"upserts": [{"id": "a", "vector": [1]}], "timeout_ms": 30_000});
+        let path = format!("{OTHER}/write");
+        (cluster.log_node.post(&path, other_write).await).expect_success();
         node.set_faults(json!({})).await;
         while write().await.status != 200 {}
     };
     (tokio::time::timeout(Duration::from_secs(120), wait).await).unwrap();
+}
+
+#[tokio::test]
+async fn writes_continue_while_the_only_copy_of_a_shard_is_rebuilt() {
+    let mut cluster = ShardedCluster::start(1, 2).await;
+    let settings = json!({"copies": 1});
+    (cluster.log_node.send(Method::PUT, SHARDS, settings).await).expect_success();
+    let create_row = |id: u32| json!({"id": id.to_string(), "vector": [1, id]});
+    let write = json!({"upserts": Vec::from_iter((0..3000).map(create_row)), "timeout_ms": 30_000});
+    cluster.log_node.post(WRITE, write).await.expect_success();
+    let list_shards = |node: &TestNode| node.server.get_node().get_status().shards;
+    let rebuild = async {
+        while !list_shards(&cluster.index_nodes[0]).is_empty() {
+            cluster.index_nodes.swap(0, 1);
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        let faults = json!({"index_delay_ms": 600_000});
+        cluster.index_nodes[0].set_faults(faults).await;
+        cluster.index_nodes[1].server.get_node().shutdown().await;
+        let mut backlog_write_count = 0;
+        while backlog_write_count < 40 {
+            let write = json!({"upserts": [create_row(0)], "timeout_ms": 30_000});
+            cluster.log_node.post(WRITE, write).await.expect_success();
+            let shards = list_shards(&cluster.index_nodes[0]);
+            backlog_write_count += u32::from(shards.iter().any(|shard| shard.row_count == 3000));
+            assert!(shards.iter().all(|shard| !shard.is_ready));
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    (tokio::time::timeout(Duration::from_secs(120), rebuild).await).unwrap();
+}
+
+#[tokio::test]
+async fn an_empty_batch_is_not_passed_between_index_nodes() {
+    let cluster = ShardedCluster::start(2, 2).await;
+    // After its first request, a node's forwarding client discovers the index nodes.
+    for node in cluster.index_nodes.iter().cycle().take(40) {
+        let reply = node.post(BATCH_SEARCH, json!({"searches": [], "timeout_ms": 30_000}));
+        let reply = tokio::time::timeout(Duration::from_secs(30), reply).await;
+        assert_eq!(reply.unwrap().expect_success()["results"], json!([]));
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
 }
 
 #[tokio::test]

@@ -17,6 +17,7 @@ mod writer;
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
@@ -162,6 +163,12 @@ impl HostedShard {
             .load()
             .as_deref()
             .is_some_and(ShardReader::is_ready)
+    }
+
+    /// Returns whether the copy has been current since it started or last received a snapshot.
+    pub fn has_caught_up(&self) -> bool {
+        let reader = self.shared.reader.load();
+        (reader.as_ref()).is_some_and(|reader| reader.has_caught_up.load(Ordering::Relaxed))
     }
 
     /// Returns the state of the copy.
