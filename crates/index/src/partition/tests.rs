@@ -116,9 +116,15 @@ fn concurrent_searches_never_miss_a_row_that_splits_and_merges_move() {
 
 #[test]
 fn a_paused_search_keeps_its_lists_and_blocks_no_update() {
-    let mut fixture = build_fixture(4000, 200);
-    let read_lists = |index: &PartitionIndex, lists: &SlotSet| -> Vec<Vec<u32>> {
-        let layer = &index.tree.load().layers[0];
+    assert_paused_search_keeps_its_lists(4000, false);
+    assert_paused_search_keeps_its_lists(5000, true);
+}
+
+fn assert_paused_search_keeps_its_lists(row_count: u32, expects_new_generation: bool) {
+    let mut fixture = build_fixture(row_count as usize, 200);
+    let tree = fixture.index.tree.load_full();
+    let read_lists = |lists: &SlotSet| -> Vec<Vec<u32>> {
+        let layer = &tree.layers[0];
         let read_list = |list| {
             (layer.get_summary(list).iter_entries())
                 .filter(|&entry| !layer.get_residual_norm(entry).is_nan())
@@ -127,14 +133,14 @@ fn a_paused_search_keeps_its_lists_and_blocks_no_update() {
         };
         lists.iter().map(read_list).collect()
     };
-    let epoch = fixture.index.tree.load().epochs.pin();
+    let epoch = tree.epochs.pin();
     let lists: SlotSet = fixture.index.generations.lock().current.state.layers[0]
         .live_lists
         .iter()
         .collect();
-    let before = read_lists(&fixture.index, &lists);
-    fixture.insert(&(200..4000).collect::<Vec<_>>());
-    for (before, after) in before.iter().zip(read_lists(&fixture.index, &lists)) {
+    let before = read_lists(&lists);
+    fixture.insert(&(200..row_count).collect::<Vec<_>>());
+    for (before, after) in before.iter().zip(read_lists(&lists)) {
         assert!(before.iter().all(|slot| after.contains(slot)));
     }
     assert!(
@@ -145,7 +151,11 @@ fn a_paused_search_keeps_its_lists_and_blocks_no_update() {
 
     drop(epoch);
     fixture.index.maintain(fixture.get_context());
-    assert!(read_lists(&fixture.index, &lists).iter().all(Vec::is_empty));
+    if expects_new_generation {
+        assert!(Arc::into_inner(tree).is_some(), "the old lists are freed");
+    } else {
+        assert!(read_lists(&lists).iter().all(Vec::is_empty));
+    }
     fixture.assert_structure();
 }
 

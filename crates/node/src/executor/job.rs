@@ -2,9 +2,12 @@
 
 use std::time::Instant;
 
+use tokio::sync::oneshot;
+
 use super::ViewCache;
 
-/// Reads that are queued as one. A job that is dropped with reads remaining has been shed.
+/// Reads that are queued as one. A job sends its output when it is dropped, and sheds the reads that
+/// remain then.
 pub(crate) trait Job: Send {
     /// Returns the number of reads that have not been executed. A new job has at least one.
     fn get_remaining_count(&self) -> usize;
@@ -33,14 +36,42 @@ impl BatchContext {
 }
 
 /// A job of one read.
-pub(super) struct SingleRead<F>(pub(super) Option<F>);
+pub(super) struct SingleRead<F, T> {
+    read: Option<F>,
+    output: Option<T>,
+    sender: Option<oneshot::Sender<T>>,
+}
 
-impl<F: FnOnce(&mut BatchContext) + Send> Job for SingleRead<F> {
+impl<F, T> SingleRead<F, T> {
+    /// Also returns the receiver of the output. Dropping that cancels the read.
+    pub(super) fn new(read: F) -> (Box<Self>, oneshot::Receiver<T>) {
+        let (sender, receiver) = oneshot::channel();
+        let job = Self {
+            read: Some(read),
+            output: None,
+            sender: Some(sender),
+        };
+        (Box::new(job), receiver)
+    }
+}
+
+impl<F: FnOnce(&mut BatchContext) -> T + Send, T: Send> Job for SingleRead<F, T> {
     fn get_remaining_count(&self) -> usize {
-        self.0.iter().len()
+        self.read.iter().len()
     }
 
     fn execute_next(&mut self, context: &mut BatchContext) {
-        self.0.take().expect("the read has not run")(context);
+        self.sender.take_if(|sender| sender.is_closed());
+        let read = self.read.take().filter(|_| self.sender.is_some());
+        self.output = read.map(|read| read(context));
+    }
+}
+
+impl<F, T> Drop for SingleRead<F, T> {
+    fn drop(&mut self) {
+        if let Some((sender, output)) = self.sender.take().zip(self.output.take()) {
+            // The caller may have been cancelled since the read started.
+            let _ = sender.send(output);
+        }
     }
 }

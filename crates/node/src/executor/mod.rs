@@ -92,7 +92,7 @@ impl Executor {
     /// Adds `job` to the next batch of the calling thread.
     pub(crate) fn push_job(&self, job: Box<dyn Job>) {
         let create_queue = || JobQueue::new(self.cheap_pool.0.clone());
-        self.queues.get_or(create_queue).push_job(job);
+        self.queues.get_or(create_queue).start_job(job);
     }
 
     /// Queues `read` as a job, and returns the future of its output. Dropping that cancels it.
@@ -100,14 +100,8 @@ impl Executor {
         &self,
         read: impl FnOnce(&mut BatchContext) -> T + Send + 'static,
     ) -> impl Future<Output = Result<T>> {
-        let (sender, receiver) = oneshot::channel();
-        let execute = move |context: &mut BatchContext| {
-            if !sender.is_closed() {
-                // The caller may have been cancelled since the read started.
-                let _ = sender.send(read(context));
-            }
-        };
-        self.push_job(Box::new(SingleRead(Some(execute))));
+        let (job, receiver) = SingleRead::new(read);
+        self.push_job(job);
         async { receiver.await.map_err(|_| self.shed_read()) }
     }
 

@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use smallvec::SmallVec;
 
 use super::codel::{Arrival, Codel};
 use super::pool::PoolHandle;
@@ -31,6 +32,11 @@ struct State {
 }
 
 impl State {
+    fn push_job(&mut self, job: Box<dyn Job>, now: Instant) {
+        self.read_count += job.get_remaining_count();
+        self.jobs.push_back((now, job));
+    }
+
     /// Returns how long the oldest job has waited, or zero if there is none.
     fn measure_delay(&self, now: Instant) -> Duration {
         (self.jobs.front()).map_or(Duration::ZERO, |(arrived_at, _)| now - *arrived_at)
@@ -67,13 +73,12 @@ impl JobQueue {
     }
 
     /// Queues `job` for a task on the current runtime.
-    pub(super) fn push_job(self: &Arc<Self>, job: Box<dyn Job>) {
+    pub(super) fn start_job(self: &Arc<Self>, job: Box<dyn Job>) {
         let mut state = self.state.lock();
         if state.read_count >= CAPACITY {
             return;
         }
-        state.read_count += job.get_remaining_count();
-        state.jobs.push_back((Instant::now(), job));
+        state.push_job(job, Instant::now());
         if !std::mem::replace(&mut state.has_task, true) {
             drop(state);
             tokio::spawn(run_task(TaskGuard(Some(Arc::clone(self)))));
@@ -106,10 +111,12 @@ impl JobQueue {
             && self.count_delayed_reads(now) > 0
     }
 
-    /// Runs reads until the queue is empty or one time slice has elapsed, and returns that time.
-    fn run_batch(&self) -> Instant {
+    /// Runs reads until the queue is empty or `time_slice` has elapsed, and returns that time. Only
+    /// then does it send the outputs, so that a worker wakes an I/O thread once for all of them.
+    fn run_batch(&self, time_slice: Duration) -> Instant {
         let mut started_at = Instant::now();
-        let (mut context, slice_end) = (BatchContext::new(started_at), started_at + TIME_SLICE);
+        let (mut context, slice_end) = (BatchContext::new(started_at), started_at + time_slice);
+        let mut finished_jobs = SmallVec::<[_; 32]>::new();
         while context.now < slice_end
             && let Some((arrived_at, mut job)) = self.pop_job(&mut context)
         {
@@ -124,6 +131,8 @@ impl JobQueue {
                 let mut state = self.state.lock();
                 state.read_count += job.get_remaining_count();
                 state.jobs.push_front((arrived_at, job));
+            } else {
+                finished_jobs.push(job);
             }
         }
         context.now
@@ -149,7 +158,7 @@ impl JobQueue {
         self.workers.push_task(Box::new(move || {
             queue.is_worker_requested.store(false, Ordering::SeqCst);
             queue.request_worker_if_behind(Instant::now());
-            queue.run_batch();
+            queue.run_batch(TIME_SLICE);
             queue.request_worker();
             ControlFlow::Continue(())
         }));
@@ -164,7 +173,7 @@ impl JobQueue {
 
 async fn run_task(mut guard: TaskGuard) {
     while let Some(queue) = &guard.0 {
-        queue.request_worker_if_behind(queue.run_batch());
+        queue.request_worker_if_behind(queue.run_batch(TIME_SLICE));
         let is_finished = |queue: &mut Arc<JobQueue>| {
             let mut state = queue.state.lock();
             state.has_task = !state.jobs.is_empty();
@@ -173,5 +182,64 @@ async fn run_task(mut guard: TaskGuard) {
         if guard.0.take_if(is_finished).is_none() {
             tokio::task::yield_now().await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::sync::oneshot::Receiver;
+    use tokio::sync::oneshot::error::TryRecvError;
+
+    use super::super::{Pool, SingleRead};
+    use super::*;
+
+    fn create_queue() -> Arc<JobQueue> {
+        JobQueue::new(Pool::start("read", 0, 0).unwrap().0.clone())
+    }
+
+    fn push_read(
+        queue: &JobQueue,
+        now: Instant,
+        read: impl FnOnce() + Send + 'static,
+    ) -> Receiver<()> {
+        let (job, receiver) = SingleRead::new(|_: &mut BatchContext| read());
+        queue.state.lock().push_job(job, now);
+        receiver
+    }
+
+    #[test]
+    fn outputs_are_sent_after_the_last_job_of_a_batch() {
+        let (queue, receivers) = (create_queue(), Arc::new(Mutex::new(Vec::new())));
+        for _ in 0..3 {
+            let shared: Arc<Mutex<Vec<Receiver<()>>>> = Arc::clone(&receivers);
+            let check = move || assert_eq!(shared.lock()[0].try_recv(), Err(TryRecvError::Empty));
+            (receivers.lock()).push(push_read(&queue, Instant::now(), check));
+        }
+        queue.run_batch(Duration::from_secs(600));
+        assert!((receivers.lock().iter_mut()).all(|output| output.try_recv().is_ok()));
+    }
+
+    #[test]
+    fn a_batch_ends_with_its_time_slice() {
+        let (queue, read) = (create_queue(), || std::thread::sleep(TIME_SLICE));
+        let _receivers = [(); 3].map(|()| push_read(&queue, Instant::now(), read));
+        queue.run_batch(TIME_SLICE);
+        assert_eq!(queue.state.lock().read_count, 2);
+    }
+
+    #[test]
+    fn a_standing_queue_sheds_jobs_and_refuses_arrivals() {
+        let (queue, start) = (create_queue(), Instant::now());
+        let at = |millis| start + Duration::from_millis(millis);
+        let is_next_job_shed = |millis| {
+            let mut context = BatchContext::new(at(millis));
+            queue.pop_job(&mut context).unwrap();
+            context.should_shed
+        };
+        let _receivers = [(); 3].map(|()| push_read(&queue, start, || ()));
+        assert!(!is_next_job_shed(20) && !queue.should_refuse(at(20), Arrival::Framed));
+        assert!(is_next_job_shed(120) && queue.should_refuse(at(120), Arrival::Framed));
+        assert!(is_next_job_shed(120));
+        assert!(queue.is_shedding(at(121)) && !queue.should_refuse(at(121), Arrival::Framed));
     }
 }

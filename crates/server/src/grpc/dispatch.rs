@@ -1,5 +1,6 @@
 //! Splits a frame of a `Multiplex` stream into batches and single requests, and starts them.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -31,6 +32,25 @@ pub(super) struct RequestGroup {
     pub requests: Vec<EncodedRequest>,
     pub size_bytes: usize,
     reservation: Option<Arc<OwnedSemaphorePermit>>,
+}
+
+/// The groups of a stream that have not started. Writes start before all others.
+#[derive(Default)]
+pub(super) struct GroupQueue([VecDeque<RequestGroup>; 2]);
+
+impl GroupQueue {
+    pub(super) fn push_group(&mut self, group: RequestGroup) {
+        let is_write = group.requests[0].kind == Some(BatchKind::Write);
+        self.0[usize::from(!is_write)].push_back(group);
+    }
+
+    pub(super) fn pop_group(&mut self) -> Option<RequestGroup> {
+        self.0.iter_mut().find_map(VecDeque::pop_front)
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.iter().all(VecDeque::is_empty)
+    }
 }
 
 /// Returns the requests of the frame in `payload`, in groups.
@@ -190,4 +210,41 @@ fn decode_request(message: Bytes) -> Result<Request> {
         return Err(create_size_error(message.len(), MAX_REQUEST_BYTES));
     }
     decode_message("Request", &message)
+}
+
+#[cfg(test)]
+mod tests {
+    use prost::Message;
+    use tidegate_proto::{RequestFrame, request};
+
+    use super::*;
+
+    #[test]
+    fn writes_start_before_earlier_searches() {
+        let create_request = |id| Request {
+            id,
+            body: Some(match id {
+                0 | 4 => request::Body::Search(Default::default()),
+                2 => request::Body::BatchSearch(Default::default()),
+                _ => request::Body::Write(Default::default()),
+            }),
+        };
+        let (mut queue, requests) = (GroupQueue::default(), (0..6).map(create_request).collect());
+        let push_request = |request| {
+            queue.push_group(RequestGroup {
+                kind: None,
+                requests: vec![request],
+                size_bytes: 0,
+                reservation: None,
+            });
+        };
+        wire::split_frame(
+            &RequestFrame { requests }.encode_to_vec().into(),
+            push_request,
+        )
+        .unwrap();
+        let ids = std::iter::from_fn(|| Some(queue.pop_group()?.requests[0].id));
+        assert_eq!(ids.collect::<Vec<_>>(), [1, 3, 5, 0, 2, 4]);
+        assert!(queue.is_empty());
+    }
 }

@@ -25,7 +25,7 @@ use tidegate_proto::wire::measure_first_response;
 use tokio::time::Sleep;
 
 use super::create_trailers;
-use super::dispatch::{RequestGroup, split_frame};
+use super::dispatch::{GroupQueue, RequestGroup, split_frame};
 use super::framing::{MessageReader, PREFIX_BYTES, create_prefix};
 use super::pending::{Completion, PendingRequests};
 use crate::payload::BULK_PAYLOAD_BYTES;
@@ -72,7 +72,7 @@ pub(super) struct MultiplexStream {
     splitting: Option<BoxFuture<'static, Result<Vec<RequestGroup>>>>,
     /// A bulk response that ends the last frame. It is sent without a copy.
     frame_tail: Option<(Bytes, Vec<ResponseCharge>)>,
-    queued: VecDeque<RequestGroup>,
+    queued: GroupQueue,
     pending: PendingRequests,
     in_flight: InFlight,
     is_state_requested: bool,
@@ -98,7 +98,7 @@ impl MultiplexStream {
             role,
             splitting: None,
             frame_tail: None,
-            queued: VecDeque::new(),
+            queued: GroupQueue::default(),
             pending: PendingRequests::new(),
             in_flight: InFlight::default(),
             is_state_requested: true,
@@ -143,7 +143,7 @@ impl MultiplexStream {
             for group in groups {
                 self.in_flight.count += group.requests.len();
                 self.in_flight.size_bytes += group.size_bytes;
-                self.queued.push_back(group);
+                self.queued.push_group(group);
             }
         }
         match self.shutdown.poll_unpin(context) {
@@ -158,7 +158,7 @@ impl MultiplexStream {
             return;
         }
         let deadline = Instant::now() + TIME_SLICE;
-        while let Some(group) = self.queued.pop_front() {
+        while let Some(group) = self.queued.pop_group() {
             group.start(&self.service, self.role, &self.pending);
             if !self.queued.is_empty() && Instant::now() > deadline {
                 self.must_yield = true;
