@@ -83,6 +83,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Routing reads in the client](client-routing.md)
 - [One hedge rule](hedging.md)
 - [Coalescing requests into frames](client-coalescing.md)
+- [One rule for the size of frames](frame-batching.md)
 - [The Python client](python-client.md)
 - [The Python client across `fork`](python-fork.md)
 

@@ -158,8 +158,8 @@ pub struct BenchArgs {
     /// Send requests only to the nodes in --url.
     #[arg(long)]
     pub no_discovery: bool,
-    /// Microseconds between frames to a busy node. Up to 4 threads share this interval.
-    #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(..=20_000))]
+    /// Microseconds between the frames of one thread to a busy node.
+    #[arg(long, default_value_t = 4000, value_parser = clap::value_parser!(u32).range(..=20_000))]
     pub linger_us: u32,
     /// Threads that send and check requests, each with its own connections [default: by rate].
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]

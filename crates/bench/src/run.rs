@@ -32,9 +32,6 @@ const HTTP_RATE_PER_THREAD: f64 = 8_000.0;
 /// Above this dimension, a thread's rate falls in proportion.
 const BASE_DIMENSION: f64 = 300.0;
 
-/// Bounds the latency that lingering adds when there are many workers.
-const MAX_LINGER_FACTOR: usize = 4;
-
 /// The collection before the timed part.
 struct InitialState {
     rows: Vec<WriteRecord>,
@@ -244,8 +241,6 @@ fn run_workload(
         select_worker_count(args, part, collection.vectors.settings.dimension)?,
         options.clone(),
     );
-    // Together the workers then send a node as many frames as one shared client would.
-    options.connection.linger *= worker_count.min(MAX_LINGER_FACTOR) as u32;
     for worker_index in 0..worker_count as u32 {
         options.fleet_position = Some(FleetPosition {
             index: part.index * worker_count as u32 + worker_index,

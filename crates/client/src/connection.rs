@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tidegate_core::limits::MAX_REQUEST_BYTES;
-use tidegate_core::{Error, ErrorCode, Result, coalescing};
+use tidegate_core::{Error, ErrorCode, Result};
 use tidegate_proto::tidegate_client::TidegateClient;
 use tidegate_proto::{
     NodeState, Operation, Request, RequestFrame, ResponseFrame, convert_status_to_error, response,
@@ -84,7 +84,6 @@ impl Connection {
             endpoint: build_endpoint(url, options)?,
             authorization: options.get_authorization()?,
             pacer: Pacer::new(options.linger, Instant::now()),
-            frame_interval: Duration::ZERO,
             in_flight: HashMap::new(),
             next_request_id: 0,
         };
@@ -179,8 +178,6 @@ struct Driver {
     endpoint: Endpoint,
     authorization: Option<AsciiMetadataValue>,
     pacer: Pacer,
-    /// The node has asked for at most one frame in each such interval.
-    frame_interval: Duration,
     /// The responder of each sent request, and whether the request is a search.
     in_flight: HashMap<u64, (Responder, bool)>,
     next_request_id: u64,
@@ -277,9 +274,9 @@ impl Driver {
                     };
                     let (frame, is_full) = self.take_frame();
                     let now = Instant::now();
-                    let next_time = self.pacer.record_frame(frame.requests.len(), now);
-                    let next_tick = coalescing::get_next_tick(self.frame_interval);
-                    earliest_send_time = next_tick.or(next_time).filter(|_| !is_full);
+                    let next_time =
+                        self.pacer.record_frame(frame.requests.len(), self.in_flight.len(), now);
+                    earliest_send_time = next_time.filter(|_| !is_full);
                     shared.health.lock().unanswered_since.get_or_insert(now);
                     permit.send(frame);
                 }
@@ -290,7 +287,7 @@ impl Driver {
     /// Moves queued requests into a frame. Also returns whether some did not fit.
     fn take_frame(&mut self) -> (RequestFrame, bool) {
         let mut queue = self.shared.queue.lock();
-        let (taken, is_full) = (queue.take_frame(), queue.has_sendable_request());
+        let (taken, is_full) = (queue.take_frame(), !queue.is_empty());
         drop(queue);
         let requests = taken.into_iter().map(|queued| {
             self.next_request_id += 1;
@@ -329,7 +326,6 @@ impl Driver {
         let mut health = self.shared.health.lock();
         health.unanswered_since = None;
         if let Some(state) = state {
-            self.frame_interval = Duration::from_millis(state.frame_interval_ms.into());
             health.report = Some((state, Instant::now()));
         }
     }

@@ -30,7 +30,7 @@ impl Default for ConnectionOptions {
         Self {
             api_key: None,
             ca_certificate_pem: None,
-            linger: Duration::from_millis(1),
+            linger: Duration::from_millis(4),
         }
     }
 }

@@ -1,9 +1,9 @@
 //! Decides when a connection may send its next frame.
 //!
-//! Waking a server thread costs about 30 µs and a request within a frame about 2 µs, so a busy
-//! connection lingers between frames. Callers that wait for each response before the next request
-//! would only be slowed by that. They are recognized by their rate falling once lingering starts,
-//! which suspends it. See `journal/client-coalescing.md`.
+//! A frame costs a server from 30 µs to, on a virtual machine, 400 µs, and a request within it about
+//! 2 µs. So a busy connection lingers between frames. Callers that wait for each response would only
+//! be slowed by that: one such caller is never delayed, and several are recognized by their falling
+//! rate. See `journal/frame-batching.md`.
 
 use std::time::{Duration, Instant};
 
@@ -22,8 +22,7 @@ const MIN_RATE_RATIO: f64 = 0.7;
 #[derive(Clone, Copy, Debug)]
 enum Mode {
     Immediate { until: Instant },
-    Trial { immediate_rate: f64 },
-    Lingering,
+    Lingering { previous_rate: f64, is_trial: bool },
 }
 
 #[derive(Debug)]
@@ -44,8 +43,14 @@ impl Pacer {
         }
     }
 
-    /// Records a frame sent at `now`. Returns the earliest time of the next frame, if limited.
-    pub fn record_frame(&mut self, request_count: usize, now: Instant) -> Option<Instant> {
+    /// Records a frame sent at `now`, whose requests are among the `in_flight_count` unanswered ones.
+    /// Returns the earliest time of the next frame, if limited.
+    pub fn record_frame(
+        &mut self,
+        request_count: usize,
+        in_flight_count: usize,
+        now: Instant,
+    ) -> Option<Instant> {
         self.window_request_count += request_count;
         let elapsed = now - self.window_start;
         let is_full = elapsed >= WINDOW && self.window_request_count >= MIN_WINDOW_REQUEST_COUNT;
@@ -55,28 +60,28 @@ impl Pacer {
             self.window_start = now;
             self.window_request_count = 0;
         }
-        match self.mode {
-            Mode::Immediate { .. } => None,
-            Mode::Trial { .. } | Mode::Lingering => Some(now + self.linger),
-        }
+        (matches!(self.mode, Mode::Lingering { .. }) && in_flight_count > 1)
+            .then(|| now + self.linger)
     }
 
     fn select_mode(&self, rate: f64, now: Instant) -> Mode {
         let load = rate * self.linger.as_secs_f64() / MIN_REQUESTS_PER_INTERVAL;
-        let is_busy = load >= 1.0;
+        let lingering = Mode::Lingering {
+            previous_rate: rate,
+            is_trial: matches!(self.mode, Mode::Immediate { .. }),
+        };
         match self.mode {
-            Mode::Immediate { until } if is_busy && now >= until => Mode::Trial {
-                immediate_rate: rate,
-            },
+            Mode::Immediate { until } if load >= 1.0 && now >= until => lingering,
             Mode::Immediate { .. } => self.mode,
-            Mode::Trial { immediate_rate } if rate < MIN_RATE_RATIO * immediate_rate => {
-                Mode::Immediate {
-                    until: now + (now - self.window_start) * SUSPENSION_FACTOR,
-                }
-            }
+            Mode::Lingering {
+                previous_rate,
+                is_trial,
+            } if rate < MIN_RATE_RATIO * previous_rate => Mode::Immediate {
+                until: now + (now - self.window_start) * SUSPENSION_FACTOR * is_trial.into(),
+            },
             // A rate near the threshold would otherwise start one trial after another.
-            Mode::Trial { .. } | Mode::Lingering if load >= 0.5 => Mode::Lingering,
-            Mode::Trial { .. } | Mode::Lingering => Mode::Immediate { until: now },
+            Mode::Lingering { .. } if load >= 0.5 => lingering,
+            Mode::Lingering { .. } => Mode::Immediate { until: now },
         }
     }
 }
@@ -88,7 +93,7 @@ mod tests {
     const LINGER: Duration = Duration::from_millis(1);
 
     /// Simulates 10 s. `count_requests` maps the time since the last frame to the next frame's
-    /// size. Returns the numbers of frames and requests.
+    /// size. One earlier request is always in flight. Returns the numbers of frames and requests.
     fn simulate(gap: Duration, count_requests: impl Fn(Duration) -> usize) -> (usize, usize) {
         let start = Instant::now();
         let mut pacer = Pacer::new(LINGER, start);
@@ -98,7 +103,7 @@ mod tests {
             let send_time = earliest.unwrap_or(now).max(now + gap);
             let frame_size = count_requests(send_time - now);
             now = send_time;
-            earliest = pacer.record_frame(frame_size, now);
+            earliest = pacer.record_frame(frame_size, frame_size + 1, now);
             frame_count += 1;
             request_count += frame_size;
         }
@@ -121,7 +126,7 @@ mod tests {
         let mut pacer = Pacer::new(4 * LINGER, now);
         let lingering = (0..50_000).filter(|_| {
             now += (2 * LINGER).mul_f64(-rng.random::<f64>().ln());
-            pacer.record_frame(1, now).is_some()
+            pacer.record_frame(1, 2, now).is_some()
         });
         assert!(lingering.count() > 48_000);
     }
@@ -135,11 +140,33 @@ mod tests {
     }
 
     #[test]
+    fn a_sequential_caller_is_never_delayed() {
+        let start = Instant::now();
+        let mut pacer = Pacer::new(LINGER, start);
+        for index in 0..100_000 {
+            assert_eq!(pacer.record_frame(1, 1, start + LINGER * index / 10), None);
+        }
+    }
+
+    #[test]
+    fn lingering_ends_when_closed_loop_callers_follow_an_open_loop() {
+        let start = Instant::now();
+        let mut pacer = Pacer::new(LINGER, start);
+        let mut is_lingering = |count, index| {
+            pacer
+                .record_frame(count, count, start + LINGER * index)
+                .is_some()
+        };
+        assert!((0..1000).filter(|&index| is_lingering(20, index)).count() > 900);
+        assert!(!(1000..1200).all(|index| is_lingering(4, index)));
+    }
+
+    #[test]
     fn light_load_never_lingers() {
         let start = Instant::now();
         let mut pacer = Pacer::new(LINGER, start);
         for index in 0..1000 {
-            assert_eq!(pacer.record_frame(1, start + LINGER * index), None);
+            assert_eq!(pacer.record_frame(1, 2, start + LINGER * index), None);
         }
     }
 }

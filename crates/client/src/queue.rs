@@ -46,7 +46,11 @@ impl Queue {
         (SEARCH_WINDOW + self.pending_on_node).saturating_sub(self.searches_in_flight)
     }
 
-    pub fn has_sendable_request(&self) -> bool {
+    pub fn is_empty(&self) -> bool {
+        self.searches.is_empty() && self.others.is_empty()
+    }
+
+    fn has_sendable_request(&self) -> bool {
         !self.others.is_empty() || (!self.searches.is_empty() && self.get_free_window() > 0)
     }
 

@@ -266,15 +266,3 @@ async fn only_searches_go_to_a_subset_of_the_index_nodes() {
         "r1"
     );
 }
-
-#[tokio::test]
-async fn frames_keep_the_interval_that_the_node_requests() {
-    let cluster = MockCluster::start(1).await;
-    cluster.nodes[0].lock().state.frame_interval_ms = 50;
-    let connection = Connection::new(&cluster.urls[0], &ConnectionOptions::default()).unwrap();
-    let started_at = std::time::Instant::now();
-    for _ in 0..4 {
-        connection.call(create_search()).await.unwrap();
-    }
-    assert!(started_at.elapsed().as_millis() >= 100);
-}

@@ -18,11 +18,10 @@ use futures::future::BoxFuture;
 use http_body::Frame;
 use prost::Message;
 use tidegate_core::limits::MAX_REQUEST_BYTES;
-use tidegate_core::{Error, Result, coalescing};
+use tidegate_core::{Error, Result};
 use tidegate_node::ResponseCharge;
 use tidegate_proto::ResponseFrame;
 use tidegate_proto::wire::measure_first_response;
-use tokio::time::Sleep;
 
 use super::create_trailers;
 use super::dispatch::{GroupQueue, RequestGroup, split_frame};
@@ -39,7 +38,6 @@ const MAX_IN_FLIGHT_COUNT: usize = 4096;
 const MAX_IN_FLIGHT_BYTES: usize = MAX_REQUEST_BYTES;
 /// A response frame takes no further response once it has this size.
 const RESPONSE_FRAME_BYTES: usize = 1 << 20;
-const MAX_HELD_RESPONSES: usize = 256;
 const TIME_SLICE: Duration = Duration::from_millis(1);
 
 /// The requests that have been read, until a frame takes their responses.
@@ -77,10 +75,6 @@ pub(super) struct MultiplexStream {
     in_flight: InFlight,
     is_state_requested: bool,
     must_yield: bool,
-    /// Completes at the coalescing tick after the last frame.
-    next_tick: Pin<Box<Sleep>>,
-    /// Whether `responses` wait for `next_tick`.
-    is_holding: bool,
     /// Completes when the server starts to shut down.
     shutdown: BoxFuture<'static, ()>,
     /// Set once no more requests are read. It becomes the status after the last response.
@@ -103,8 +97,6 @@ impl MultiplexStream {
             in_flight: InFlight::default(),
             is_state_requested: true,
             must_yield: false,
-            next_tick: Box::pin(tokio::time::sleep(Duration::ZERO)),
-            is_holding: false,
             outcome: None,
             is_finished: false,
         }
@@ -176,15 +168,6 @@ impl MultiplexStream {
         self.pending.collect(context, record);
     }
 
-    /// Returns whether the responses should wait for the tick, so that pending ones join their frame.
-    fn should_hold_responses(&mut self, context: &mut Context) -> bool {
-        !coalescing::get_interval().is_zero()
-            && (1..MAX_HELD_RESPONSES).contains(&self.in_flight.responses.len())
-            && self.in_flight.count > 0
-            && !self.is_state_requested
-            && self.next_tick.as_mut().poll(context).is_pending()
-    }
-
     /// Returns the next frame, without its `frame_tail`.
     fn build_frame(&mut self) -> Bytes {
         self.is_state_requested = false;
@@ -231,7 +214,7 @@ impl http_body::Body for MultiplexStream {
         if let Some((tail, _charges)) = self.frame_tail.take() {
             return Poll::Ready(Some(Ok(Frame::data(tail))));
         }
-        if (self.in_flight.responses.is_empty() || self.is_holding) && !self.must_yield {
+        if self.in_flight.responses.is_empty() && !self.must_yield {
             if self.outcome.is_none()
                 && let Err(error) = self.read_requests(context)
             {
@@ -240,11 +223,7 @@ impl http_body::Body for MultiplexStream {
             self.start_requests();
             self.collect_responses(context);
         }
-        self.is_holding = self.should_hold_responses(context);
-        if !self.is_holding && (!self.in_flight.responses.is_empty() || self.is_state_requested) {
-            if let Some(tick) = coalescing::get_next_tick(Duration::ZERO) {
-                self.next_tick.as_mut().reset(tick.into());
-            }
+        if !self.in_flight.responses.is_empty() || self.is_state_requested {
             self.pending.record_frame();
             return Poll::Ready(Some(Ok(Frame::data(self.build_frame()))));
         }
