@@ -8,18 +8,22 @@ use parking_lot::Mutex;
 use tidegate_core::limits::{DEFAULT_READ_TIMEOUT_MS, DEFAULT_WRITE_TIMEOUT_MS};
 use tidegate_core::{Error, Result, SessionToken, Timestamp};
 use tidegate_proto::{
-    Consistency, MemberStatus, ReadOperation, StatusRequest, StatusResponse, WriteOperation,
-    WriteResponse,
+    Consistency, GetPlacementRequest, MemberStatus, Operation, ReadOperation, StatusRequest,
+    StatusResponse, WriteOperation, WriteResponse,
 };
 use uuid::Uuid;
 
 use crate::call::{Call, CallSettings};
 use crate::cluster::{Cluster, RequestKind};
+use crate::placements::Placements;
 use crate::subset::RingArc;
 use crate::{Connection, ConnectionOptions, FleetPosition, Session};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(4);
 const DISCOVERY_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// Applies while the index nodes search a newer layout than the client routes by.
+const LAYOUT_DISCOVERY_INTERVAL: Duration = Duration::from_millis(100);
+const PLACEMENT_TIMEOUT_MS: u32 = 5000;
 const DISCOVERY_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Settings of a [`Client`].
@@ -95,6 +99,7 @@ struct IndexNodes {
     options: ClientOptions,
     arc: RingArc,
     subset: OnceLock<Mutex<Cluster>>,
+    placements: Placements,
 }
 
 impl Client {
@@ -118,6 +123,7 @@ impl Client {
                 arc: options.fleet_position.map_or(random_arc, RingArc::Fleet),
                 options,
                 subset: OnceLock::new(),
+                placements: Placements::default(),
             }),
             cluster: Arc::new(Mutex::new(cluster)),
         })
@@ -165,22 +171,43 @@ impl Client {
     fn apply_status(&self, status: StatusResponse) -> Result<()> {
         self.set_members(&status.members);
         let index_nodes = &*self.index_nodes;
-        let selected = index_nodes.arc.select_nodes(status.index_nodes);
+        let has_zone = index_nodes.options.zone.is_some();
+        let selected = index_nodes.arc.select_nodes(&status.index_nodes, has_zone);
         if index_nodes.options.discover_members && !selected.is_empty() {
             let now = Instant::now();
             let empty = Cluster::new(&[], index_nodes.options.clone(), now)?;
             let subset = index_nodes.subset.get_or_init(|| Mutex::new(empty));
-            subset.lock().set_members(&selected, now);
+            subset.lock().set_index_nodes(selected, now);
+            index_nodes.placements.set_layout(status.active_layout);
         }
         Ok(())
     }
 
-    /// Returns the index nodes if one of them can take a search on `route`, and otherwise the log
-    /// nodes, which coordinate searches too.
-    fn select_search_nodes(&self, route: &Route) -> &Mutex<Cluster> {
-        (self.index_nodes.subset.get())
-            .filter(|subset| subset.lock().has_reachable_node(route, Instant::now()))
-            .unwrap_or(&self.cluster)
+    /// Returns the index nodes if one of them can take a search on `route`. Otherwise the log nodes
+    /// coordinate it.
+    fn find_index_nodes(&self, route: &Route) -> Option<&Mutex<Cluster>> {
+        let (subset, now) = (self.index_nodes.subset.get()?, Instant::now());
+        let layout = self.index_nodes.placements.get_layout();
+        let mut nodes = subset.lock();
+        if nodes.newest_layout > layout && now >= nodes.next_discovery_time {
+            nodes.next_discovery_time = now + LAYOUT_DISCOVERY_INTERVAL;
+            self.start_discovery();
+        }
+        nodes.has_reachable_node(route, now).then_some(subset)
+    }
+
+    fn start_placement_fetch(&self, collection: &str) {
+        let (client, collection) = (self.clone(), collection.to_owned());
+        tokio::spawn(async move {
+            let request = GetPlacementRequest {
+                collection: collection.clone(),
+            };
+            // After a failure, a later search starts another fetch.
+            let response = client
+                .call_log_node(request, &Route::Any, PLACEMENT_TIMEOUT_MS)
+                .await?;
+            (client.index_nodes.placements).record_response(collection, &response)
+        });
     }
 
     /// Replaces the set of nodes to which nothing is sent. A node that forwards blocks itself.
@@ -209,15 +236,24 @@ impl Client {
 
     /// Returns the status of one node that `route` permits.
     pub async fn get_status(&self, route: &Route) -> Result<StatusResponse> {
+        self.call_log_node(StatusRequest {}, route, DEFAULT_READ_TIMEOUT_MS)
+            .await
+    }
+
+    /// Sends a read that has no options.
+    async fn call_log_node<O: Operation>(
+        &self,
+        request: O,
+        route: &Route,
+        timeout_ms: u32,
+    ) -> Result<O::Response> {
         let settings = CallSettings {
             route,
             kind: RequestKind::Read(Timestamp::ZERO),
-            timeout_ms: DEFAULT_READ_TIMEOUT_MS,
+            timeout_ms,
             set_timeout_ms: |_, _| {},
         };
-        Call::new(&self.cluster, StatusRequest {}, settings)
-            .run()
-            .await
+        Call::new(&self.cluster, request, settings).run().await
     }
 
     /// Sends a read with the token in its options. `timeout_ms` covers all attempts.
@@ -232,7 +268,6 @@ impl Client {
         route: &Route,
     ) -> Result<O::Response> {
         self.start_discovery_if_due();
-        let is_search = request.get_first_search().is_some();
         let options = request.get_options_mut();
         let minimum = if options.consistency() == Consistency::Strong {
             Timestamp::MAX
@@ -241,19 +276,24 @@ impl Client {
         } else {
             options.token.parse::<SessionToken>()?.get_timestamp()
         };
-        let cluster = if is_search && !options.is_forwarded {
-            self.select_search_nodes(route)
+        let timeout_ms = options.timeout_ms.unwrap_or(DEFAULT_READ_TIMEOUT_MS);
+        let (cluster, kind) = if options.is_forwarded {
+            (&*self.cluster, RequestKind::ForwardedRead(minimum))
+        } else if let Some((collection, vector)) = request.get_first_search()
+            && let Some(subset) = self.find_index_nodes(route)
+        {
+            let start_fetch = || self.start_placement_fetch(collection);
+            match (self.index_nodes.placements).find_shard(collection, vector, start_fetch) {
+                Some(shard) => (subset, RequestKind::ShardSearch(minimum, shard)),
+                None => (subset, RequestKind::Read(minimum)),
+            }
         } else {
-            &self.cluster
+            (&*self.cluster, RequestKind::Read(minimum))
         };
         let settings = CallSettings::<O> {
             route,
-            kind: if options.is_forwarded {
-                RequestKind::ForwardedRead(minimum)
-            } else {
-                RequestKind::Read(minimum)
-            },
-            timeout_ms: options.timeout_ms.unwrap_or(DEFAULT_READ_TIMEOUT_MS),
+            kind,
+            timeout_ms,
             set_timeout_ms: |request, value| request.get_options_mut().timeout_ms = Some(value),
         };
         Call::new(cluster, request, settings).run().await
@@ -291,6 +331,10 @@ impl Client {
             return;
         }
         cluster.next_discovery_time = now + DISCOVERY_RETRY_INTERVAL;
+        self.start_discovery();
+    }
+
+    fn start_discovery(&self) {
         let client = self.clone();
         tokio::spawn(async move {
             // After a failure the known members remain in use until the next interval.

@@ -14,6 +14,7 @@ use tidegate_core::{Result, Timestamp};
 use tidegate_proto::MemberStatus;
 
 use crate::router::{Report, Router};
+use crate::subset::SearchShare;
 use crate::write_admission::WriteAdmission;
 use crate::{ClientOptions, ClientStatistics, Connection, NodeHealth, Route};
 
@@ -31,6 +32,8 @@ const MAX_RESUMPTION_TIME: Duration = Duration::from_millis(300);
 pub(crate) enum RequestKind {
     /// A read that must cover the timestamp.
     Read(Timestamp),
+    /// Such a read, which a copy of the shard can probably answer alone.
+    ShardSearch(Timestamp, u32),
     /// A read that a node forwards. Only eligible nodes with credit may receive it.
     ForwardedRead(Timestamp),
     Write,
@@ -57,6 +60,8 @@ struct Member {
     /// Whether the application named the URL. Such a member is never removed.
     is_seed: bool,
     forward_credit: u32,
+    /// The shards whose searches it receives.
+    shards: Vec<u32>,
     pinged_at: Instant,
     request_count_at_ping: u64,
 }
@@ -74,6 +79,8 @@ pub(crate) struct Cluster {
     pub write_admission: WriteAdmission,
     pub statistics: ClientStatistics,
     pub next_discovery_time: Instant,
+    /// The newest layout that a member has reported.
+    pub newest_layout: u64,
     pub blocked_node_ids: Vec<String>,
     used_at: Instant,
     resumed_at: Instant,
@@ -91,6 +98,7 @@ impl Cluster {
             write_admission: WriteAdmission::new(now),
             statistics: ClientStatistics::default(),
             next_discovery_time: now,
+            newest_layout: 0,
             blocked_node_ids: Vec::new(),
             used_at: now,
             resumed_at: now,
@@ -115,6 +123,7 @@ impl Cluster {
             zone: String::new(),
             is_seed,
             forward_credit: 0,
+            shards: Vec::new(),
             pinged_at: now,
             request_count_at_ping: 0,
         }))
@@ -167,6 +176,19 @@ impl Cluster {
         }
         if describe_members(&self.members) != previous {
             self.reset_router(now);
+        }
+    }
+
+    /// Like [`Self::set_members`], with the searches that each node receives.
+    pub fn set_index_nodes(&mut self, nodes: Vec<(MemberStatus, SearchShare)>, now: Instant) {
+        let (statuses, shares): (Vec<_>, Vec<_>) = nodes.into_iter().unzip();
+        self.set_members(&statuses, now);
+        for (status, share) in statuses.iter().zip(shares) {
+            let mut members = self.members.iter();
+            if let Some(index) = members.position(|member| member.node_id == status.node_id) {
+                self.members[index].shards = share.shards;
+                self.router.set_weight(index, share.weight);
+            }
         }
     }
 
@@ -234,6 +256,8 @@ impl Cluster {
             }
             healths.push(health);
         }
+        let states = healths.iter().filter_map(|health| health.report.as_ref());
+        self.newest_layout = states.fold(0, |layout, (state, _)| layout.max(state.active_layout));
         let members = &self.members;
         let reports = members.iter().zip(&healths).map(|(member, health)| {
             let (state, received_at) = health.report.as_ref()?;
@@ -291,20 +315,35 @@ impl Cluster {
                         && member.node.reads_in_flight.load(Ordering::Relaxed)
                             < member.forward_credit
                 }
-                RequestKind::Read(_) | RequestKind::Write => true,
+                _ => true,
             };
             route.permits(&member.node_id)
                 && accepts_request
                 && !self.blocked_node_ids.contains(&member.node_id)
                 && !excluded.iter().any(|node| Arc::ptr_eq(node, &member.node))
         };
-        let allowed: SmallVec<[bool; 16]> =
+        let allowed: SmallVec<[bool; 64]> =
             self.members.iter().enumerate().map(is_allowed).collect();
         let is_allowed = |index: usize| allowed[index];
         let index = match kind {
             RequestKind::Read(minimum) | RequestKind::ForwardedRead(minimum) => self
                 .router
                 .select_for_read(minimum, is_allowed, &mut self.rng),
+            RequestKind::ShardSearch(minimum, shard) => {
+                let is_preferred = |(index, member): (usize, &Member)| {
+                    allowed[index]
+                        && member.shards.contains(&shard)
+                        && self.router.is_serving(index)
+                };
+                let preferred: SmallVec<[bool; 64]> =
+                    self.members.iter().enumerate().map(is_preferred).collect();
+                let candidates = if preferred.contains(&true) {
+                    &preferred
+                } else {
+                    &allowed
+                };
+                (self.router).select_for_read(minimum, |index| candidates[index], &mut self.rng)
+            }
             RequestKind::Write if *route == Route::Balanced => {
                 let count_in_flight = |&index: &usize| {
                     self.members[index]

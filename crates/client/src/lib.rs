@@ -32,6 +32,7 @@ mod endpoint;
 #[cfg(feature = "http")]
 mod http;
 mod pacer;
+mod placements;
 mod queue;
 mod router;
 mod session;

@@ -75,6 +75,8 @@ struct Node {
     /// equal on all nodes, so a node's share of the reads is inverse to its cost for one.
     recent_cost: f64,
     mean_pending_reads: f64,
+    /// Its share of the reads, relative to that of other nodes with the same queue.
+    weight: f64,
 }
 
 impl Node {
@@ -117,6 +119,7 @@ impl Router {
     pub fn new(is_local: impl Iterator<Item = bool>, now: Instant) -> Self {
         let create_node = |is_local| Node {
             is_local,
+            weight: 1.0,
             ..Node::default()
         };
         Self {
@@ -231,7 +234,7 @@ impl Router {
         if self.leader == Some(index) {
             factor *= LEADER_QUEUE_WEIGHT;
         }
-        node.recent_cost += read_count * factor.max(1.0);
+        node.recent_cost += read_count * factor.max(1.0) / node.weight;
     }
 
     fn select_among(&self, eligible: &[usize], rng: &mut impl Rng) -> usize {
@@ -279,6 +282,16 @@ impl Router {
             });
             (rank.is_none(), rank, rng.random::<u32>())
         })
+    }
+
+    /// Sets the node's relative share of the reads, which must be positive.
+    pub fn set_weight(&mut self, index: usize, weight: f64) {
+        self.nodes[index].weight = weight;
+    }
+
+    /// Returns whether the node is ready and answers, whatever its lag.
+    pub fn is_serving(&self, index: usize) -> bool {
+        self.nodes[index].get_serving_report().is_some()
     }
 
     /// Returns whether the node is eligible for a read at `minimum`.

@@ -142,6 +142,9 @@ impl LogNode {
             Body::GetLayout(request) => {
                 wrap_result::<GetLayoutRequest>(topology.get_layout(&request))
             }
+            Body::GetPlacement(request) => {
+                response::Body::GetPlacement(topology.get_placement(&request.collection))
+            }
             Body::PurgeNode(request) => {
                 wrap_result::<PurgeNodeRequest>(answer_purge(self, request).await)
             }

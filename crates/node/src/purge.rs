@@ -140,7 +140,7 @@ impl LogNode {
             timestamp: confirmation.await?.0,
         };
         let members = log.list_members().into_iter();
-        let index_nodes = self.sharding.list_index_nodes().into_iter();
+        let index_nodes = self.sharding.list_index_nodes().1.into_iter();
         let nodes = (members.map(|member| (format_node_id(member.replica), member.url)))
             .chain(index_nodes.map(|node| (node.node_id, node.url)));
         let purge_node = |(node_id, url): (String, String)| async move {

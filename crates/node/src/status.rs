@@ -68,6 +68,7 @@ impl LogNode {
             NodeRole::Combined
         };
         let unavailable_shards = self.list_unavailable_shards();
+        let (active_layout, index_nodes) = self.sharding.list_index_nodes();
         StatusResponse {
             node_id: self.reader.node_id.clone(),
             leader_id: log_status.leader.map(format_node_id),
@@ -85,7 +86,8 @@ impl LogNode {
             role: role.into(),
             build: Some(BuildVersion::get_current()),
             cluster_version: log.get_cluster_version().to_number(),
-            index_nodes: self.sharding.list_index_nodes(),
+            index_nodes,
+            active_layout,
             shards: Vec::new(),
             checksum: Some(self.get_checksum_status()),
             unavailable_shards,

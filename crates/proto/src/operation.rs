@@ -104,6 +104,7 @@ implement_operation!(ShardSearchRequest as ShardSearch => PartialResult as Parti
 implement_operation!(ScoreRowsRequest as ScoreRows => PartialResult as PartialResult);
 implement_operation!(HeartbeatRequest as Heartbeat => HeartbeatResponse as Heartbeat);
 implement_operation!(GetLayoutRequest as GetLayout => GetLayoutResponse as GetLayout);
+implement_operation!(GetPlacementRequest as GetPlacement => GetPlacementResponse as GetPlacement);
 implement_operation!(ExchangeReportsRequest as ExchangeReports => ExchangeReportsResponse as ExchangeReports);
 implement_operation!(PurgeNodeRequest as PurgeNode => PurgeNodeResponse as PurgeNode);
 implement_operation!(PullChangesRequest as PullChanges => PullChangesResponse as PullChanges);

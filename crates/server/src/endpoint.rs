@@ -86,6 +86,7 @@ define_operations! {
     GetCollection(GetCollectionRequest) requires Read;
     ListCollections(ListCollectionsRequest) requires Read;
     Status(StatusRequest) requires Read;
+    GetPlacement(GetPlacementRequest) requires Read;
     Write(WriteRequest) requires Write;
     CreateCollection(CreateCollectionRequest) requires Write;
     DeleteCollection(DeleteCollectionRequest) requires Write;

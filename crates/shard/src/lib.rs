@@ -20,7 +20,7 @@ pub use map::{
     CopyState, IndexNode, LayoutSummary, MAX_COPY_COUNT, MAX_SHARD_COUNT, PlacementPolicy,
     ShardCopy, ShardMap, ShardSettings, TrainedCollection,
 };
-pub use placement::{Neighborhoods, Placement};
+pub use placement::Placement;
 pub use planner::{NodeObservation, ShardUsage};
 pub use probing::{Probe, ProbeQuery, Prober, ShardList};
 pub use publisher::{LogState, Publisher, PublisherOptions};

@@ -151,6 +151,20 @@ impl ShardMap {
             .min(MAX_FRAME_INTERVAL)
     }
 
+    /// Returns the id of the active layout, or 0 if there is none.
+    pub fn get_active_layout_id(&self) -> LayoutId {
+        self.active.as_ref().map_or(0, |layout| layout.id)
+    }
+
+    /// Returns the shards of the active layout that `node` serves.
+    pub fn list_served_shards(&self, node: &IndexNode) -> Vec<u32> {
+        let layout = self.get_active_layout_id();
+        (node.copies.iter())
+            .filter(|copy| copy.key.layout == layout && copy.state == CopyState::Serving)
+            .map(|copy| copy.key.shard)
+            .collect()
+    }
+
     /// Returns the node `id`.
     pub fn find_node(&self, id: &str) -> Option<&IndexNode> {
         Some(&self.nodes[self.search_node(id).ok()?])

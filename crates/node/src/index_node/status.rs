@@ -54,6 +54,7 @@ impl IndexNode {
         let busy_percent = self.busy_percent.load(Ordering::Relaxed);
         NodeState {
             busy_percent,
+            active_layout: self.reader.coordinator.get_layout_id(),
             frame_interval_ms: tidegate_core::coalescing::get_interval().as_millis() as u32,
             pending_reads: state.pending_reads
                 + busy_percent.saturating_sub(QUEUEING_BUSY_PERCENT)
@@ -160,6 +161,7 @@ impl IndexNode {
                 url: node.url.clone(),
                 zone: node.zone.clone(),
                 replica: node.replica,
+                shards: membership.map.list_served_shards(node),
                 is_ready: if is_own {
                     state.is_ready
                 } else {
@@ -198,6 +200,7 @@ impl IndexNode {
                 .find_map(|(_, engine)| engine.catch_up.map(describe_indexing)),
             index_inserted_rows: engines.iter().map(|(_, engine)| engine.inserted_rows).sum(),
             index_nodes: index_nodes.collect(),
+            active_layout: membership.map.get_active_layout_id(),
             shards: shards.collect(),
             checksum: Some(self.get_checksum_status()),
             unavailable_shards,

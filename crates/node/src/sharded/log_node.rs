@@ -13,7 +13,7 @@ use tidegate_log::{ChecksumState, ReplicatedLog, format_node_id};
 use tidegate_proto::{IndexNodeStatus, PullChangesRequest, PullChangesResponse};
 use tidegate_shard::coordinator::RouteBuilder;
 use tidegate_shard::{
-    CopyState, IndexNode, LogState, MapState, Publisher, PublisherOptions, Topology,
+    CopyState, IndexNode, LayoutId, LogState, MapState, Publisher, PublisherOptions, Topology,
 };
 use tokio::sync::watch;
 
@@ -60,9 +60,10 @@ impl Sharding {
         self.frame_interval_ms.load(Ordering::Relaxed)
     }
 
-    /// Returns the index nodes of the map, with their last reports.
-    pub(crate) fn list_index_nodes(&self) -> Vec<IndexNodeStatus> {
+    /// Returns the active layout or 0, and the index nodes of the same map with their last reports.
+    pub(crate) fn list_index_nodes(&self) -> (LayoutId, Vec<IndexNodeStatus>) {
         let overview = self.topology.get_overview();
+        let map = &overview.state.map;
         let describe = |node: &IndexNode| {
             let report = overview
                 .find_live_node(&node.id)
@@ -73,6 +74,7 @@ impl Sharding {
                 url: node.url.clone(),
                 zone: node.zone.clone(),
                 replica: node.replica,
+                shards: map.list_served_shards(node),
                 build: report.map(|report| report.get_build().into()),
                 is_ready: report.is_some_and(|report| report.is_ready) && !node.is_leaving,
                 watermark: (copies
@@ -82,7 +84,10 @@ impl Sharding {
                 .unwrap_or(0),
             }
         };
-        overview.state.map.nodes.iter().map(describe).collect()
+        (
+            map.get_active_layout_id(),
+            map.nodes.iter().map(describe).collect(),
+        )
     }
 
     /// Returns the collections with whose writes most copies of some shard cannot keep up. Shards

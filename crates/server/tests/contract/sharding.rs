@@ -8,7 +8,9 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use reqwest::Method;
 use serde_json::{Value, json};
+use tidegate_client::{Client, ClientOptions, ErrorCode};
 use tidegate_node::NodeRole;
+use tidegate_placement::Neighborhoods;
 use tidegate_proto::tidegate_client::TidegateClient;
 use tidegate_proto::{DumpRequest, Operation, Request, RequestFrame, SearchRequest};
 use tonic::transport::Endpoint;
@@ -273,6 +275,45 @@ async fn writes_continue_while_the_only_copy_of_a_shard_is_rebuilt() {
         }
     };
     (tokio::time::timeout(Duration::from_secs(120), rebuild).await).unwrap();
+}
+
+#[tokio::test]
+async fn the_client_sends_equal_queries_to_the_node_of_their_shard_in_each_layout() {
+    let cluster = ShardedCluster::start(3, 3).await;
+    write_rows(&cluster.log_node, 4).await;
+    let client = Client::connect([&cluster.log_node.url], ClientOptions::default()).await;
+    let session = client.unwrap().create_session();
+    for shard_count in [3, 2] {
+        let settings = json!({"shards": shard_count, "copies": 1, "placement": "neighborhood"});
+        (cluster.log_node.send(Method::PUT, SHARDS, settings).await).expect_success();
+        cluster.wait_until_settled().await;
+        let log_node = cluster.log_node.server.get_node().get_log_node().unwrap();
+        let state = log_node.get_topology().get_map();
+        let placement = log_node.get_topology().get_placement("notes");
+        let placement = Neighborhoods::decode(&placement.neighborhoods, shard_count).unwrap();
+        let copies = state.map.group_copies(state.map.active.as_ref().unwrap());
+        // Hedges and the searches before the placement arrives go to other nodes.
+        let search = async {
+            let mut routed_count = 0;
+            for step in 0_u32.. {
+                let vector = vec![(step as f32).cos(), (step as f32).sin()];
+                let shard = placement.route_query(&vector, shard_count).unwrap();
+                let expected_id = &state.map.nodes[copies[shard as usize][0].0].id;
+                let response = session.search("notes", vector, 3).await;
+                let is_routed = response
+                    .is_ok_and(|response| response.receipt.unwrap().served_by == *expected_id);
+                routed_count = if is_routed { routed_count + 1 } else { 0 };
+                if routed_count == 40 {
+                    break;
+                }
+            }
+        };
+        (tokio::time::timeout(Duration::from_secs(120), search).await).unwrap();
+        for vector in [vec![1.0], vec![f32::NAN, 1.0], vec![0.0; 2]] {
+            let error = session.search("notes", vector, 3).await.unwrap_err();
+            assert_eq!(error.code, ErrorCode::InvalidArgument);
+        }
+    }
 }
 
 #[tokio::test]

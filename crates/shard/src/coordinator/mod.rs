@@ -41,6 +41,7 @@ use self::attempt::{Attempt, Collection};
 pub use self::peer::{Link, Report, SubqueryTarget};
 pub use self::routes::{Location, RouteBuilder, Routes};
 use self::watermark::WatermarkChooser;
+use crate::LayoutId;
 
 /// How long a copy may wait for the watermark before the next copy is asked. It doubles with each
 /// attempt, so a stalled cluster is not polled.
@@ -166,6 +167,11 @@ impl Coordinator {
     /// Returns whether there is a layout to search.
     pub fn has_routes(&self) -> bool {
         self.routes.load().is_some()
+    }
+
+    /// Returns the layout that is searched, or 0 if there is none.
+    pub fn get_layout_id(&self) -> LayoutId {
+        (self.routes.load().as_ref()).map_or(0, |routes| routes.prober.get_layout().get_id())
     }
 
     /// Returns the request counts.

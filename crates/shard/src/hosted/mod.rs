@@ -111,7 +111,7 @@ pub struct HostedShard {
 impl HostedShard {
     /// Starts loading the copy's files and pulling changes, on the current tokio runtime.
     pub fn start(mut config: HostedShardConfig, source: Arc<dyn ChangeSource>) -> Self {
-        config.engine_options.extra_recall = crate::probing::MAX_MISSED_SHARE.into();
+        config.engine_options.extra_recall = tidegate_placement::MAX_MISSED_SHARE.into();
         let history_duration = &mut config.engine_options.history_duration;
         if history_duration.is_zero() {
             *history_duration = DEFAULT_HISTORY_DURATION;

@@ -6,10 +6,10 @@ use std::process::Command;
 use smallvec::smallvec;
 use tidegate_core::Metric;
 use tidegate_kernels::{CentroidCode, INSTRUCTION_SET_VARIABLE, InstructionSet};
+use tidegate_placement::{Cell, Neighborhoods, Projection};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::neighborhoods::{Cell, Projection};
-use super::{Neighborhoods, Placement};
+use super::Placement;
 use crate::Layout;
 
 const SHARD_COUNT: u16 = 7;

@@ -2,7 +2,6 @@
 
 #[cfg(test)]
 mod golden_tests;
-mod neighborhoods;
 mod packing;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -10,16 +9,13 @@ mod training;
 
 use serde::{Deserialize, Serialize};
 use tidegate_core::RowKey;
+use tidegate_placement::{Neighborhoods, hash_id};
 use tidegate_store::TableView;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-pub use self::neighborhoods::Neighborhoods;
-pub(crate) use self::neighborhoods::{ShardRanking, compute_norm};
 pub(crate) use self::training::count_sample_rows;
 use crate::PlacementPolicy;
 
-/// Makes the shard independent of the row key, by which each shard's id index is ordered.
-const HASH_SEED: u64 = 0x7368_6172_6473;
 /// Limits the memory that training takes on the leader.
 const MAX_SAMPLE_BYTES: usize = 384 << 20;
 /// If searches would ask a greater share of the shards, hashing is simpler and as fast.
@@ -127,10 +123,4 @@ fn read_sample(table: TableView<'_>, row_limit: usize) -> Vec<f32> {
         sample.extend_from_slice(row.vector.read());
     }
     sample
-}
-
-/// Returns a number below `count` that is uniform over ids.
-fn hash_id(id: &str, count: u32) -> u32 {
-    let hash = xxh3_64_with_seed(id.as_bytes(), HASH_SEED);
-    ((u128::from(hash) * u128::from(count)) >> 64) as u32
 }

@@ -8,10 +8,9 @@ use smallvec::SmallVec;
 use tidegate_core::{CollectionSettings, Metric};
 use tidegate_index::partition::clustering::Vectors;
 use tidegate_kernels::{CentroidCode, CentroidTable, GroundTruth, Matrix};
+use tidegate_placement::{Cell, CellSearch, Histogram, Neighborhoods, Projection, compute_norm};
 
-use super::neighborhoods::{Cell, CellSearch, Neighborhoods, Projection, compute_norm};
 use super::packing::{Item, pack_items};
-use crate::probing::Histogram;
 
 /// More cells route better, and cost time for every write and search.
 const CELLS_PER_SHARD: usize = 256;
@@ -110,11 +109,11 @@ pub(super) fn train_neighborhoods(
     radii.sort_unstable_by(f32::total_cmp);
     neighborhoods.max_prior_radius = PRIOR_RADIUS_MARGIN * radii[radii.len() * 99 / 100];
     neighborhoods.mean_error = neighborhoods.measure_error(&queries.values);
-    neighborhoods.choose_row_bandwidth(rows, shard_count);
+    choose_row_bandwidth(&mut neighborhoods, rows, shard_count);
     let list_neighbor_shards = |query| {
         let neighbors = truth.get_neighbors(query).iter();
         let shards = neighbors.map(|neighbor| {
-            neighborhoods.assign_sampled_row(rows, neighbor.row as usize, shard_count)
+            assign_sampled_row(&neighborhoods, rows, neighbor.row as usize, shard_count)
         });
         shards.collect()
     };
@@ -122,65 +121,73 @@ pub(super) fn train_neighborhoods(
         .into_par_iter()
         .map(list_neighbor_shards)
         .collect();
-    let probe_count = neighborhoods.calibrate(&queries, &neighbor_shards, shard_count);
+    let probe_count =
+        calibrate_probing(&mut neighborhoods, &queries, &neighbor_shards, shard_count);
     (neighborhoods, probe_count)
 }
 
-impl Neighborhoods {
-    fn assign_sampled_row(&self, rows: Vectors<'_>, row: usize, shard_count: u32) -> usize {
-        self.assign_projected_row(&row.to_string(), rows.get_vector(row), shard_count) as usize
-    }
+fn assign_sampled_row(
+    neighborhoods: &Neighborhoods,
+    rows: Vectors<'_>,
+    row: usize,
+    shard_count: u32,
+) -> usize {
+    neighborhoods.assign_projected_row(&row.to_string(), rows.get_vector(row), shard_count) as usize
+}
 
-    /// Sets the widest bandwidth that leaves the shards even.
-    fn choose_row_bandwidth(&mut self, rows: Vectors<'_>, shard_count: u32) {
-        let row_count =
-            (rows.values.len() / rows.dimension).min(BALANCE_ROWS_PER_SHARD * shard_count as usize);
-        let max_size = MAX_SHARD_RATIO * row_count as f32 / shard_count as f32;
-        for bandwidth in ROW_BANDWIDTHS {
-            self.row_bandwidth = bandwidth;
-            let shards: Vec<_> = ((0..row_count).into_par_iter())
-                .map(|row| self.assign_sampled_row(rows, row, shard_count))
-                .collect();
-            let mut sizes = vec![0.0; shard_count as usize];
-            shards.into_iter().for_each(|shard| sizes[shard] += 1.0);
-            if sizes.into_iter().all(|size| size <= max_size) {
-                return;
-            }
+/// Sets the widest bandwidth that leaves the shards even.
+fn choose_row_bandwidth(neighborhoods: &mut Neighborhoods, rows: Vectors<'_>, shard_count: u32) {
+    let row_count =
+        (rows.values.len() / rows.dimension).min(BALANCE_ROWS_PER_SHARD * shard_count as usize);
+    let max_size = MAX_SHARD_RATIO * row_count as f32 / shard_count as f32;
+    for bandwidth in ROW_BANDWIDTHS {
+        neighborhoods.row_bandwidth = bandwidth;
+        let shards: Vec<_> = ((0..row_count).into_par_iter())
+            .map(|row| assign_sampled_row(neighborhoods, rows, row, shard_count))
+            .collect();
+        let mut sizes = vec![0.0; shard_count as usize];
+        shards.into_iter().for_each(|shard| sizes[shard] += 1.0);
+        if sizes.into_iter().all(|size| size <= max_size) {
+            return;
         }
     }
+}
 
-    /// Sets the query bandwidth and the prior with which `queries` ask the fewest shards, and returns
-    /// their mean number.
-    fn calibrate(
-        &mut self,
-        queries: &Matrix,
-        neighbor_shards: &[Vec<usize>],
-        shard_count: u32,
-    ) -> f32 {
-        let trials = QUERY_BANDWIDTHS.map(|bandwidth| {
-            self.query_bandwidth = bandwidth;
-            let rankings: Vec<_> = (queries.values.par_chunks_exact(queries.dimension))
-                .map(|query| self.rank_shards(query, shard_count).distances)
-                .collect();
-            let mut prior = Histogram::default();
-            for (ranking, shards) in rankings.iter().zip(neighbor_shards) {
-                prior.add_search(shards.iter().map(|&shard| ranking[shard]));
-            }
-            let limit = prior.find_limit();
-            let probe_counts = (rankings.iter()).map(|ranking| {
-                ranking
-                    .iter()
-                    .filter(|&&shard| shard <= limit)
-                    .count()
-                    .max(1)
-            });
-            (probe_counts.sum::<usize>(), bandwidth, prior)
+/// Sets the query bandwidth and the prior with which `queries` ask the fewest shards, and returns
+/// their mean number.
+fn calibrate_probing(
+    neighborhoods: &mut Neighborhoods,
+    queries: &Matrix,
+    neighbor_shards: &[Vec<usize>],
+    shard_count: u32,
+) -> f32 {
+    let trials = QUERY_BANDWIDTHS.map(|bandwidth| {
+        neighborhoods.query_bandwidth = bandwidth;
+        let rankings: Vec<_> = (queries.values.par_chunks_exact(queries.dimension))
+            .map(|query| neighborhoods.rank_shards(query, shard_count).distances)
+            .collect();
+        let mut prior = Histogram::default();
+        for (ranking, shards) in rankings.iter().zip(neighbor_shards) {
+            prior.add_search(shards.iter().map(|&shard| ranking[shard]));
+        }
+        let limit = prior.find_limit();
+        let probe_counts = (rankings.iter()).map(|ranking| {
+            ranking
+                .iter()
+                .filter(|&&shard| shard <= limit)
+                .count()
+                .max(1)
         });
-        let best = trials.into_iter().min_by_key(|trial| trial.0);
-        let probe_count;
-        (probe_count, self.query_bandwidth, self.prior) = best.expect("there are bandwidths");
-        probe_count as f32 / neighbor_shards.len() as f32
-    }
+        (probe_counts.sum::<usize>(), bandwidth, prior)
+    });
+    let best = trials.into_iter().min_by_key(|trial| trial.0);
+    let probe_count;
+    (
+        probe_count,
+        neighborhoods.query_bandwidth,
+        neighborhoods.prior,
+    ) = best.expect("there are bandwidths");
+    probe_count as f32 / neighbor_shards.len() as f32
 }
 
 fn project_sample(sample: &mut [f32], settings: CollectionSettings) -> Projection {

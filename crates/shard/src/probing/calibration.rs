@@ -2,13 +2,8 @@
 
 use std::time::{Duration, Instant};
 
-use serde::{Deserialize, Serialize};
+use tidegate_placement::{Histogram, ShardDistance};
 
-/// The share of hits that may lie in shards that are not asked. Each shard's own index aims that
-/// much above the promised recall.
-pub(crate) const MAX_MISSED_SHARE: f32 = 0.01;
-const STEPS_PER_HALVING: u32 = 4;
-const REMOTENESS_COUNT: usize = 256;
 /// Searches ask every shard until this many have been sampled. A prior counts as this many.
 const MIN_SAMPLE_COUNT: f32 = 250.0;
 /// Older samples fade once there are this many.
@@ -24,69 +19,6 @@ const TOLERATED_MISSED_SHARE: f32 = 0.04;
 const MAX_EXCESS_MISSES: f32 = 2.0;
 /// A node with few searches has the time to sample more of them.
 const MAX_SAMPLING_INTERVAL: Duration = Duration::from_secs(1);
-
-/// How unlikely a shard is to hold a query's neighbors: the negated logarithm of its weight.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct ShardDistance(u8);
-
-impl ShardDistance {
-    /// At or above that of every shard.
-    pub(super) const MAX: Self = Self(u8::MAX);
-
-    /// Converts a share of the total weight, which is between 0 and 1.
-    pub(crate) fn from_share(share: f32) -> Self {
-        // The bits of a float are a piecewise linear logarithm.
-        let bits = 1f32.to_bits().saturating_sub(share.to_bits());
-        let steps = bits / ((1 << (f32::MANTISSA_DIGITS - 1)) / STEPS_PER_HALVING);
-        Self(steps.min(u8::MAX.into()) as u8)
-    }
-
-    /// Returns the distance of a shard with a quarter of this one's weight.
-    pub(super) fn quarter_weight(self) -> Self {
-        Self(self.0.saturating_add(2 * STEPS_PER_HALVING as u8))
-    }
-}
-
-/// The hits of sampled searches, by the distance of their shards. Each search weighs 1.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Histogram {
-    weights: Vec<f32>,
-}
-
-impl Default for Histogram {
-    fn default() -> Self {
-        Self {
-            weights: vec![0.0; REMOTENESS_COUNT],
-        }
-    }
-}
-
-impl Histogram {
-    pub(crate) fn add_search(&mut self, hits: impl ExactSizeIterator<Item = ShardDistance>) {
-        let weight = (hits.len() as f32).recip();
-        hits.for_each(|hit| self.weights[usize::from(hit.0)] += weight);
-    }
-
-    /// Returns the lowest distance above which few enough hits lie.
-    pub(crate) fn find_limit(&self) -> ShardDistance {
-        // One more search is assumed to miss everything, which makes a small sample cautious.
-        let mut allowance = MAX_MISSED_SHARE * (self.count_searches() + 1.0) - 1.0;
-        let index = self.weights.iter().rposition(|weight| {
-            allowance -= weight;
-            allowance < 0.0
-        });
-        index.map_or(ShardDistance::MAX, |index| ShardDistance(index as u8))
-    }
-
-    fn count_searches(&self) -> f32 {
-        self.weights.iter().sum()
-    }
-
-    fn limit_searches(&mut self, max_count: f32) {
-        let factor = (max_count / self.count_searches()).min(1.0);
-        self.weights.iter_mut().for_each(|weight| *weight *= factor);
-    }
-}
 
 /// The calibration of one class of searches.
 pub(super) struct Calibration {

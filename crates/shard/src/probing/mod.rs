@@ -13,11 +13,10 @@ use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tidegate_core::CollectionId;
 use tidegate_filter::Filter;
+use tidegate_placement::{Neighborhoods, ShardDistance, ShardRanking, compute_norm};
 
 use self::calibration::Calibration;
-pub(crate) use self::calibration::{Histogram, MAX_MISSED_SHARE, ShardDistance};
-use crate::placement::{ShardRanking, compute_norm};
-use crate::{Layout, Neighborhoods, Placement};
+use crate::{Layout, Placement};
 
 /// The layout's prior holds for unfiltered searches up to this `k`.
 const PRIOR_K: usize = 10;
@@ -167,8 +166,7 @@ impl Probe<'_> {
 
     /// Returns the shard that is nearest to the query, if the placement ranks them.
     pub fn find_primary_shard(&self) -> Option<u32> {
-        let distances = &self.selection.as_ref()?.ranking.distances;
-        (0..distances.len() as u32).min_by_key(|&shard| distances[shard as usize])
+        Some(self.selection.as_ref()?.ranking.find_nearest_shard())
     }
 
     /// Feeds the calibration with the shard of each final hit that a shard returned.

@@ -16,7 +16,7 @@ use tidegate_core::{Error, ErrorCode, Result};
 use tidegate_log::{ReplicaId, ReplicatedLog};
 use tidegate_proto::{
     Confirmation, EpochStart, ExchangeReportsRequest, ExchangeReportsResponse, GetLayoutRequest,
-    GetLayoutResponse, HeartbeatRequest, HeartbeatResponse, LogNode,
+    GetLayoutResponse, GetPlacementResponse, HeartbeatRequest, HeartbeatResponse, LogNode,
 };
 use tidegate_store::Store;
 use tokio::sync::{Notify, watch};
@@ -26,7 +26,7 @@ pub use self::admin::Overview;
 use self::checksums::ShardChecksums;
 use self::reports::Reports;
 pub use self::state::MapState;
-use crate::Layout;
+use crate::{Layout, Placement};
 
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -178,6 +178,25 @@ impl Topology {
         Ok(GetLayoutResponse {
             layout: entry.value.to_vec(),
         })
+    }
+
+    /// Returns how the active layout places the collection called `name`.
+    pub fn get_placement(&self, name: &str) -> GetPlacementResponse {
+        let (state, snapshot) = (self.get_map(), self.shared.store.pin_latest());
+        let Some(layout) = state.find_layout(state.map.get_active_layout_id()) else {
+            return GetPlacementResponse::default();
+        };
+        let collection = snapshot
+            .find_table(name)
+            .map(|table| table.get_collection().id);
+        GetPlacementResponse {
+            layout: layout.get_id(),
+            shard_count: layout.get_shard_count(),
+            neighborhoods: match collection.map(|id| layout.get_placement(id)) {
+                Some(Placement::Neighborhood(neighborhoods)) => neighborhoods.encode(),
+                Some(Placement::Hash) | None => Vec::new(),
+            },
+        }
     }
 
     /// Takes another log node's reports, and returns those of all index nodes.

@@ -10,13 +10,12 @@ use std::sync::OnceLock;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use tidegate_core::Metric;
+use tidegate_core::{Error, Metric, Result};
 use tidegate_kernels::{
     CentroidCode, CentroidScan, CentroidTable, LANE_COUNT, compute_dot, normalize, run_vectorized,
 };
 
-use super::hash_id;
-use crate::probing::{Histogram, ShardDistance};
+use crate::{Histogram, ShardDistance, hash_id};
 
 /// Keeps every distance finite.
 const MAX_PROJECTED_MAGNITUDE: f32 = 1e6;
@@ -30,17 +29,20 @@ thread_local! {
 /// Maps vectors to the space of the cells, in which nearness is Euclidean and the rows have mean
 /// zero and a root mean square length of one. That keeps a common offset out of the quantization.
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Projection {
+pub struct Projection {
     /// Under dot, as under cosine, only the direction counts.
     pub metric: Metric,
+    /// The mean of the sampled rows.
     pub center: Vec<f32>,
+    /// The factor that is applied after subtracting `center`.
     pub scale: f32,
     /// The greatest length of a sampled row.
     pub max_norm: f32,
 }
 
 impl Projection {
-    pub(super) fn project(&self, vector: &mut [f32]) {
+    /// Maps `vector` in place.
+    pub fn project(&self, vector: &mut [f32]) {
         if self.metric != Metric::L2 {
             normalize(vector);
         }
@@ -58,8 +60,10 @@ struct StoredCentroid {
     bytes: Vec<u8>,
 }
 
+/// One k-means cluster.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Cell {
+pub struct Cell {
+    /// In the projected space.
     #[serde(with = "StoredCentroid")]
     pub centroid: CentroidCode,
     /// The sampled rows that it gives to each of its shards.
@@ -79,7 +83,8 @@ impl Cell {
 
 /// The buffers of a search for cells.
 #[derive(Default)]
-pub(super) struct CellSearch {
+pub struct CellSearch {
+    /// The distances of the last scanned vector.
     pub scan: CentroidScan,
     projected: Vec<f32>,
     cell_weights: Vec<f32>,
@@ -88,14 +93,14 @@ pub(super) struct CellSearch {
 
 impl CellSearch {
     /// Returns the cell nearest to the scanned vector. Of equally near cells the first wins.
-    pub(super) fn find_nearest_cell(&mut self) -> usize {
+    pub fn find_nearest_cell(&mut self) -> usize {
         self.scan.select_centroids(self.scan.get_min_distance());
         self.scan.get_selection()[0] as usize
     }
 }
 
 /// What is derived from the cells on first use.
-pub(super) struct Tables {
+pub struct Tables {
     centroids: CentroidTable,
     row_counts: Vec<f32>,
     /// Runs of cells with the same shards: the first cell and the one after the last.
@@ -103,40 +108,78 @@ pub(super) struct Tables {
 }
 
 /// How likely each shard is to hold the neighbors of a query.
-pub(crate) struct ShardRanking {
+pub struct ShardRanking {
     /// By shard.
     pub distances: SmallVec<[ShardDistance; 128]>,
     /// The squared distance at which the query's neighbors are expected.
     pub reference_distance: f32,
 }
 
+impl ShardRanking {
+    /// Returns the first of the shards with the lowest distance.
+    pub fn find_nearest_shard(&self) -> u32 {
+        let shards = 0..self.distances.len() as u32;
+        (shards.min_by_key(|&shard| self.distances[shard as usize])).expect("a layout has a shard")
+    }
+}
+
 /// K-means cells, packed into shards. The encoding is part of the stored format.
 #[derive(Serialize, Deserialize)]
 pub struct Neighborhoods {
-    pub(super) projection: Projection,
+    /// The space of the cells.
+    pub projection: Projection,
     /// Ordered by their shards.
-    pub(super) cells: Vec<Cell>,
+    pub cells: Vec<Cell>,
     /// The mean squared distance to their cells of rows that were not trained on.
-    pub(super) mean_error: f32,
+    pub mean_error: f32,
     /// For a row, a cell's weight halves with each such fraction of the reference distance.
-    pub(super) row_bandwidth: f32,
+    pub row_bandwidth: f32,
     /// The same for a query.
-    pub(super) query_bandwidth: f32,
+    pub query_bandwidth: f32,
     /// The distance of the shards that held the neighbors of such rows.
-    pub(crate) prior: Histogram,
+    pub prior: Histogram,
     /// A search whose hits are farther than this, in squared distance, is unlike those of the prior.
-    pub(crate) max_prior_radius: f32,
+    pub max_prior_radius: f32,
+    /// Must be empty when `cells` is set.
     #[serde(skip)]
-    pub(super) tables: OnceLock<Tables>,
+    pub tables: OnceLock<Tables>,
 }
 
 impl Neighborhoods {
-    pub(super) fn assign_row(&self, id: &str, vector: &[f32], shard_count: u32) -> u32 {
+    /// Returns the representation that clients receive.
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("every sequence in a placement has a known length")
+    }
+
+    /// Parses the result of [`Self::encode`] for a layout of `shard_count` shards.
+    pub fn decode(bytes: &[u8], shard_count: u32) -> Result<Self> {
+        let decoded: Self = postcard::from_bytes(bytes)
+            .map_err(|error| Error::invalid_argument(format!("placement is malformed: {error}")))?;
+        let mut shards = decoded.cells.iter().flat_map(|cell| &cell.shards);
+        match shards.find(|&&shard| u32::from(shard) >= shard_count) {
+            None => Ok(decoded),
+            Some(shard) => Err(Error::invalid_argument(format!(
+                "placement has shard {shard}, but shard_count is {shard_count}"
+            ))),
+        }
+    }
+
+    /// Returns the shard that is likeliest to hold the neighbors of `vector`, or `None` if that
+    /// cannot be a valid query.
+    pub fn route_query(&self, vector: &[f32], shard_count: u32) -> Option<u32> {
+        if vector.len() != self.projection.center.len() || !compute_norm(vector).is_finite() {
+            return None;
+        }
+        Some(self.rank_shards(vector, shard_count).find_nearest_shard())
+    }
+
+    /// Returns the shard that stores the row `id` with `vector`.
+    pub fn assign_row(&self, id: &str, vector: &[f32], shard_count: u32) -> u32 {
         self.scan_cells(vector, |search| self.choose_shard(search, id, shard_count))
     }
 
     /// Does the same as [`Self::assign_row`] for a vector that is already projected.
-    pub(super) fn assign_projected_row(&self, id: &str, vector: &[f32], shard_count: u32) -> u32 {
+    pub fn assign_projected_row(&self, id: &str, vector: &[f32], shard_count: u32) -> u32 {
         SEARCH.with_borrow_mut(|search| {
             self.get_tables().centroids.scan(vector, &mut search.scan);
             self.choose_shard(search, id, shard_count)
@@ -144,7 +187,7 @@ impl Neighborhoods {
     }
 
     /// Returns the mean squared distance of the contiguous `vectors` to their nearest cells.
-    pub(super) fn measure_error(&self, vectors: &[f32]) -> f32 {
+    pub fn measure_error(&self, vectors: &[f32]) -> f32 {
         let vectors = vectors.chunks_exact(self.projection.center.len());
         let count = vectors.len().max(1) as f32;
         let measure_distance =
@@ -156,7 +199,7 @@ impl Neighborhoods {
     }
 
     /// Weighs every cell, because the limit of a search lies far out in the tail.
-    pub(crate) fn rank_shards(&self, vector: &[f32], shard_count: u32) -> ShardRanking {
+    pub fn rank_shards(&self, vector: &[f32], shard_count: u32) -> ShardRanking {
         let Tables {
             row_counts, runs, ..
         } = self.get_tables();
@@ -234,7 +277,7 @@ impl Neighborhoods {
     }
 
     /// Returns the squared distance, in the space of the cells, of a hit with `score`.
-    pub(crate) fn convert_score(&self, score: f32, query_norm: f32) -> f32 {
+    pub fn convert_score(&self, score: f32, query_norm: f32) -> f32 {
         let squared_distance = match self.projection.metric {
             Metric::L2 => score * score,
             Metric::Cosine => 2.0 - 2.0 * score,
@@ -282,7 +325,7 @@ impl fmt::Debug for Neighborhoods {
 }
 
 /// Returns the length of `vector`.
-pub(crate) fn compute_norm(vector: &[f32]) -> f32 {
+pub fn compute_norm(vector: &[f32]) -> f32 {
     compute_dot(vector, vector).sqrt()
 }
 

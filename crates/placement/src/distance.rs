@@ -1,0 +1,76 @@
+//! How remote a shard is from a query, and how many hits lie at each remoteness.
+
+use serde::{Deserialize, Serialize};
+
+/// The share of hits that may lie in shards that are not asked. Each shard's own index aims that
+/// much above the promised recall.
+pub const MAX_MISSED_SHARE: f32 = 0.01;
+const STEPS_PER_HALVING: u32 = 4;
+const REMOTENESS_COUNT: usize = 256;
+
+/// How unlikely a shard is to hold a query's neighbors: the negated logarithm of its weight.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ShardDistance(u8);
+
+impl ShardDistance {
+    /// At or above that of every shard.
+    pub const MAX: Self = Self(u8::MAX);
+
+    /// Converts a share of the total weight, which is between 0 and 1.
+    pub fn from_share(share: f32) -> Self {
+        // The bits of a float are a piecewise linear logarithm.
+        let bits = 1f32.to_bits().saturating_sub(share.to_bits());
+        let steps = bits / ((1 << (f32::MANTISSA_DIGITS - 1)) / STEPS_PER_HALVING);
+        Self(steps.min(u8::MAX.into()) as u8)
+    }
+
+    /// Returns the distance of a shard with a quarter of this one's weight.
+    #[must_use]
+    pub fn quarter_weight(self) -> Self {
+        Self(self.0.saturating_add(2 * STEPS_PER_HALVING as u8))
+    }
+}
+
+/// The hits of sampled searches, by the distance of their shards. Each search weighs 1.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Histogram {
+    weights: Vec<f32>,
+}
+
+impl Default for Histogram {
+    fn default() -> Self {
+        Self {
+            weights: vec![0.0; REMOTENESS_COUNT],
+        }
+    }
+}
+
+impl Histogram {
+    /// Adds a search whose hits were in shards at the distances `hits`.
+    pub fn add_search(&mut self, hits: impl ExactSizeIterator<Item = ShardDistance>) {
+        let weight = (hits.len() as f32).recip();
+        hits.for_each(|hit| self.weights[usize::from(hit.0)] += weight);
+    }
+
+    /// Returns the lowest distance above which few enough hits lie.
+    pub fn find_limit(&self) -> ShardDistance {
+        // One more search is assumed to miss everything, which makes a small sample cautious.
+        let mut allowance = MAX_MISSED_SHARE * (self.count_searches() + 1.0) - 1.0;
+        let index = self.weights.iter().rposition(|weight| {
+            allowance -= weight;
+            allowance < 0.0
+        });
+        index.map_or(ShardDistance::MAX, |index| ShardDistance(index as u8))
+    }
+
+    /// Returns the total weight.
+    pub fn count_searches(&self) -> f32 {
+        self.weights.iter().sum()
+    }
+
+    /// Scales the total weight down to at most `max_count`.
+    pub fn limit_searches(&mut self, max_count: f32) {
+        let factor = (max_count / self.count_searches()).min(1.0);
+        self.weights.iter_mut().for_each(|weight| *weight *= factor);
+    }
+}
