@@ -2,7 +2,6 @@
 //!
 //! It performs no I/O. Only [`coalescing`] reads a clock.
 
-pub mod coalescing;
 mod collection;
 pub mod command;
 mod error;

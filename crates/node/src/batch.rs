@@ -8,7 +8,8 @@ use tidegate_proto::wire::{BatchKind, EncodedRequest, ResponseWriter, ReusableMe
 use tidegate_proto::{ScoreRowsRequest, SearchRequest, ShardSearchRequest, response};
 
 use crate::executor::Arrival;
-use crate::reads::start_searches;
+use crate::reads::{execute_search, start_searches};
+use crate::sharded::execute_routed_search;
 use crate::{Node, ResponseCharge};
 
 /// The futures whose outputs together cover each request of a batch once.
@@ -97,7 +98,7 @@ impl Node {
     pub fn can_batch(&self, kind: BatchKind) -> bool {
         match (self, kind) {
             (Self::Log(node), BatchKind::Search) => !node.reader.coordinator.has_routes(),
-            (Self::Index(_), BatchKind::Search | BatchKind::Write) => false,
+            (Self::Index(_), BatchKind::Write) => false,
             _ => true,
         }
     }
@@ -117,9 +118,13 @@ impl Node {
                 }
                 ready(output).boxed()
             }
-            BatchKind::Search => start_searches::<SearchRequest>(self, requests),
-            BatchKind::ShardSearch => start_searches::<ShardSearchRequest>(self, requests),
-            BatchKind::ScoreRows => start_searches::<ScoreRowsRequest>(self, requests),
+            BatchKind::Search if matches!(self, Self::Index(_)) =>
+                start_searches(self, requests, execute_routed_search),
+            BatchKind::Search => start_searches::<SearchRequest>(self, requests, execute_search),
+            BatchKind::ShardSearch =>
+                start_searches::<ShardSearchRequest>(self, requests, execute_search),
+            BatchKind::ScoreRows =>
+                start_searches::<ScoreRowsRequest>(self, requests, execute_search),
         }]
     }
 }

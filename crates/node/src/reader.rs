@@ -121,7 +121,7 @@ impl<S: GateSource> Reader<S> {
                 + (waiting_count + self.coordinated_searches.get_count()) as u32,
             busy_percent: 0,
             active_layout: 0,
-            frame_interval_ms: 0,
+
             forward_credit: if accepts_forwarded_reads {
                 FORWARD_CREDIT.saturating_sub(queue_length)
             } else {

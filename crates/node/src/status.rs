@@ -32,10 +32,7 @@ impl LogNode {
     pub(crate) fn get_state(&self) -> NodeState {
         let leader_id = self.replica.log.get_leader().map(format_node_id);
         let watermark = self.replica.engine.get_watermark();
-        NodeState {
-            frame_interval_ms: self.sharding.get_frame_interval_ms(),
-            ..(self.reader).build_state(leader_id, self.is_ready(), watermark)
-        }
+        (self.reader).build_state(leader_id, self.is_ready(), watermark)
     }
 
     pub(crate) fn get_status(&self) -> StatusResponse {

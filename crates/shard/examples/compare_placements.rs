@@ -169,7 +169,7 @@ fn load_rows(base: &Matrix) -> anyhow::Result<Snapshot> {
 
 /// Interleaves the workloads, so that they share calibrations as they would on a node.
 fn run_searches(
-    prober: &Prober,
+    prober: &Arc<Prober>,
     template: ProbeQuery<'_>,
     queries: &Matrix,
     workloads: &[Workload],

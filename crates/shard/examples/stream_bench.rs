@@ -273,6 +273,7 @@ fn main() -> anyhow::Result<()> {
         shard,
     };
     let config = HostedShardConfig {
+        sketch_bytes: 0,
         quarantine_directory: directory.path().join("diverged"),
         key: create_key(0),
         directory: directory.path().join("copy"),

@@ -15,11 +15,16 @@ pub(crate) fn read_records<'a, T: Deserialize<'a>>(
     mut accept: impl FnMut(T),
 ) -> Result<()> {
     while !bytes.is_empty() {
-        let (record, rest) = postcard::take_from_bytes(bytes).map_err(|error| {
-            Error::invalid_argument(format!("a change record is malformed: {error}"))
-        })?;
+        let (record, rest) = take_record(bytes)?;
         accept(record);
         bytes = rest;
     }
     Ok(())
+}
+
+/// Returns the first record in `bytes`, and the bytes after it.
+#[inline]
+pub(crate) fn take_record<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8])> {
+    postcard::take_from_bytes(bytes)
+        .map_err(|error| Error::invalid_argument(format!("a change record is malformed: {error}")))
 }

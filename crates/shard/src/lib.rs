@@ -10,6 +10,7 @@ mod placement;
 mod planner;
 mod probing;
 mod publisher;
+mod sketches;
 mod topology;
 
 pub use hosted::{
@@ -24,4 +25,5 @@ pub use placement::Placement;
 pub use planner::{NodeObservation, ShardUsage};
 pub use probing::{Probe, ProbeQuery, Prober, ShardList};
 pub use publisher::{LogState, Publisher, PublisherOptions};
+pub use sketches::{RowBound, RowBounds, SketchQuery, SketchTable};
 pub use topology::{MapState, Overview, Topology};

@@ -2,17 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use std::time::Duration;
-
 use serde::{Deserialize, Serialize};
 use tidegate_core::{CollectionId, Error, Result};
 
 use crate::{LayoutId, ShardKey};
-
-/// A log node's frame interval grows by 1 ms for this many index nodes.
-const INDEX_NODES_PER_INTERVAL_MS: usize = 10;
-/// The longest tick of an index node. Own rows would wait for a longer interval, and so would their search.
-const MAX_FRAME_INTERVAL: Duration = Duration::from_millis(6);
 
 /// The most shards of a layout.
 pub const MAX_SHARD_COUNT: u32 = 1024;
@@ -139,16 +132,6 @@ impl ShardMap {
         [&self.active, &self.next, &self.retired]
             .into_iter()
             .flatten()
-    }
-
-    /// Returns the minimum time between a caller's frames to one of `log_node_count` log nodes.
-    ///
-    /// Up to 60 index nodes then send it 10,000 to 20,000 frames a second at most, and fewer than 10 are
-    /// not limited. See `journal/log-node-packets.md`.
-    pub fn compute_frame_interval(&self, log_node_count: usize) -> Duration {
-        let fan_out = self.nodes.len() / log_node_count.max(1);
-        Duration::from_millis((fan_out / INDEX_NODES_PER_INTERVAL_MS) as u64)
-            .min(MAX_FRAME_INTERVAL)
     }
 
     /// Returns the id of the active layout, or 0 if there is none.

@@ -11,7 +11,7 @@ use tidegate_core::{
 };
 use tidegate_log::{EpochStart, Freshness, Identity, RequiredVersion};
 use tidegate_proto::{HeartbeatResponse, LogNode, PullChangesRequest, PullChangesResponse};
-use tidegate_shard::{ChangeSource, ShardMap};
+use tidegate_shard::{ChangeSource, ShardMap, SketchTable};
 use tidegate_store::exit_on_uninterpretable_entry;
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -198,8 +198,22 @@ impl ChangeSource for ClusterView {
     fn pull_changes(
         &self,
         source_index: usize,
-        request: PullChangesRequest,
+        mut request: PullChangesRequest,
     ) -> BoxFuture<'static, Result<PullChangesResponse>> {
+        // The node's first copy in each layout keeps the sketches.
+        let first_shard = (self
+            .membership
+            .borrow()
+            .map
+            .find_node(&self.links.location.node_id))
+        .and_then(|node| {
+            node.copies
+                .iter()
+                .find(|copy| copy.key.layout == request.layout)
+        })
+        .map(|copy| copy.key.shard);
+        request.needs_sketches =
+            first_shard == Some(request.shard) && self.required_version.get() >= ClusterVersion::V2;
         let log_node = self.get_log_node(source_index);
         match request.cursor {
             0 => log_node.send(request),
@@ -258,6 +272,16 @@ impl CoordinatorSource for SearchSource {
 
     fn get_cluster_identity(&self) -> Option<ClusterIdentity> {
         self.cluster.identity.get()
+    }
+
+    fn get_sketches(&self) -> Option<Arc<SketchTable>> {
+        let assignments = self.hosting.assignments.load();
+        assignments
+            .iter()
+            .find(|entry| entry.is_active)?
+            .copy
+            .shard
+            .get_sketches()
     }
 }
 

@@ -35,8 +35,7 @@ pub(super) async fn send_heartbeats(node: Weak<IndexNode>) {
     let mut warning_time = Instant::now();
     let mut previous_commit = Timestamp::ZERO;
     while let Some(node) = node.upgrade() {
-        load_monitor.update_interval();
-        (node.busy_percent).store(load_monitor.get_busy_percent(), Ordering::Relaxed);
+        (node.busy_percent).store(load_monitor.measure_busy_percent(), Ordering::Relaxed);
         node.hosting.measure_lag(previous_commit);
         node.reader.measure_read_rate(&mut rate_sample, INTERVAL);
         let (cluster, now) = (&node.cluster, Instant::now());

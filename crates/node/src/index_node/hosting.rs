@@ -23,10 +23,14 @@ use crate::counters::Counter;
 use crate::divergence::DIVERGED_PREFIX;
 use crate::monitor::{MIN_BACKLOG_ROWS, find_lagging_collection};
 use crate::sharded::{SubquerySource, create_route_builder};
+use crate::space::measure_memory;
 use crate::{Node, NodeConfig};
 
 const LAYOUT_TIMEOUT: Duration = Duration::from_secs(10);
 const LAYOUT_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+const SKETCH_MEMORY_DIVISOR: u64 = 32;
+/// Holds 3.4M upserts of 64 dimensions, or 620,000 of 768.
+const MAX_SKETCH_BYTES: u64 = 256 << 20;
 
 pub(super) struct HostedCopy {
     pub key: ShardKey,
@@ -208,12 +212,15 @@ impl Hosting {
 
     fn start_copy(&self, key: ShardKey, indexing_delay: Duration) -> Arc<HostedCopy> {
         tracing::info!(key.layout, key.shard, "hosting a shard");
+        let limits = measure_memory().into_iter().map(|usage| usage.limit_bytes);
+        let memory_limit = limits.min().unwrap_or(u64::MAX);
         let config = HostedShardConfig {
             key,
             directory: self.directory.join(format_directory_name(key)),
             quarantine_directory: (self.directory)
                 .with_file_name(format!("{DIVERGED_PREFIX}{}", format_directory_name(key))),
             engine_options: self.engine_options.clone(),
+            sketch_bytes: (memory_limit / SKETCH_MEMORY_DIVISOR).min(MAX_SKETCH_BYTES) as usize,
         };
         let shard = HostedShard::start(config, self.cluster.clone());
         shard.set_indexing_delay(indexing_delay);

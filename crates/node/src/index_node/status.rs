@@ -55,7 +55,7 @@ impl IndexNode {
         NodeState {
             busy_percent,
             active_layout: self.reader.coordinator.get_layout_id(),
-            frame_interval_ms: tidegate_core::coalescing::get_interval().as_millis() as u32,
+
             pending_reads: state.pending_reads
                 + busy_percent.saturating_sub(QUEUEING_BUSY_PERCENT)
                 + BUILDING_PENDING_READS * u32::from(self.hosting.is_building()),

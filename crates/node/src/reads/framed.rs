@@ -34,7 +34,12 @@ pub(crate) trait FramedSearch: ReusableMessage + Operation {
     -> Result<()>;
 }
 
+/// Adds the response to the request with the given id to the output, or its future.
+type SearchExecutor<S> =
+    fn(&Node, (u64, &mut S), &mut BatchContext, &mut BatchOutput) -> Result<()>;
+
 struct SearchJob<S> {
+    execute: SearchExecutor<S>,
     node: Node,
     requests: std::vec::IntoIter<EncodedRequest>,
     decoded: S,
@@ -43,12 +48,14 @@ struct SearchJob<S> {
 }
 
 /// Queues `requests`, which are at least one `S`.
-pub(crate) fn start_searches<S: FramedSearch>(
+pub(crate) fn start_searches<S: ReusableMessage + Operation>(
     node: &Node,
     requests: Vec<EncodedRequest>,
+    execute: SearchExecutor<S>,
 ) -> BoxFuture<'static, BatchOutput> {
     let (sender, receiver) = oneshot::channel();
     node.get_executor().push_job(Box::new(SearchJob {
+        execute,
         node: node.clone(),
         output: BatchOutput::with_capacity(requests.len() * RESPONSE_BYTES),
         requests: requests.into_iter(),
@@ -58,32 +65,46 @@ pub(crate) fn start_searches<S: FramedSearch>(
     Box::pin(receiver.map(|output| output.expect("a job sends its output when it is dropped")))
 }
 
-impl<S: FramedSearch> SearchJob<S> {
+/// Answers `request` from a view of the batch, or defers it.
+pub(crate) fn execute_search<S: FramedSearch>(
+    node: &Node,
+    (id, request): (u64, &mut S),
+    context: &mut BatchContext,
+    output: &mut BatchOutput,
+) -> Result<()> {
+    let read = request.take_read(node)?;
+    let writer = output.start_response(id);
+    let respond = |read: &_, view: &_| S::write_response(read, view, writer);
+    match try_read(&read, None, context, respond)? {
+        ControlFlow::Break(()) => {
+            request.recycle_read(read);
+            output.finish_response()
+        }
+        ControlFlow::Continue(deferral) => {
+            let response = resume_read(Box::new(read), Some(deferral));
+            output.defer(id, response.map(wrap_result::<S>));
+            Ok(())
+        }
+    }
+}
+
+impl<S: ReusableMessage> SearchJob<S> {
     fn execute_search(
         &mut self,
         request: &EncodedRequest,
         context: &mut BatchContext,
     ) -> Result<()> {
         decode_request(request, &mut self.decoded)?;
-        let read = self.decoded.take_read(&self.node)?;
-        let writer = self.output.start_response(request.id);
-        let respond = |read: &_, view: &_| S::write_response(read, view, writer);
-        match try_read(&read, None, context, respond)? {
-            ControlFlow::Break(()) => {
-                self.decoded.recycle_read(read);
-                self.output.finish_response()
-            }
-            ControlFlow::Continue(deferral) => {
-                let response = resume_read(Box::new(read), Some(deferral));
-                self.output
-                    .defer(request.id, response.map(wrap_result::<S>));
-                Ok(())
-            }
-        }
+        (self.execute)(
+            &self.node,
+            (request.id, &mut self.decoded),
+            context,
+            &mut self.output,
+        )
     }
 }
 
-impl<S: FramedSearch> Job for SearchJob<S> {
+impl<S: ReusableMessage + Operation> Job for SearchJob<S> {
     fn get_remaining_count(&self) -> usize {
         self.requests.len()
     }

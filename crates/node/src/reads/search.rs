@@ -6,7 +6,7 @@ use tidegate_core::preemption::yield_thread;
 use tidegate_core::validation::{
     validate_collection_name, validate_id, validate_range, validate_vector,
 };
-use tidegate_core::{Error, Result, RowKey, SessionToken};
+use tidegate_core::{ClusterIdentity, Error, Result, RowKey, SessionToken, Watermark};
 use tidegate_filter::Filter;
 use tidegate_index::{ReadTarget, ReadView, SearchQuery};
 use tidegate_proto::wire::{HitRef, ResponseWriter};
@@ -19,6 +19,7 @@ use super::{
     ClientRead, FramedSearch, LocalRead, ResponseSize, attach_token, collect_own_rows, parse_filter,
 };
 use crate::Node;
+use crate::gate::ReadRequirements;
 
 /// The largest batch of cheap searches that runs on an I/O thread.
 const MAX_INLINE_SEARCHES: usize = 16;
@@ -176,14 +177,31 @@ impl FramedSearch for SearchRequest {
             &mut ResponseSize::default(),
         );
         let hits = find_hits(search, view, &own_rows, size);
-        let (sent, watermark) = (read.requirements.token.clone(), view.get_watermark());
-        let token = SessionToken::extend(sent, read.get_identity(view)?, watermark.0);
-        let text = &mut [0; MAX_TOKEN_BYTES];
-        let token = token.encode_into(text);
-        let hits = hits.map_err(|error| attach_token(error, token.to_owned(), watermark))?;
-        writer.write_search(&hits, watermark.to_u64(), token, &read.node.reader.node_id);
-        Ok(())
+        let position = (read.get_identity(view)?, view.get_watermark());
+        write_hits(
+            hits,
+            &read.requirements,
+            position,
+            &read.node.reader.node_id,
+            writer,
+        )
     }
+}
+
+/// Writes the response with `hits`, which hold at `watermark` of the history `identity`.
+pub(crate) fn write_hits(
+    hits: Result<Hits<'_>>,
+    requirements: &ReadRequirements,
+    (identity, watermark): (ClusterIdentity, Watermark),
+    node_id: &str,
+    writer: ResponseWriter<'_>,
+) -> Result<()> {
+    let token = SessionToken::extend(requirements.token.clone(), identity, watermark.0);
+    let text = &mut [0; MAX_TOKEN_BYTES];
+    let token = token.encode_into(text);
+    let hits = hits.map_err(|error| attach_token(error, token.to_owned(), watermark))?;
+    writer.write_search(&hits, watermark.to_u64(), token, node_id);
+    Ok(())
 }
 
 impl LocalRead for BatchSearchRequest {

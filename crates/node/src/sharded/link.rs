@@ -2,7 +2,6 @@
 
 use std::collections::HashMap;
 use std::sync::{Arc, OnceLock, Weak};
-use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use futures::FutureExt;
@@ -19,10 +18,6 @@ use tokio::time::Instant;
 use super::Subquery;
 use crate::reads::execute_read;
 use crate::{Node, NodeConfig};
-
-/// The interval between frames on a busy link. A frame costs each side about as much as searching
-/// a shard, and the latency target has room for several rounds of it.
-const LINGER: Duration = Duration::from_millis(3);
 
 /// What the links of one node share.
 pub(crate) struct LinkSettings {
@@ -41,10 +36,7 @@ impl LinkSettings {
                 replica: config.member.replica,
                 zone: config.member.zone.clone(),
             },
-            options: ConnectionOptions {
-                linger: LINGER,
-                ..config.build_shard_connection_options()
-            },
+            options: config.build_shard_connection_options(),
             blocked_node_ids: ArcSwap::default(),
             links: Mutex::default(),
         }

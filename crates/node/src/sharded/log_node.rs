@@ -2,7 +2,6 @@
 //! heartbeats, scores own rows, and coordinates the searches that it receives.
 
 use std::collections::{BTreeSet, HashMap};
-use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -30,7 +29,6 @@ pub(crate) struct Sharding {
     pub(crate) topology: Topology,
     /// Starts with the first layout.
     publisher: OnceLock<Publisher>,
-    frame_interval_ms: AtomicU32,
 }
 
 impl Sharding {
@@ -51,13 +49,7 @@ impl Sharding {
                 exchange,
             ),
             publisher: OnceLock::new(),
-            frame_interval_ms: AtomicU32::new(0),
         }
-    }
-
-    /// Returns the time that callers should leave between their frames.
-    pub(crate) fn get_frame_interval_ms(&self) -> u32 {
-        self.frame_interval_ms.load(Ordering::Relaxed)
     }
 
     /// Returns the active layout or 0, and the index nodes of the same map with their last reports.
@@ -227,9 +219,6 @@ impl LogNode {
             publisher.set_layouts(state.layouts.clone());
         }
         let log_nodes = self.sharding.topology.list_log_nodes();
-        let frame_interval = state.map.compute_frame_interval(log_nodes.len());
-        (self.sharding.frame_interval_ms)
-            .store(frame_interval.as_millis() as u32, Ordering::Relaxed);
         let routes = state.map.active.as_ref().and_then(|active| {
             let layout = Arc::clone(state.find_layout(active.id)?);
             route_builder.build_routes(&state.map, layout, &log_nodes, None)

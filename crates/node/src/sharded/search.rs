@@ -1,7 +1,10 @@
 //! The path of a search in a sharded cluster: the gate, the coordinator and the receipt.
 
-use tidegate_core::{ClusterIdentity, Result, Timestamp, Watermark, coalescing};
-use tidegate_shard::coordinator::{SearchBatch, is_single_unfiltered_search};
+use std::sync::Arc;
+
+use tidegate_core::{ClusterIdentity, Result, RowKey, Timestamp, Watermark};
+use tidegate_shard::SketchTable;
+use tidegate_shard::coordinator::{LocalSearch, Search, SearchBatch, is_single_unfiltered_search};
 
 use crate::gate::{GateOutcome, GateSource, ReadRequirements};
 use crate::reader::Reader;
@@ -14,6 +17,62 @@ pub(crate) trait CoordinatorSource: GateSource {
 
     /// Returns the cluster and its epoch, or `None` outside a cluster.
     fn get_cluster_identity(&self) -> Option<ClusterIdentity>;
+
+    /// Returns the sketches of the active layout's rows, if the node receives them.
+    fn get_sketches(&self) -> Option<Arc<SketchTable>> {
+        None
+    }
+}
+
+/// What the answer to an admitted search must satisfy.
+#[derive(Clone, Copy)]
+pub(super) struct Admission {
+    pub identity: ClusterIdentity,
+    minimum: Timestamp,
+    newest: Timestamp,
+}
+
+impl Admission {
+    /// `admitted` is a watermark that satisfies `requirements`.
+    pub fn new(
+        source: &impl CoordinatorSource,
+        requirements: &ReadRequirements,
+        admitted: Watermark,
+    ) -> Result<Self> {
+        // Every subquery is answered in this epoch, so the token must be valid in it.
+        let identity = source
+            .get_cluster_identity()
+            .ok_or_else(|| build_no_cluster_error(admitted))?;
+        if let Some(token) = &requirements.token {
+            source.check_token(token)?;
+        }
+        Ok(Self {
+            identity,
+            minimum: find_minimum(source, requirements, admitted),
+            newest: source.get_watermark().0,
+        })
+    }
+
+    pub fn create_batch<'a>(
+        self,
+        requirements: &ReadRequirements,
+        (collection, searches): (&'a str, &'a [Search<'a>]),
+        own_rows: &'a [RowKey],
+        sketches: Option<&'a SketchTable>,
+    ) -> SearchBatch<'a> {
+        SearchBatch {
+            collection,
+            searches,
+            own_rows,
+            sketches,
+            identity: self.identity,
+            minimum: self.minimum,
+            newest: self.newest,
+            may_wait: requirements.on_lag != tidegate_proto::OnLag::Fail,
+            deadline: requirements.get_deadline(),
+            is_deadline_strict: requirements.is_deadline_strict,
+        }
+    }
 }
 
 impl<S: CoordinatorSource> Reader<S> {
@@ -30,6 +89,20 @@ impl<S: CoordinatorSource> Reader<S> {
             GateOutcome::Local(_, watermark) => watermark,
             GateOutcome::Forwarded(response) => return admit_response(response),
         };
+        let admission = Admission::new(self.gate.get_source(), &requirements, admitted)?;
+        self.search_shards(request, parsed, requirements, admission, None)
+            .await
+    }
+
+    /// Answers an admitted request, whose first round may have been `local`.
+    pub(super) async fn search_shards<R: SearchRead>(
+        &self,
+        request: R,
+        parsed: R::Parsed,
+        requirements: ReadRequirements,
+        admission: Admission,
+        local: Option<Box<LocalSearch>>,
+    ) -> Result<R::Response> {
         let _permit =
             (self.coordinated_searches.try_acquire()).ok_or_else(|| self.executor.shed_read())?;
 
@@ -41,28 +114,23 @@ impl<S: CoordinatorSource> Reader<S> {
             None
         };
 
-        // Every subquery is answered in this epoch, so the token must be valid in it.
-        let source = self.gate.get_source();
-        let identity = source
-            .get_cluster_identity()
-            .ok_or_else(|| build_no_cluster_error(admitted))?;
-        if let Some(token) = &requirements.token {
-            source.check_token(token)?;
-        }
-        let minimum = find_minimum(source, &requirements, admitted);
-        let batch = SearchBatch {
-            collection: request.get_collection(),
-            searches: &searches,
-            own_rows: &collect_own_rows(&requirements),
-            identity,
-            minimum,
-            newest: source.get_watermark().0,
-            may_wait: requirements.on_lag != tidegate_proto::OnLag::Fail,
-            coalescing_interval: coalescing::get_interval(),
-            deadline: requirements.get_deadline(),
-            is_deadline_strict: requirements.is_deadline_strict,
-        };
-        let answer = self.coordinator.search(&batch, throttle_permit).await?;
+        let Admission {
+            identity, minimum, ..
+        } = admission;
+        let (own_rows, sketches) = (
+            collect_own_rows(&requirements),
+            self.gate.get_source().get_sketches(),
+        );
+        let batch = admission.create_batch(
+            &requirements,
+            (request.get_collection(), &searches),
+            &own_rows,
+            sketches.as_deref(),
+        );
+        let answer = self
+            .coordinator
+            .search(&batch, local, throttle_permit)
+            .await?;
         assert!(
             answer.watermark.covers(minimum),
             "answer at {} was requested for {minimum}",

@@ -5,12 +5,11 @@ use std::time::Duration;
 use futures::future::{try_join, try_join_all};
 use futures::{StreamExt, stream};
 use tidegate_core::limits::MAX_RESPONSE_BYTES;
-use tidegate_core::validation::validate_vector_for_collection;
 use tidegate_core::{CollectionId, CollectionSettings, Error, Result, Timestamp};
 use tidegate_proto::{Hit, PartialQuery, PartialResult};
 
-use super::merge::MergedHits;
 use super::peer::SubqueryTarget;
+use super::plan::{Collection, SearchPlan};
 use super::{Coordinator, Routes, Search, SearchBatch, SearchError, is_single_unfiltered_search};
 use crate::{ProbeQuery, ShardKey};
 
@@ -19,13 +18,6 @@ const MAX_CONCURRENT_HITS: usize = 16_384;
 /// Each uses all cores of its copies, and continues there if its caller leaves.
 const MAX_CONCURRENT_EXACT_SEARCHES: usize = 8;
 const MAX_CACHED_COLLECTIONS: usize = 4096;
-
-/// What probing must know about a collection.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Collection {
-    id: CollectionId,
-    settings: CollectionSettings,
-}
 
 pub(super) struct Attempt<'a> {
     pub coordinator: &'a Coordinator,
@@ -36,25 +28,24 @@ pub(super) struct Attempt<'a> {
     pub usual_watermark: Timestamp,
     /// How long each node may wait for `watermark`.
     pub wait: Duration,
-    /// Whether an earlier attempt has failed.
-    pub is_retry: bool,
     /// Asks all shards at once, so that none has dropped `watermark` by the time it is asked.
     pub is_single_round: bool,
 }
 
 impl Attempt<'_> {
     /// Returns the hits of each search. An error that is not retryable holds at the watermark.
-    pub async fn run(&self) -> Result<Vec<Vec<Hit>>, SearchError> {
+    /// `plan` continues a single search.
+    pub async fn run(&self, plan: Option<SearchPlan>) -> Result<Vec<Vec<Hit>>, SearchError> {
         let searches = self.batch.searches;
-        let run_search = |search_index: usize| async move {
-            let result = self.run_search(&searches[search_index]).await;
+        let run_search = |search_index: usize, plan| async move {
+            let result = self.run_search(&searches[search_index], plan).await;
             result.map_err(|error| SearchError {
                 search_index,
                 error,
             })
         };
         if searches.len() == 1 {
-            return Ok(vec![run_search(0).await?]);
+            return Ok(vec![run_search(0, plan).await?]);
         }
         let max_k = searches.iter().map(|search| search.query.k).max();
         let concurrency = if searches.iter().any(|search| search.query.is_exact) {
@@ -62,7 +53,8 @@ impl Attempt<'_> {
         } else {
             MAX_CONCURRENT_HITS / max_k.unwrap_or(1)
         };
-        let mut pending = stream::iter((0..searches.len()).map(run_search)).buffered(concurrency);
+        let mut pending = stream::iter((0..searches.len()).map(|index| run_search(index, None)))
+            .buffered(concurrency);
         let (mut results, mut byte_count) = (Vec::with_capacity(searches.len()), 0);
         while let Some(hits) = pending.next().await {
             let hits = hits?;
@@ -79,77 +71,83 @@ impl Attempt<'_> {
         Ok(results)
     }
 
-    async fn run_search(&self, search: &Search<'_>) -> Result<Vec<Hit>> {
+    async fn run_search(&self, search: &Search<'_>, plan: Option<SearchPlan>) -> Result<Vec<Hit>> {
         let mut query = self.build_query(search);
-        let (collection, mut own_hits) = match self.find_cached_collection(search) {
-            Some(collection) => (collection, None),
-            None => {
-                let (collection, hits) = self.resolve_query(&mut query).await?;
-                (collection, Some(hits))
-            }
+        let mut plan = match plan {
+            Some(plan) => plan,
+            None => self.plan_search(search, &mut query).await?,
         };
-        let mut probe = self.routes.prober.start_probe(ProbeQuery {
-            collection: collection.id,
-            vector: &query.vector,
-            k: search.query.k,
-            filter: search.query.filter,
-            is_exact: search.query.is_exact || self.is_single_round,
-        });
-        // Without a bound some shard is asked, which validates the search at the watermark.
-        let mut shards = probe.take_next_round(None);
-        if self.should_merge_rounds(&shards) {
-            shards.extend(probe.take_expected_round());
-        }
-
-        // If every shard is asked, the one that holds an own row scores it.
-        let is_exhaustive = shards.len() == self.routes.shards.len();
-        let needs_log_node = own_hits.is_none() && !is_exhaustive && !query.own_rows.is_empty();
-        let own_query = needs_log_node.then(|| query.clone());
-        if needs_log_node || own_hits.is_some() {
+        let collection = plan.collection;
+        if plan.own_bounds.is_none() {
+            let own_query = query.clone();
+            let own_hits = self.fetch_subquery(SubqueryTarget::OwnRows, &own_query, collection);
             query.own_rows = Vec::new();
+            plan.own_hits = try_join(own_hits, self.search_shards(&mut plan, &mut query))
+                .await?
+                .0;
+        } else {
+            self.search_shards(&mut plan, &mut query).await?;
+            if !plan.are_own_rows_excluded() {
+                plan.own_hits = self
+                    .fetch_subquery(SubqueryTarget::OwnRows, &query, collection)
+                    .await?;
+            }
         }
-        let score_own_rows = async {
-            if let Some(own_query) = own_query {
-                let result = self.fetch_subquery(SubqueryTarget::OwnRows, &own_query, collection);
-                own_hits = Some(result.await?);
-            }
-            Ok::<_, Error>(())
-        };
-
-        let mut merged = MergedHits::new(collection.settings.metric, search.query.k);
-        let search_shards = async {
-            let layout = self.routes.prober.get_layout().get_id();
-            let primary_shard = probe.find_primary_shard();
-            let is_secondary = |&shard: &u32| primary_shard.is_some_and(|other| other != shard);
-            while !shards.is_empty() {
-                let secondary_query = shards.iter().any(is_secondary).then(|| PartialQuery {
-                    is_secondary: true,
-                    ..query.clone()
-                });
-                let parts = shards.iter().map(|&shard| {
-                    let secondary_query = secondary_query.as_ref().filter(|_| is_secondary(&shard));
-                    let target = SubqueryTarget::Shard(ShardKey { layout, shard });
-                    self.fetch_subquery(target, secondary_query.unwrap_or(&query), collection)
-                });
-                let results = try_join_all(parts).await?;
-                merged.add_shard_hits(shards.iter().copied().zip(results));
-                if let Some(score) = merged.get_kth_score() {
-                    (query.score_threshold, query.has_score_bound) = (Some(score), true);
-                }
-                shards = probe.take_next_round(query.score_threshold);
-            }
-            Ok(())
-        };
-        try_join(score_own_rows, search_shards).await?;
-        probe.finish(merged.list_shards());
-        Ok(merged.into_hits(own_hits.unwrap_or_default()))
+        plan.probe.finish(plan.merged.list_shards());
+        Ok(plan.merged.into_hits(plan.own_hits))
     }
 
-    /// Returns whether a second round would cost more time than its score bound saves: on a busy node
-    /// each round that leaves the node waits for a tick.
-    fn should_merge_rounds(&self, first_shards: &[u32]) -> bool {
-        !self.batch.coalescing_interval.is_zero()
-            && (first_shards.iter()).any(|&shard| !self.routes.shards[shard as usize].has_own_copy)
+    async fn plan_search(
+        &self,
+        search: &Search<'_>,
+        query: &mut PartialQuery,
+    ) -> Result<SearchPlan> {
+        let mut batch = *self.batch;
+        let (collection, own_hits) = match self
+            .coordinator
+            .find_cached_collection(batch.collection, search)
+        {
+            Some(collection) => (collection, Vec::new()),
+            None => {
+                batch.own_rows = &[];
+                self.resolve_query(query).await?
+            }
+        };
+        let probe_query = ProbeQuery {
+            vector: &query.vector,
+            is_exact: search.query.is_exact || self.is_single_round,
+            ..search.create_probe_query(collection.id)
+        };
+        Ok(SearchPlan {
+            own_hits,
+            ..SearchPlan::new(self.routes, &batch, self.watermark, collection, probe_query)
+        })
+    }
+
+    /// Runs the remaining rounds of `plan`.
+    async fn search_shards(&self, plan: &mut SearchPlan, query: &mut PartialQuery) -> Result<()> {
+        let layout = self.routes.prober.get_layout().get_id();
+        let primary_shard = plan.probe.find_primary_shard();
+        let is_secondary = |&shard: &u32| primary_shard.is_some_and(|other| other != shard);
+        while !plan.shards.is_empty() {
+            if let Some(score) = plan.merged.get_kth_score() {
+                (query.score_threshold, query.has_score_bound) = (Some(score), true);
+            }
+            let secondary_query = plan.shards.iter().any(is_secondary).then(|| PartialQuery {
+                is_secondary: true,
+                ..query.clone()
+            });
+            let parts = plan.shards.iter().map(|&shard| {
+                let secondary_query = secondary_query.as_ref().filter(|_| is_secondary(&shard));
+                let target = SubqueryTarget::Shard(ShardKey { layout, shard });
+                self.fetch_subquery(target, secondary_query.unwrap_or(query), plan.collection)
+            });
+            let results = try_join_all(parts).await?;
+            plan.merged
+                .add_shard_hits(plan.shards.iter().copied().zip(results));
+            plan.finish_round(plan.merged.get_kth_score().or(query.score_threshold));
+        }
+        Ok(())
     }
 
     fn build_query(&self, search: &Search<'_>) -> PartialQuery {
@@ -172,15 +170,6 @@ impl Attempt<'_> {
             is_throttled: is_single_unfiltered_search(batch.searches),
             ..PartialQuery::default()
         }
-    }
-
-    /// Returns the collection if it is cached and `search` has a vector that is valid for it.
-    fn find_cached_collection(&self, search: &Search<'_>) -> Option<Collection> {
-        let collection = *(self.coordinator.collections.read()).get(self.batch.collection)?;
-        let components = search.query.vector.iter().copied();
-        let is_valid = search.query.id.is_none()
-            && validate_vector_for_collection("vector", components, collection.settings).is_ok();
-        is_valid.then_some(collection)
     }
 
     /// Has a log node validate `query` and fill in its vector. Returns the collection and the hits

@@ -6,7 +6,6 @@
 //! | `NOT_READY` | The next node, up to a limit | No |
 //! | `OVERLOADED` | The next node, up to a limit | Yes |
 //! | No answer to a cheap search | Hedge on the next node, unless that is slow too | Yes |
-//! | The same on a busy node | Hedge once, early; again if the nodes have sent nothing else either | Yes |
 //! | No answer to a costly search | Ping, and hedge if that is unanswered too | Yes |
 
 use std::pin::pin;
@@ -15,7 +14,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use smallvec::SmallVec;
-use tidegate_core::retry::{self, Attempts, RetryPolicy};
+use tidegate_core::retry::{self, Attempts};
 use tidegate_core::{Error, ErrorCode, Result};
 use tidegate_proto::{PartialQuery, PartialResult};
 use tokio::time::{Instant, sleep_until};
@@ -25,17 +24,13 @@ use super::peer::{Peer, SubqueryTarget};
 
 /// After this many nodes have refused, the cause is more likely the watermark than the nodes.
 const MAX_REFUSALS: usize = 3;
-/// A busy coordinator uses this many nodes for a subquery, apart from those that are down. Each further
+/// A subquery considers this many nodes, apart from those that are down. Under overload each further
 /// one would add a stream, whose packets make still more nodes slow.
-const MAX_BUSY_CANDIDATES: usize = 2;
+const MAX_CANDIDATES: usize = 8;
 /// A node that is this far behind counts as down. The others no longer keep its watermark.
 const MAX_LAG: Duration = Duration::from_secs(1);
 /// A node that waits in vain is expected to have refused this much later.
 const REFUSAL_TRANSIT_TIME: Duration = Duration::from_millis(5);
-/// A busy node that works sends frames more often than this.
-const BUSY_RESPONSE_TIMEOUT: Duration = Duration::from_millis(20);
-/// A busy coordinator sends its early hedge at least this long after the request's latest frame.
-const EARLY_HEDGE_MARGIN: Duration = Duration::from_millis(7);
 /// A timer that fires later than this shows that the coordinator itself was stalled.
 const MAX_TIMER_DELAY: Duration = Duration::from_millis(3);
 /// After such a stall, the coordinator reads its sockets for this long before it suspects a node.
@@ -72,10 +67,7 @@ impl Attempt<'_> {
                 let route = &self.routes.shards[key.shard as usize];
                 (&route.copies, route.select_first_copy(Instant::now()))
             }
-            SubqueryTarget::OwnRows => (
-                &self.routes.log_nodes,
-                self.routes.select_first_log_node(Instant::now()),
-            ),
+            SubqueryTarget::OwnRows => (&self.routes.log_nodes, 0),
         };
         let call = Call {
             attempt: self,
@@ -95,11 +87,9 @@ impl Attempt<'_> {
 impl<'a> Call<'a> {
     async fn run(mut self) -> Result<PartialResult> {
         let started_at = Instant::now();
-        let check_interval = self.record_call();
+        let hedge_delay = self.record_call();
         self.send_request(started_at);
         let (mut pinged_at, mut has_extended) = (None, false);
-        let mut early_delay = self.get_early_hedge_delay();
-        let hedge_delay = early_delay.unwrap_or(check_interval);
         let mut timer = pin!(sleep_until(started_at + hedge_delay));
         while !self.pending.is_empty() {
             let event = self.pending.wait_for_response(timer.as_mut()).await;
@@ -114,18 +104,13 @@ impl<'a> Call<'a> {
                     if !self.handle_failure(failed.target, error, now) {
                         continue;
                     }
-                    (pinged_at, early_delay) = (None, None);
+                    pinged_at = None;
                 }
                 // Answers that arrived while this node was stalled are still in its socket buffers.
                 None if now > timer.deadline() + MAX_TIMER_DELAY
                     && !std::mem::replace(&mut has_extended, true) =>
                 {
                     timer.as_mut().reset(now + STALL_RECOVERY_TIME);
-                    continue;
-                }
-                None if early_delay.take().is_some() => {
-                    self.send_hedge(hedge_delay, now, RetryPolicy::try_admit_early_hedge);
-                    timer.as_mut().reset(now.max(started_at + check_interval));
                     continue;
                 }
                 None if self.has_expired(started_at, now)
@@ -135,26 +120,13 @@ impl<'a> Call<'a> {
                 }
                 None => self.handle_delay(pinged_at.replace(now), hedge_delay, now),
             }
-            timer.as_mut().reset(now + check_interval);
+            timer.as_mut().reset(now + hedge_delay);
         }
         Err(self.into_error())
     }
 
     fn is_cheap(&self) -> bool {
         self.target == SubqueryTarget::OwnRows || self.query.is_throttled
-    }
-
-    /// Returns how long a request can wait for its frame.
-    fn get_frame_interval(&self) -> Duration {
-        let interval = self.attempt.batch.coalescing_interval;
-        match self.target {
-            SubqueryTarget::Shard(_) => interval,
-            SubqueryTarget::OwnRows => interval.max(self.attempt.routes.frame_interval),
-        }
-    }
-
-    fn is_busy(&self) -> bool {
-        !self.get_frame_interval().is_zero()
     }
 
     /// Counts the call, and returns the interval at which to check on its nodes.
@@ -165,29 +137,13 @@ impl<'a> Call<'a> {
             SubqueryTarget::Shard(_) => state.metrics.shard_requests += 1,
             SubqueryTarget::OwnRows => state.metrics.row_requests += 1,
         }
-        (state.retry_policy.get_hedge_delay())
-            .max(self.attempt.wait + REFUSAL_TRANSIT_TIME + self.get_frame_interval())
+        (state.retry_policy.get_hedge_delay()).max(self.attempt.wait + REFUSAL_TRANSIT_TIME)
     }
 
-    /// Returns when to hedge although the node may only be slow. The usual check comes too late for
-    /// the latency target if each step waits for a tick.
-    fn get_early_hedge_delay(&self) -> Option<Duration> {
-        (self.is_cheap() && self.is_busy() && self.candidates.len() > 1).then(|| {
-            let usual_delay =
-                (self.attempt.coordinator.state.lock().retry_policy).get_hedge_delay();
-            (self.get_frame_interval() + EARLY_HEDGE_MARGIN).max(usual_delay * 2 / 3)
-        })
-    }
-
-    fn send_hedge(
-        &mut self,
-        hedge_delay: Duration,
-        now: Instant,
-        try_admit: fn(&mut RetryPolicy, std::time::Instant) -> bool,
-    ) {
+    fn send_hedge(&mut self, hedge_delay: Duration, now: Instant) {
         let (state, index) = (&self.attempt.coordinator.state, self.select_candidate(now));
         let candidate = index.map(|index| &*self.candidates[index]);
-        let try_admit = || try_admit(&mut state.lock().retry_policy, now.into_std());
+        let try_admit = || state.lock().retry_policy.try_admit_attempt(now.into_std());
         let target =
             (self.pending).select_hedge_target(candidate, hedge_delay, now.into_std(), try_admit);
         if let Some(index) = target.and(index) {
@@ -211,25 +167,11 @@ impl<'a> Call<'a> {
             let mut state = self.attempt.coordinator.state.lock();
             state.retry_policy.record_latency(now - started_at);
         }
-        if is_first || self.pending.is_empty() || !self.is_busy() {
-            return;
-        }
-        if !first_peer.has_answered_since(started_at) {
-            first_peer.suspect();
-        }
-        if self.target == SubqueryTarget::OwnRows {
-            self.attempt.routes.record_slow_log_node(self.tried[0], now);
-        }
     }
 
     /// Returns the index of the best healthy node that has not had the query, or else of any such node.
     fn select_candidate(&self, now: Instant) -> Option<usize> {
-        let is_limited = self.is_busy() || !self.attempt.routes.frame_interval.is_zero();
-        let mut remaining_count = if is_limited {
-            MAX_BUSY_CANDIDATES
-        } else {
-            usize::MAX
-        };
+        let mut remaining_count = MAX_CANDIDATES;
         let indexes = 0..self.candidates.len();
         let first = indexes.clone().skip(self.first_index).take(1);
         let mut suspected_indexes = [None; 2];
@@ -289,11 +231,7 @@ impl<'a> Call<'a> {
             self.failure = Some((peer, error));
         }
         let state = &self.attempt.coordinator.state;
-        // The other copies are as busy, and probably no further ahead.
-        let should_skip_failover =
-            self.is_busy() && (is_overloaded || (is_current && !self.attempt.is_retry));
         let has_sent = self.refusal_count < MAX_REFUSALS
-            && !should_skip_failover
             && (!is_overloaded || (state.lock().retry_policy).try_admit_attempt(now.into_std()))
             && self.send_request(now);
         state.lock().metrics.failovers += u64::from(has_sent);
@@ -302,12 +240,8 @@ impl<'a> Call<'a> {
 
     /// Pings the nodes that have not answered, and hedges if that is justified.
     fn handle_delay(&mut self, pinged_at: Option<Instant>, hedge_delay: Duration, now: Instant) {
-        // On busy nodes a hedge to another copy opens a stream whose frames add to the load.
-        let should_hedge = if self.is_cheap() {
-            !self.is_busy() || self.are_unanswered_since(now - BUSY_RESPONSE_TIMEOUT)
-        } else {
-            pinged_at.is_some_and(|time| self.are_unanswered_since(time))
-        };
+        let should_hedge =
+            self.is_cheap() || pinged_at.is_some_and(|time| self.are_unanswered_since(time));
         for peer in self.pending.iter_targets() {
             peer.link.send_ping();
             if should_hedge {
@@ -315,7 +249,7 @@ impl<'a> Call<'a> {
             }
         }
         if should_hedge {
-            self.send_hedge(hedge_delay, now, RetryPolicy::try_admit_attempt);
+            self.send_hedge(hedge_delay, now);
         }
     }
 

@@ -8,7 +8,9 @@
 //! |---|---|
 //! | `mod.rs` | Repeats failed attempts |
 //! | `watermark.rs` | Chooses the watermark of an attempt |
-//! | `attempt.rs` | Probes the shards and scores the session's own rows |
+//! | `plan.rs` | Decides which shards to ask, and whether a log node must score the own rows |
+//! | `local.rs` | Starts a search on this node's copy |
+//! | `attempt.rs` | Asks other nodes |
 //! | `call.rs` | Gets one subquery from some node, with hedges and failover |
 //! | `routes.rs`, `peer.rs` | The order in which copies are tried, and their health |
 //! | `balance.rs` | Leaves a saturated copy |
@@ -18,8 +20,10 @@
 mod attempt;
 mod balance;
 mod call;
+mod local;
 mod merge;
 mod peer;
+mod plan;
 mod routes;
 #[cfg(test)]
 mod tests;
@@ -32,16 +36,21 @@ use std::time::Duration;
 use arc_swap::ArcSwapOption;
 use parking_lot::{Mutex, RwLock};
 use tidegate_core::retry::RetryPolicy;
-use tidegate_core::{ClusterIdentity, Error, ErrorCode, Result, RowKey, Timestamp, Watermark};
+use tidegate_core::validation::validate_vector_for_collection;
+use tidegate_core::{
+    ClusterIdentity, CollectionId, Error, ErrorCode, Result, RowKey, Timestamp, Watermark,
+};
 use tidegate_index::SearchQuery;
 use tidegate_proto::Hit;
 use tokio::time::Instant;
 
-use self::attempt::{Attempt, Collection};
+use self::attempt::Attempt;
+pub use self::local::LocalSearch;
 pub use self::peer::{Link, Report, SubqueryTarget};
+use self::plan::Collection;
 pub use self::routes::{Location, RouteBuilder, Routes};
 use self::watermark::WatermarkChooser;
-use crate::LayoutId;
+use crate::{LayoutId, ProbeQuery, SketchTable};
 
 /// How long a copy may wait for the watermark before the next copy is asked. It doubles with each
 /// attempt, so a stalled cluster is not polled.
@@ -65,8 +74,20 @@ pub struct Search<'a> {
     pub include_attributes: bool,
 }
 
+impl<'a> Search<'a> {
+    fn create_probe_query(&self, collection: CollectionId) -> ProbeQuery<'a> {
+        ProbeQuery {
+            collection,
+            vector: self.query.vector,
+            k: self.query.k,
+            filter: self.query.filter,
+            is_exact: self.query.is_exact,
+        }
+    }
+}
+
 /// Searches that are answered at one watermark, and what that must satisfy.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy)]
 pub struct SearchBatch<'a> {
     /// The name of the collection.
     pub collection: &'a str,
@@ -82,8 +103,8 @@ pub struct SearchBatch<'a> {
     pub newest: Timestamp,
     /// Whether copies that are behind `minimum` may be waited for.
     pub may_wait: bool,
-    /// How long this node and its peers delay frames. It is zero unless their CPUs are busy.
-    pub coalescing_interval: Duration,
+    /// What this node knows about the rows of all shards.
+    pub sketches: Option<&'a SketchTable>,
     /// No wait lasts beyond this time. A copy that is executing the search may.
     pub deadline: Instant,
     /// Whether `deadline` also ends the subqueries that are running.
@@ -118,7 +139,7 @@ pub struct Answer {
 /// Counts since the coordinator was created.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct CoordinatorMetrics {
-    /// Shards that searches asked, this node's included.
+    /// Shards that searches asked, apart from the first round of a [`LocalSearch`].
     pub shard_requests: u64,
     /// Requests to a log node for own rows, a stored vector or a collection's settings.
     pub row_requests: u64,
@@ -179,7 +200,26 @@ impl Coordinator {
         self.state.lock().metrics
     }
 
-    /// Answers all searches of `batch` at one watermark.
+    /// Returns the collection `name` if it is cached and `search` has a vector that is valid for it.
+    fn find_cached_collection(&self, name: &str, search: &Search<'_>) -> Option<Collection> {
+        let collection = *self.collections.read().get(name)?;
+        let components = search.query.vector.iter().copied();
+        let is_valid = search.query.id.is_none()
+            && validate_vector_for_collection("vector", components, collection.settings).is_ok();
+        is_valid.then_some(collection)
+    }
+
+    /// Returns the watermark of the first attempt at `batch`, and that of a node which does not lag.
+    fn choose_watermarks(&self, batch: &SearchBatch<'_>) -> (Timestamp, Timestamp) {
+        let (watermarks, now) = (&mut self.state.lock().watermarks, Instant::now());
+        let watermark = watermarks.choose(batch.newest, now);
+        (
+            watermark.max(batch.minimum),
+            watermarks.get_usual_watermark(now),
+        )
+    }
+
+    /// Answers all searches of `batch` at one watermark. The first attempt continues `local`.
     ///
     /// `permit` is dropped after the first attempt, so a search that waits for a lagging shard does
     /// not hold up the others.
@@ -191,30 +231,28 @@ impl Coordinator {
     pub async fn search(
         &self,
         batch: &SearchBatch<'_>,
+        local: Option<Box<LocalSearch>>,
         mut permit: Option<impl Sized>,
     ) -> Result<Answer> {
         let mut started_at = Instant::now();
-        let (mut watermark, usual_watermark) = {
-            let watermarks = &mut self.state.lock().watermarks;
-            let watermark = watermarks.choose(batch.newest, started_at);
-            (
-                watermark.max(batch.minimum),
-                watermarks.get_usual_watermark(started_at),
-            )
+        let (mut watermark, usual_watermark) = match &local {
+            Some(local) => (local.watermark, local.usual_watermark),
+            None => self.choose_watermarks(batch),
         };
-        // Coalescing delays the change streams too.
-        let frame_interval =
-            (self.routes.load().as_ref()).map_or(Duration::ZERO, |routes| routes.frame_interval);
-        let mut wait = INITIAL_WAIT + batch.coalescing_interval.max(frame_interval);
+        let mut local = local.map(|local| (local.routes, local.plan));
+        let mut wait = INITIAL_WAIT;
         let mut is_single_round = false;
         let mut attempt_count = 0;
         loop {
-            let routes = self.routes.load_full().ok_or_else(|| {
-                build_refusal(
-                    Error::unavailable("the cluster has no active layout"),
-                    batch,
-                )
-            })?;
+            let (local_routes, plan) = local.take().unzip();
+            let routes = local_routes
+                .or_else(|| self.routes.load_full())
+                .ok_or_else(|| {
+                    build_refusal(
+                        Error::unavailable("the cluster has no active layout"),
+                        batch,
+                    )
+                })?;
             let attempt = Attempt {
                 coordinator: self,
                 batch,
@@ -222,10 +260,10 @@ impl Coordinator {
                 watermark,
                 usual_watermark,
                 wait: if batch.may_wait { wait } else { Duration::ZERO },
-                is_retry: attempt_count > 0,
+
                 is_single_round,
             };
-            let error = match attempt.run().await {
+            let error = match attempt.run(plan).await {
                 Err(failure) if failure.error.code.is_retryable() => failure.error,
                 result => {
                     let watermark = Watermark(watermark);

@@ -6,7 +6,6 @@
 use std::collections::HashMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::{Arc, Once};
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidegate_proto::LogNode;
@@ -21,8 +20,8 @@ use crate::{CopyState, IndexNode, Layout, Prober, ShardMap};
 const ALTERNATIVE_COUNTS: (usize, usize) = (2, 8);
 /// A single follower that took over the leader's index nodes could become busier than the leader was.
 const MIN_RELIEVING_FOLLOWERS: usize = 2;
-/// How long own rows avoid the nearest log node after it was slow.
-const LOG_NODE_AVOIDANCE_TIME: Duration = Duration::from_secs(3);
+/// The leader keeps its index nodes if a replica has fewer.
+const MIN_RELIEVED_NODE_COUNT: usize = 10;
 
 /// Where a coordinator is.
 #[derive(Clone, Debug)]
@@ -40,24 +39,10 @@ pub struct Routes {
     pub(super) prober: Arc<Prober>,
     pub(super) shards: Vec<ShardRoute>,
     pub(super) log_nodes: Vec<Arc<Peer>>,
-    /// How long a request to a log node can wait for its frame.
-    pub(super) frame_interval: Duration,
     fallback_connection: Once,
-    /// Until then, the second log node is asked before the first.
-    return_time: Mutex<Option<Instant>>,
 }
 
 impl Routes {
-    /// Returns the index of the log node to ask first.
-    pub(super) fn select_first_log_node(&self, now: Instant) -> usize {
-        usize::from(self.return_time.lock().is_some_and(|time| now < time))
-    }
-
-    /// Notes that a hedge has overtaken the log node at `index`.
-    pub(super) fn record_slow_log_node(&self, index: usize, now: Instant) {
-        *self.return_time.lock() = (index == 0).then(|| now + LOG_NODE_AVOIDANCE_TIME);
-    }
-
     /// Connects to the second choice for each part, so that a hedge does not wait for a handshake.
     ///
     /// The first search does this, because a connection stays on the thread that opens it.
@@ -149,7 +134,7 @@ impl Location {
             .take_while(|(_, node)| node.zone == self.zone)
             .count();
         if zone_count > MIN_RELIEVING_FOLLOWERS
-            && !map.compute_frame_interval(log_nodes.len()).is_zero()
+            && map.nodes.len() >= MIN_RELIEVED_NODE_COUNT * log_nodes.len()
         {
             nodes[..zone_count].sort_by_key(|(_, node)| Some(node.replica) == leader_replica);
         }
@@ -184,7 +169,7 @@ impl RouteBuilder {
         let summary = (map.active.as_ref()).filter(|active| active.id == layout.get_id())?;
         self.prober
             .take_if(|prober| prober.get_layout().get_id() != summary.id);
-        let create_prober = || Arc::new(Prober::new(layout));
+        let create_prober = || Prober::new(layout);
         let prober = Arc::clone(self.prober.get_or_insert_with(create_prober));
 
         let location = self.location.resolve_replica(map);
@@ -213,14 +198,13 @@ impl RouteBuilder {
             }
         });
         let shards = shards.collect();
-        let frame_interval = map.compute_frame_interval(log_nodes.len());
+
         let log_nodes = (location.sort_log_nodes(map, log_nodes, leader_replica)).into_iter();
         Some(Routes {
             prober,
             shards,
-            frame_interval,
             fallback_connection: Once::new(),
-            return_time: Mutex::default(),
+
             log_nodes: log_nodes.map(|(id, url)| get_peer(&id, &url)).collect(),
         })
     }

@@ -30,7 +30,7 @@ use tokio::sync::watch;
 
 pub use self::checksums::CopyVerification;
 use self::reader::ShardReader;
-use crate::ShardKey;
+use crate::{ShardKey, SketchTable};
 
 /// Coordinators pick a watermark that the slowest of their shards has reached.
 const DEFAULT_HISTORY_DURATION: Duration = Duration::from_secs(1);
@@ -57,6 +57,8 @@ pub struct HostedShardConfig {
     pub quarantine_directory: PathBuf,
     /// A `history_duration` of zero selects 1 s.
     pub engine_options: EngineOptions,
+    /// The memory for sketches, if the source asks the log nodes for them.
+    pub sketch_bytes: usize,
 }
 
 /// The state of a [`HostedShard`].
@@ -169,6 +171,11 @@ impl HostedShard {
     pub fn has_caught_up(&self) -> bool {
         let reader = self.shared.reader.load();
         (reader.as_ref()).is_some_and(|reader| reader.has_caught_up.load(Ordering::Relaxed))
+    }
+
+    /// Returns the sketches that the copy's stream has carried, unless the files are being loaded.
+    pub fn get_sketches(&self) -> Option<Arc<SketchTable>> {
+        Some(Arc::clone(&self.shared.reader.load().as_ref()?.sketches))
     }
 
     /// Returns the state of the copy.

@@ -11,7 +11,7 @@ use tidegate_store::{ChecksumHistory, Store, TableView};
 use tokio::sync::Notify;
 
 use super::HostedShardStatus;
-use crate::ShardKey;
+use crate::{ShardKey, SketchTable};
 
 pub(super) const NOT_SERVING: ViewRefusal = ViewRefusal::Behind {
     watermark: Watermark(Timestamp::ZERO),
@@ -30,6 +30,8 @@ pub(super) struct Provenance {
 pub(super) struct ShardReader {
     pub store: Arc<Store>,
     pub engine: IndexEngine,
+    /// Advances before the store does.
+    pub sketches: Arc<SketchTable>,
     /// Changes before the store applies the batch that makes the change necessary.
     pub provenance: ArcSwap<Provenance>,
     /// Whether the indexes have reached a current log node since the start or the last snapshot.

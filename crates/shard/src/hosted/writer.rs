@@ -18,6 +18,7 @@ use tidegate_store::{
 use super::HostedShardConfig;
 use super::difference::{list_catalog_changes, list_deletes};
 use super::reader::{Provenance, ShardReader};
+use crate::SketchTable;
 use crate::encoding::read_records;
 
 /// A copy has caught up once its indexes are this close to its rows.
@@ -77,6 +78,7 @@ impl ShardWriter {
         let reader = ShardReader {
             engine: IndexEngine::start(Arc::clone(&store), &index_directory, options)?,
             store,
+            sketches: Arc::new(SketchTable::new(config.key.layout, config.sketch_bytes)),
             provenance: ArcSwap::from_pointee(provenance),
             has_caught_up: false.into(),
             demand: Default::default(),
@@ -109,6 +111,7 @@ impl ShardWriter {
             after_timestamp: self.reader.store.get_applied_timestamp().0,
             snapshot_timestamp: snapshot_timestamp.0,
             cursor: self.cursor,
+            needs_sketches: false,
         }
     }
 
@@ -147,6 +150,13 @@ impl ShardWriter {
             epoch: response.epoch,
         };
         self.update_provenance(identity, snapshot_timestamp);
+        match response.has_sketches {
+            true => self
+                .reader
+                .sketches
+                .append(identity, timestamp, &response.sketches)?,
+            false => self.reader.sketches.clear(),
+        }
         let ends_snapshot = snapshot_timestamp == Some(timestamp);
         self.apply_pending(timestamp, snapshot_timestamp)?;
         if ends_snapshot || self.store.is_checkpoint_due() {

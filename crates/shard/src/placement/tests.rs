@@ -73,7 +73,7 @@ struct Fixture {
     rows: Matrix,
     collection: CollectionId,
     row_shards: Vec<u32>,
-    prober: Prober,
+    prober: Arc<Prober>,
 }
 
 impl Fixture {

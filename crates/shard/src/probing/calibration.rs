@@ -50,10 +50,6 @@ impl Calibration {
         }
     }
 
-    pub(super) fn get_limit(&self) -> ShardDistance {
-        self.limit
-    }
-
     /// Returns the limit for a search, or `None` if it is a sample and asks every shard.
     pub(super) fn admit_search(
         &mut self,

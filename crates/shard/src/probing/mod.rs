@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tidegate_core::CollectionId;
 use tidegate_filter::Filter;
-use tidegate_placement::{Neighborhoods, ShardDistance, ShardRanking, compute_norm};
+use tidegate_placement::{ShardDistance, ShardRanking, compute_norm};
 
 use self::calibration::Calibration;
 use crate::{Layout, Placement};
@@ -58,11 +58,11 @@ pub struct Prober {
 
 impl Prober {
     /// Creates a prober that knows only what the layout's training found.
-    pub fn new(layout: Arc<Layout>) -> Self {
-        Self {
+    pub fn new(layout: Arc<Layout>) -> Arc<Self> {
+        Arc::new(Self {
             layout,
             calibrations: Mutex::default(),
-        }
+        })
     }
 
     /// Returns the layout.
@@ -71,19 +71,19 @@ impl Prober {
     }
 
     /// Ranks the shards for `query`.
-    pub fn start_probe(&self, query: ProbeQuery<'_>) -> Probe<'_> {
+    pub fn start_probe(self: &Arc<Self>, query: ProbeQuery<'_>) -> Probe {
         let shard_count = self.layout.get_shard_count();
         let selection = match self.layout.get_placement(query.collection) {
             Placement::Neighborhood(neighborhoods) if !query.is_exact => {
                 let is_filtered = query.filter.is_some_and(|filter| !filter.is_empty());
                 Some(Selection {
-                    neighborhoods,
                     ranking: neighborhoods.rank_shards(query.vector, shard_count),
                     collection: query.collection,
                     k: query.k,
                     is_filtered,
                     query_norm: compute_norm(query.vector),
                     asked_limit: None,
+                    local_shard: None,
                     is_complete: false,
                     sampled_class: None,
                 })
@@ -91,7 +91,7 @@ impl Prober {
             _ => None,
         };
         Probe {
-            prober: self,
+            prober: Arc::clone(self),
             selection,
             is_started: false,
         }
@@ -102,15 +102,14 @@ impl Prober {
 ///
 /// Ask the shards of [`Self::take_next_round`] and merge their hits until it returns none, then
 /// call [`Self::finish`]. Drop the probe instead if the search fails.
-pub struct Probe<'a> {
-    prober: &'a Prober,
+pub struct Probe {
+    prober: Arc<Prober>,
     /// `None` asks every shard.
-    selection: Option<Selection<'a>>,
+    selection: Option<Selection>,
     is_started: bool,
 }
 
-struct Selection<'a> {
-    neighborhoods: &'a Neighborhoods,
+struct Selection {
     ranking: ShardRanking,
     collection: CollectionId,
     k: usize,
@@ -118,11 +117,31 @@ struct Selection<'a> {
     query_norm: f32,
     /// The shards up to this distance have been asked.
     asked_limit: Option<ShardDistance>,
+    /// This one has been asked too.
+    local_shard: Option<u32>,
     is_complete: bool,
     sampled_class: Option<SearchClass>,
 }
 
-impl Probe<'_> {
+impl Probe {
+    /// Replaces the first round by the likeliest of its shards that `is_local`, if there is one. The
+    /// others then get its score bound. Call it before [`Self::take_next_round`].
+    pub fn take_local_round(&mut self, is_local: impl Fn(u32) -> bool) -> Option<u32> {
+        let shard_count = self.prober.layout.get_shard_count();
+        let mut local_shards = (0..shard_count).filter(|&shard| is_local(shard));
+        let shard = match &mut self.selection {
+            None => local_shards.next().filter(|_| shard_count == 1),
+            Some(selection) => {
+                let get_distance = |&shard: &u32| selection.ranking.distances[shard as usize];
+                selection.local_shard = (local_shards.min_by_key(get_distance))
+                    .filter(|shard| get_distance(shard) <= selection.get_first_limit());
+                selection.local_shard
+            }
+        };
+        self.is_started = shard.is_some();
+        shard
+    }
+
     /// Returns the shards to ask next. None means that the search is complete.
     ///
     /// `score_bound` is the score that a further hit must beat: that of the k-th hit so far, or
@@ -138,35 +157,22 @@ impl Probe<'_> {
             return all_shards.filter(|_| is_first_round).collect();
         };
         let limit = if is_first_round {
-            let nearest = selection.ranking.distances.iter().min();
-            nearest.expect("a layout has a shard").quarter_weight()
+            selection.get_first_limit()
         } else {
             selection.is_complete = true;
             score_bound.map_or(ShardDistance::MAX, |score| {
-                selection.choose_limit(self.prober, score)
+                selection
+                    .choose_limit(&self.prober, score)
+                    .max(selection.get_first_limit())
             })
         };
-        selection.take_shards(Some(limit))
-    }
-
-    /// Returns the shards that the second round of a typical search would ask, and counts them as
-    /// asked. Call it after taking the first round, to ask both at once.
-    pub fn take_expected_round(&mut self) -> ShardList {
-        let Some(selection) = self
-            .selection
-            .as_mut()
-            .filter(|selection| !selection.is_filtered)
-        else {
-            return ShardList::new();
-        };
-        let key = (selection.collection, SearchClass::Plain { k: selection.k });
-        let limit = (self.prober.calibrations.lock().get(&key)).map(Calibration::get_limit);
         selection.take_shards(limit)
     }
 
-    /// Returns the shard that is nearest to the query, if the placement ranks them.
+    /// Returns the local shard or else the one nearest to the query, if the placement ranks them.
     pub fn find_primary_shard(&self) -> Option<u32> {
-        Some(self.selection.as_ref()?.ranking.find_nearest_shard())
+        let selection = self.selection.as_ref()?;
+        (selection.local_shard).or_else(|| Some(selection.ranking.find_nearest_shard()))
     }
 
     /// Feeds the calibration with the shard of each final hit that a shard returned.
@@ -188,29 +194,34 @@ impl Probe<'_> {
     }
 }
 
-impl Selection<'_> {
+impl Selection {
+    /// Returns the distance up to which every search asks the shards.
+    fn get_first_limit(&self) -> ShardDistance {
+        self.ranking.distances[self.ranking.find_nearest_shard() as usize].quarter_weight()
+    }
+
     /// Returns the shards up to `limit` that have not been asked.
-    fn take_shards(&mut self, limit: Option<ShardDistance>) -> ShardList {
+    fn take_shards(&mut self, limit: ShardDistance) -> ShardList {
         let asked_limit = self.asked_limit;
-        self.asked_limit = asked_limit.max(limit);
+        self.asked_limit = asked_limit.max(Some(limit));
         let shards = (0..).zip(&self.ranking.distances);
         shards
-            .filter(|&(_, &distance)| Some(distance) > asked_limit && Some(distance) <= limit)
+            .filter(|&(_, &distance)| Some(distance) > asked_limit && distance <= limit)
             .map(|(shard, _)| shard)
+            .filter(|&shard| Some(shard) != self.local_shard)
             .collect()
     }
 
     fn choose_limit(&mut self, prober: &Prober, score_bound: f32) -> ShardDistance {
-        let radius = self
-            .neighborhoods
-            .convert_score(score_bound, self.query_norm);
+        let Placement::Neighborhood(neighborhoods) = prober.layout.get_placement(self.collection)
+        else {
+            unreachable!("only neighborhoods rank shards");
+        };
+        let radius = neighborhoods.convert_score(score_bound, self.query_norm);
         let is_plain =
-            !self.is_filtered && self.k <= PRIOR_K && radius <= self.neighborhoods.max_prior_radius;
+            !self.is_filtered && self.k <= PRIOR_K && radius <= neighborhoods.max_prior_radius;
         let (class, prior) = if is_plain {
-            (
-                SearchClass::Plain { k: self.k },
-                Some(&self.neighborhoods.prior),
-            )
+            (SearchClass::Plain { k: self.k }, Some(&neighborhoods.prior))
         } else {
             let steps = (radius.max(0.0) / self.ranking.reference_distance).log(RADIUS_STEP);
             let class = SearchClass::Wide {

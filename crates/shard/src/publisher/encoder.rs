@@ -3,14 +3,17 @@
 use std::sync::Arc;
 
 use tidegate_core::command::Upsert;
-use tidegate_core::{CollectionId, Timestamp};
+use tidegate_core::{CollectionId, RowKey, Timestamp};
 use tidegate_store::{
     CatalogChange, ChangeBatch, Effect, ResolvedChange, Row, Snapshot, Subscription, TableChanges,
+    TableView,
 };
 
-use super::assignment::LayoutAssignment;
+use super::assignment::{LayoutAssignment, TableAssignment};
 use super::ring::Segment;
+use crate::Placement;
 use crate::encoding::append_record;
+use crate::sketches::{SketchEncoder, SketchRecord};
 
 /// A buffer that grew beyond this in a burst is freed.
 const MAX_IDLE_BUFFER_BYTES: usize = 256 << 10;
@@ -28,8 +31,9 @@ pub(super) fn describe_upsert<'a>(collection: CollectionId, row: &Row<'a>) -> Re
 /// Collects the next [`Segment`] of one layout.
 pub(super) struct Encoder {
     pub assignment: Arc<LayoutAssignment>,
-    /// One for each shard.
+    /// One for each shard, and then one for the sketches.
     buffers: Vec<Vec<u8>>,
+    sketch_encoder: SketchEncoder,
     size_bytes: usize,
     max_size_bytes: usize,
     /// Whether changes were left out.
@@ -39,7 +43,8 @@ pub(super) struct Encoder {
 impl Encoder {
     pub fn new(assignment: Arc<LayoutAssignment>, max_size_bytes: usize) -> Self {
         Self {
-            buffers: vec![Vec::new(); assignment.layout.get_shard_count() as usize],
+            buffers: vec![Vec::new(); assignment.layout.get_shard_count() as usize + 1],
+            sketch_encoder: SketchEncoder::default(),
             assignment,
             size_bytes: 0,
             max_size_bytes,
@@ -88,7 +93,8 @@ impl Encoder {
                 collection: event.collection.id,
                 effect,
             };
-            (0..self.buffers.len() as u32).for_each(|shard| self.append(shard, &change));
+            (0..self.assignment.layout.get_shard_count())
+                .for_each(|shard| self.append(shard, &change));
         }
         batch
             .tables
@@ -143,6 +149,57 @@ impl Encoder {
             );
         }
         add_deletes(self, Timestamp::MAX);
+        if !self.is_incomplete && !changes.inserted.is_empty() {
+            self.add_sketches(changes, table, &assignment);
+        }
+    }
+
+    fn add_sketches(
+        &mut self,
+        changes: &TableChanges,
+        table: TableView<'_>,
+        assignment: &TableAssignment,
+    ) {
+        let Placement::Neighborhood(neighborhoods) =
+            self.assignment.layout.get_placement(changes.collection)
+        else {
+            return;
+        };
+        let keys: Vec<_> = (table.read_rows(changes.inserted.iter().copied()))
+            .map(|(_, row)| RowKey::from_id(row.id))
+            .inspect(|&key| table.prefetch_key(key))
+            .collect();
+        // A row that was live beside a new one has expired in this batch, or is still live.
+        let mut expired_ids: Vec<_> = (table.read_rows(changes.expired.iter().copied()))
+            .map(|(_, row)| (RowKey::from_id(row.id), row.id))
+            .collect();
+        expired_ids.sort_unstable();
+        expired_ids.dedup();
+        let buffer = self.buffers.last_mut().expect("the sketches have a buffer");
+        let old_length = buffer.len();
+        for ((slot, row), key) in table
+            .read_rows_with_vectors(changes.inserted.iter().copied())
+            .zip(keys)
+        {
+            let mut is_ambiguous =
+                (expired_ids[expired_ids.partition_point(|other| other.0 < key)..].iter())
+                    .take_while(|other| other.0 == key)
+                    .any(|other| other.1 != row.id);
+            table.visit_by_key(key, |other| {
+                is_ambiguous |=
+                    other != slot && table.get_row(other).is_some_and(|other| other.id != row.id);
+            });
+            let record = SketchRecord {
+                key,
+                collection: changes.collection,
+                timestamp: row.commit_timestamp,
+                shard: (!is_ambiguous).then(|| assignment.get_shard(slot, &row)),
+                sketch: (self.sketch_encoder)
+                    .encode_vector(&neighborhoods.projection, row.vector.read()),
+            };
+            append_record(buffer, &record);
+        }
+        self.size_bytes += buffer.len() - old_length;
     }
 
     #[inline]

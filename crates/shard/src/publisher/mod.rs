@@ -237,8 +237,7 @@ impl Publisher {
             return Some(Err(Error::invalid_argument(message)));
         }
         if after == required
-            && let Some(response) =
-                ring.read(shard, after, newest, self.shared.options.response_bytes)
+            && let Some(response) = ring.read(request, newest, self.shared.options.response_bytes)
         {
             return Some(Ok(response));
         }

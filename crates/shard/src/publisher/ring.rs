@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tidegate_core::Timestamp;
-use tidegate_proto::PullChangesResponse;
+use tidegate_proto::{PullChangesRequest, PullChangesResponse};
 
 /// A copy that was away for longer takes a snapshot, so a light load does not fill the ring.
 const MAX_SEGMENT_AGE: Duration = Duration::from_secs(60);
@@ -16,12 +16,12 @@ pub(super) struct Segment {
     timestamp: Timestamp,
     creation_time: Instant,
     bytes: Bytes,
-    /// Shard `i` has the bytes from `offsets[i]` to `offsets[i + 1]`.
+    /// Shard `i` has the bytes from `offsets[i]` to `offsets[i + 1]`. The sketches follow the last.
     offsets: Box<[usize]>,
 }
 
 impl Segment {
-    /// `buffers` holds the changes of each shard.
+    /// `buffers` holds the changes of each shard, and then the sketches.
     pub fn new(timestamp: Timestamp, buffers: &[Vec<u8>]) -> Self {
         let ends = buffers.iter().scan(0, |end, buffer| {
             *end += buffer.len();
@@ -33,6 +33,13 @@ impl Segment {
             bytes: buffers.concat().into(),
             offsets: std::iter::once(0).chain(ends).collect(),
         }
+    }
+
+    /// Adds the buffer `index` to `slices` unless it is empty, and returns its size.
+    fn copy_buffer(&self, index: usize, slices: &mut Vec<Bytes>) -> usize {
+        let range = self.offsets[index]..self.offsets[index + 1];
+        slices.extend((!range.is_empty()).then(|| self.bytes.slice(range.clone())));
+        range.len()
     }
 
     fn get_memory_bytes(&self) -> usize {
@@ -75,20 +82,21 @@ impl Ring {
         }
     }
 
-    /// Returns the changes to `shard` from `after` toward `newest`, the published timestamp: whole
+    /// Returns the changes that `request` asks for, toward `newest`, the published timestamp: whole
     /// segments, until they reach `max_bytes`. Returns `None` if some were evicted.
     pub fn read(
         &self,
-        shard: u32,
-        after: Timestamp,
+        request: &PullChangesRequest,
         newest: Timestamp,
         max_bytes: usize,
     ) -> Option<PullChangesResponse> {
+        let after = Timestamp(request.after_timestamp);
         if after < self.floor {
             return None;
         }
         let mut response = PullChangesResponse {
             timestamp: newest.0,
+            has_sketches: request.needs_sketches,
             ..Default::default()
         };
         let mut size_bytes = 0;
@@ -96,10 +104,10 @@ impl Ring {
             .segments
             .partition_point(|segment| segment.timestamp <= after);
         for segment in self.segments.range(start..) {
-            let range = segment.offsets[shard as usize]..segment.offsets[shard as usize + 1];
-            size_bytes += range.len();
-            if !range.is_empty() {
-                response.changes.push(segment.bytes.slice(range));
+            size_bytes += segment.copy_buffer(request.shard as usize, &mut response.changes);
+            if request.needs_sketches {
+                size_bytes +=
+                    segment.copy_buffer(segment.offsets.len() - 2, &mut response.sketches);
             }
             if size_bytes >= max_bytes && segment.timestamp < newest {
                 (response.timestamp, response.has_more) = (segment.timestamp.0, true);

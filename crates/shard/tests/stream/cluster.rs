@@ -11,12 +11,12 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rand::prelude::*;
 use tempfile::TempDir;
-use tidegate_core::{ClusterIdentity, Error, ErrorCode, Result, Timestamp};
+use tidegate_core::{ClusterIdentity, Error, ErrorCode, Metric, Result, RowKey, Timestamp};
 use tidegate_index::{EngineOptions, ReadTarget, ReadView, ScanCursor};
 use tidegate_proto::{PullChangesRequest, PullChangesResponse};
 use tidegate_shard::{
     ChangeSource, HostedShard, HostedShardConfig, Layout, LogState, Publisher, PublisherOptions,
-    ShardKey,
+    ShardKey, SketchQuery,
 };
 use tidegate_store::{
     ChangeBatch, ChangeListener, Row, Snapshot, Store, StoreOptions, StoreWriter, Subscription,
@@ -137,6 +137,11 @@ impl ChangeSource for Network {
         source_index: usize,
         request: PullChangesRequest,
     ) -> BoxFuture<'_, Result<PullChangesResponse>> {
+        // Every other log node leaves gaps in the sketches.
+        let request = PullChangesRequest {
+            needs_sketches: source_index.is_multiple_of(2),
+            ..request
+        };
         let link = &self.links[source_index % self.links.len()];
         async move {
             let publisher = link
@@ -311,6 +316,7 @@ impl Cluster {
 
     pub fn start_copy(&mut self, key: ShardKey) {
         let config = HostedShardConfig {
+            sketch_bytes: 64 << 10,
             key,
             directory: self.get_copy_directory(key),
             quarantine_directory: self.get_copy_directory(key).with_extension("diverged"),
@@ -375,7 +381,52 @@ impl Cluster {
             return false;
         };
         self.check_view(key, name, &view);
+        self.check_sketches(key, name, timestamp);
         true
+    }
+
+    /// Checks the bound of each live row that has one in the copy `key`, and returns their ids.
+    pub fn check_sketches(&self, key: ShardKey, name: &str, timestamp: Timestamp) -> Vec<String> {
+        let layout = self
+            .layouts
+            .iter()
+            .find(|layout| layout.get_id() == key.layout)
+            .unwrap();
+        let snapshot = self.pin_reference(timestamp);
+        let Some((table, sketches)) = snapshot
+            .find_table(name)
+            .zip(self.copies[&key].get_sketches())
+        else {
+            return Vec::new();
+        };
+        let collection = table.get_collection();
+        let ids = table.read_rows(table.scan_slots()).filter_map(|(_, row)| {
+            let vector = row.vector.read();
+            let bound = sketches.bound_rows(SketchQuery {
+                identity: self.history.identity,
+                watermark: timestamp,
+                layout,
+                collection: collection.id,
+                vector,
+                keys: &[RowKey::from_id(row.id)],
+            })?[0];
+            assert_eq!(
+                bound.shard,
+                layout.assign_row(collection.id, row.id, || vector)
+            );
+            let own_score = match collection.settings.metric {
+                Metric::L2 => 0.0,
+                Metric::Cosine => 1.0,
+                Metric::Dot => tidegate_kernels::compute_dot(vector, vector),
+            };
+            assert!(
+                bound.can_reach(collection.settings.metric, own_score),
+                "row {} at {timestamp}",
+                row.id
+            );
+            Some(row.id.to_owned())
+        });
+        ids.collect()
     }
 
     /// Checks the rows of a view of the copy `key`.

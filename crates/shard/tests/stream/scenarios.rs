@@ -3,7 +3,8 @@
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use tidegate_core::{ClusterIdentity, Timestamp};
+use tidegate_core::command::{Operation, Upsert, Write};
+use tidegate_core::{ClusterIdentity, RowKey, Timestamp};
 use tidegate_index::{ReadTarget, ViewRefusal};
 use tidegate_shard::{Layout, PlacementPolicy, PublisherOptions, ShardKey};
 
@@ -337,5 +338,54 @@ async fn a_copy_without_readers_pulls_at_most_50_times_a_second() {
         "{response_count} pulls, expected at most {max_count}"
     );
     cluster.check_all_copies(NOTES).await;
+    cluster.remove_copies().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn every_copy_has_sketches_of_new_rows_unless_their_ids_share_a_key() {
+    const IDS: [&str; 2] = [
+        "$_DY\x17,%.$_DY\x17,%.-colliding-row-0",
+        "\u{829}L\u{e9}\u{cc}\u{829}L\u{e9}\u{cc}-colliding-row-0",
+    ];
+    assert_eq!(RowKey::from_id(IDS[0]), RowKey::from_id(IDS[1]));
+    let encode_write = |upserts: &[&str], deletes: &[&str]| {
+        let write = Write {
+            upserts: upserts
+                .iter()
+                .map(|id| Upsert::new(id, &[1.0; DIMENSION], "{}"))
+                .collect(),
+            deletes: deletes.into(),
+        };
+        encode(NOTES, Operation::Write(write))
+    };
+    let mut cluster = Cluster::new(1, PublisherOptions::default(), History::default());
+    cluster.append(vec![
+        encode_creation(DIMENSION),
+        encode_upserts(0..100, DIMENSION, 0),
+    ]);
+    let timestamp = cluster.commit(encode_write(&IDS[..1], &[]));
+    let snapshot = cluster.pin_reference(timestamp);
+    let keys = cluster.add_layout(Layout::train(&snapshot, 2, PlacementPolicy::Neighborhood).0);
+    keys.iter().for_each(|&key| cluster.start_copy(key));
+    for (commands, expected_ids) in [
+        (vec![encode_write(&["0"], &[])], None),
+        (vec![encode_write(&["a", IDS[1]], &["0"])], Some(vec!["a"])),
+        // Between these two commands, both rows are still live.
+        (
+            vec![encode_write(&IDS[1..], &[]), encode_write(&[], &IDS[..1])],
+            Some(vec!["a"]),
+        ),
+        (vec![encode_write(&IDS[1..], &["a"])], Some(vec![IDS[1]])),
+    ] {
+        cluster.append(commands);
+        cluster.apply_log(0);
+        cluster.check_all_copies(NOTES).await;
+        for (&key, expected_ids) in keys.iter().zip(expected_ids.iter().cycle()) {
+            assert_eq!(
+                cluster.check_sketches(key, NOTES, cluster.get_timestamp()),
+                *expected_ids
+            );
+        }
+    }
     cluster.remove_copies().await;
 }

@@ -18,8 +18,10 @@ use crate::coordinator::{
     Answer, Coordinator, Link, Location, Report, RouteBuilder, Search, SearchBatch, SubqueryTarget,
 };
 use crate::placement::tests::load_rows;
+use crate::sketches::tests::append_upsert;
 use crate::{
     CopyState, IndexNode, Layout, LayoutSummary, PlacementPolicy, ShardCopy, ShardKey, ShardMap,
+    SketchTable,
 };
 
 /// The watermark of a healthy node.
@@ -52,7 +54,7 @@ pub struct Request {
     pub newest: Timestamp,
     pub may_wait: bool,
     pub timeout: Duration,
-    pub coalescing_interval: Duration,
+    pub sketches: Option<SketchTable>,
 }
 
 impl Default for Request {
@@ -67,7 +69,7 @@ impl Default for Request {
             newest: Timestamp::from_unix_millis(NEWEST_MS),
             may_wait: true,
             timeout: Duration::from_secs(1),
-            coalescing_interval: Duration::ZERO,
+            sketches: None,
         }
     }
 }
@@ -348,6 +350,31 @@ impl Cluster {
         state.layout.assign_row(state.collection, "", || &vector)
     }
 
+    /// Returns current sketches of `rows`: an id, its position, and one that decides its shard.
+    pub fn create_sketches(&self, rows: &[(&str, f32, f32)]) -> SketchTable {
+        let (layout, collection) = {
+            let state = self.state.lock();
+            (Arc::clone(&state.layout), state.collection)
+        };
+        let table = SketchTable::new(layout.get_id(), 0);
+        for (&(id, position, placed_position), timestamp) in rows.iter().zip(1..) {
+            append_upsert(
+                &table,
+                (&layout, collection),
+                (id, &[position]),
+                self.find_shard(placed_position),
+                Timestamp(timestamp),
+            );
+        }
+        (table.append(
+            ClusterIdentity::default(),
+            Timestamp::from_unix_millis(NEWEST_MS),
+            &[],
+        ))
+        .unwrap();
+        table
+    }
+
     pub fn upsert_row(&self, id: &str, position: f32, timestamp: Timestamp) {
         (self.state.lock().versions).push((id.to_owned(), position, timestamp));
     }
@@ -392,11 +419,11 @@ impl Cluster {
             minimum: request.minimum,
             newest: request.newest,
             may_wait: request.may_wait,
-            coalescing_interval: request.coalescing_interval,
+            sketches: request.sketches.as_ref(),
             deadline: Instant::now() + request.timeout,
             is_deadline_strict: false,
         };
-        self.coordinator.search(&batch, None::<()>).await
+        self.coordinator.search(&batch, None, None::<()>).await
     }
 }
 

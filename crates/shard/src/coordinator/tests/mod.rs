@@ -17,13 +17,6 @@ fn at_ms(milliseconds: u64) -> Timestamp {
     Timestamp::from_unix_millis(milliseconds)
 }
 
-fn create_busy_request() -> Request {
-    Request {
-        coalescing_interval: Duration::from_millis(6),
-        ..Request::default()
-    }
-}
-
 /// Returns the answer, after checking it against the exact one at its watermark.
 async fn search_and_check(cluster: &Cluster, request: &Request) -> Answer {
     let answer = cluster.search(request).await.unwrap();
@@ -252,39 +245,33 @@ async fn count_hedges(
 async fn one_slow_copy_causes_no_further_hedges_after_its_first_answers() {
     let cluster = Cluster::start_hashed(2);
     cluster.set_behavior("replica0-shard0", Behavior::Slow(Duration::from_millis(40)));
-    let hedge_counts = count_hedges(
-        &cluster,
-        &create_busy_request(),
-        20,
-        Duration::from_millis(5),
-    )
-    .await;
+    let hedge_counts =
+        count_hedges(&cluster, &Request::default(), 20, Duration::from_millis(5)).await;
     assert_eq!(hedge_counts[8], hedge_counts[19]);
 }
 
 #[tokio::test(start_paused = true)]
 async fn hedges_stop_once_every_copy_has_been_slow() {
-    for request in [create_busy_request(), Request::default()] {
-        let cluster = Cluster::start_hashed(1);
-        cluster.set_shard_behavior(0, Behavior::Slow(Duration::from_millis(40)));
-        let hedge_counts = count_hedges(&cluster, &request, 3000, Duration::from_millis(1)).await;
-        // Every copy is known to be slow from 80 ms until the first such state expires.
-        assert_eq!(hedge_counts[40], hedge_counts[78]);
-        // By then the hedge delay has followed the latency.
-        assert_eq!(hedge_counts[200], hedge_counts[2999]);
-    }
+    let request = Request::default();
+    let cluster = Cluster::start_hashed(1);
+    cluster.set_shard_behavior(0, Behavior::Slow(Duration::from_millis(40)));
+    let hedge_counts = count_hedges(&cluster, &request, 3000, Duration::from_millis(1)).await;
+    // Every copy is known to be slow from 80 ms until the first such state expires.
+    assert_eq!(hedge_counts[40], hedge_counts[78]);
+    // By then the hedge delay has followed the latency.
+    assert_eq!(hedge_counts[200], hedge_counts[2999]);
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_busy_coordinator_hedges_early_around_one_slow_copy_but_seldom_if_all_are_slow() {
+async fn a_coordinator_hedges_around_one_slow_copy_but_seldom_if_all_are_slow() {
     let cluster = Cluster::start_hashed(1);
-    let request = create_busy_request();
+    let request = Request::default();
     let slow = Behavior::Slow(Duration::from_millis(40));
     search_and_check(&cluster, &request).await;
     cluster.set_behavior("replica0-shard0", slow);
     let started_at = Instant::now();
     search_and_check(&cluster, &request).await;
-    assert!(started_at.elapsed() < Duration::from_millis(20));
+    assert!(started_at.elapsed() < Duration::from_millis(25));
 
     cluster.set_shard_behavior(0, slow);
     let hedge_count =
@@ -293,26 +280,8 @@ async fn a_busy_coordinator_hedges_early_around_one_slow_copy_but_seldom_if_all_
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_busy_coordinator_leaves_a_slow_log_node_and_returns_later() {
-    let cluster = Cluster::start_hashed(1);
-    let request = Request {
-        id: Some("row-7"),
-        ..create_busy_request()
-    };
-    cluster.set_behavior("r0", Behavior::Slow(Duration::from_millis(40)));
-    // After the 3 s, one search pings the node and the next one asks it.
-    for (delay_ms, expected_count) in [(0, 1), (500, 1), (500, 1), (3000, 1), (10, 2)] {
-        sleep(Duration::from_millis(delay_ms)).await;
-        let started_at = Instant::now();
-        cluster.search(&request).await.unwrap();
-        assert!(started_at.elapsed() < Duration::from_millis(20));
-        assert_eq!(cluster.count_calls("r0"), expected_count);
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_busy_coordinator_replaces_a_paused_or_lagging_copy() {
-    let request = create_busy_request();
+async fn a_coordinator_replaces_a_paused_or_lagging_copy() {
+    let request = Request::default();
     let cluster = Cluster::start_hashed(2);
     cluster.set_behavior("replica0-shard0", Behavior::Paused);
     let started_at = Instant::now();
@@ -427,6 +396,30 @@ async fn an_own_row_in_a_shard_that_is_not_asked_comes_from_a_log_node() {
         );
     }
     assert!(cluster.count_calls(&distant_copy) < call_count + 5);
+
+    // With sketches, a log node is asked only for a row that may be a hit and is in no asked shard.
+    request.sketches = Some(cluster.create_sketches(&[
+        ("own", 0.25, 199.0),
+        ("row-150", 150.0, 150.0),
+        ("row-0", 0.0, 0.0),
+    ]));
+    cluster.hide_row("row-0");
+    for (ids, k, needs_log_node) in [
+        (["row-0", "own"], 2, true),
+        (["row-0", "row-150"], 1, false),
+        (["row-0", "row-151"], 1, true),
+    ] {
+        (request.own_rows, request.k) = (ids.map(RowKey::from_id).to_vec(), k);
+        let request_count = cluster.coordinator.get_metrics().row_requests;
+        for _ in 0..5 {
+            search_and_check(&cluster, &request).await;
+        }
+        assert_eq!(
+            cluster.coordinator.get_metrics().row_requests > request_count,
+            needs_log_node,
+            "{ids:?}"
+        );
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -527,29 +520,4 @@ async fn a_stall_of_the_coordinator_causes_no_hedge() {
     let stall = tokio::time::advance(Duration::from_millis(40));
     join(search_and_check(&cluster, &request), stall).await;
     assert_eq!(cluster.coordinator.get_metrics().hedges, 0);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_busy_coordinator_uses_a_third_copy_only_if_one_of_the_others_is_down() {
-    let behaviors = [
-        (Behavior::At(at_ms(NEWEST_MS - 300)), false),
-        (Behavior::Slow(Duration::from_millis(200)), false),
-        (Behavior::At(at_ms(NEWEST_MS - 3000)), true),
-        (Behavior::Dead, true),
-        (Behavior::Paused, true),
-    ];
-    for (behavior, is_down) in behaviors {
-        let cluster = Cluster::start_hashed(1);
-        let request = Request {
-            minimum: at_ms(NEWEST_MS),
-            ..create_busy_request()
-        };
-        let routes = cluster.coordinator.routes.load_full().unwrap();
-        let [first, second, third] = [0, 1, 2].map(|index| &routes.shards[0].copies[index].node_id);
-        cluster.set_behavior(first, behavior);
-        cluster.set_behavior(second, behavior);
-        let result = cluster.search(&request).await;
-        assert!(result.is_ok() || !is_down, "{behavior:?}");
-        assert_eq!(cluster.count_calls(third) > 0, is_down, "{behavior:?}");
-    }
 }
