@@ -13,8 +13,7 @@ use tidegate_placement::{Cell, CellSearch, Histogram, Neighborhoods, Projection,
 use super::packing::{Item, pack_items};
 
 /// More cells route better, and cost time for every write and search.
-const CELLS_PER_SHARD: usize = 256;
-const CELL_COUNT_RANGE: (usize, usize) = (1024, 4096);
+const CELL_COUNT: usize = 4096;
 /// Keeps the centroids of long vectors within a second-level cache.
 const MAX_CENTROID_VALUES: usize = 2 << 20;
 const MIN_CELLS_PER_SHARD: usize = 8;
@@ -43,8 +42,7 @@ pub(crate) fn count_sample_rows(shard_count: u32) -> usize {
 }
 
 fn count_cells(shard_count: usize, dimension: usize) -> usize {
-    (CELLS_PER_SHARD * shard_count)
-        .clamp(CELL_COUNT_RANGE.0, CELL_COUNT_RANGE.1)
+    CELL_COUNT
         .min(MAX_CENTROID_VALUES / dimension)
         .max(MIN_CELLS_PER_SHARD * shard_count)
 }
