@@ -12,6 +12,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::fragment::{Fragment, FragmentRequest, Layout, StripedAppend};
+use crate::TIMING_TARGET;
 use crate::config::ReplicaId;
 use crate::context::Context;
 use crate::raft_types::{AppendRequest, LogId, get_batch_mut};
@@ -151,6 +152,7 @@ async fn assemble_commands(
 ) -> Result<Bytes, RequestError> {
     let (store, follower) = (&context.fragments, context.get_replica());
     let fragments = Vec::from_iter(layout.iter_fragments());
+    let started_at = Instant::now();
     // The other relays are not late before this one has received its own share.
     if let Some((_, range)) = fragments.iter().rfind(|(relay, _)| *relay == follower) {
         let key = (log_id, range.start, range.end);
@@ -158,6 +160,7 @@ async fn assemble_commands(
         // After a timeout the fragment is fetched like any other.
         let _ = timeout(LEADER_TIMEOUT, arrival).await;
     }
+    let own_fragment_us = started_at.elapsed().as_micros();
     let parts = fragments.into_iter().map(|(relay, range)| {
         obtain_fragment(
             context,
@@ -171,7 +174,10 @@ async fn assemble_commands(
             },
         )
     });
-    Ok(try_join_all(parts).await?.concat().into())
+    let parts = try_join_all(parts).await?;
+    let assembly_us = started_at.elapsed().as_micros();
+    tracing::trace!(target: TIMING_TARGET, own_fragment_us, assembly_us);
+    Ok(parts.concat().into())
 }
 
 async fn obtain_fragment(
