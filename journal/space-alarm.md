@@ -48,3 +48,9 @@ slot, so it amounts to a restart.
 On a 300 MiB disk the alarm rose at 192 MiB of rows. Deleting a third of them is within the usual compaction ratio
 of 1.7, so a node that is low on disk compacts to 1.05, as far as the free space allows; the rows then took 137 MiB.
 After another program had filled that disk, searches, deletes and a restart worked on the released reserve.
+
+## Index nodes
+
+The alarm covered only a majority of a shard's copies, so one small index node grew until it was killed, and injected space
+faults did not reach index nodes at all. Pausing its change stream would keep it alive, but it would then never see the deletes
+that make its shard fit again. A copy is only a cache, so the node discards it and retries with a backoff.

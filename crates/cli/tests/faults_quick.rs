@@ -160,6 +160,25 @@ async fn keeps_promises_through_heavy_writes_over_shards() -> Result<()> {
     check_sharded_faults(31, &[Fault::HeavyWrites]).await
 }
 
+#[tokio::test]
+async fn keeps_promises_through_heavy_reads_and_silent_sockets() -> Result<()> {
+    check_faults(
+        3,
+        33,
+        &[Fault::HeavyReads, Fault::SilentSockets, Fault::Kill],
+    )
+    .await
+}
+
+#[tokio::test]
+async fn sharded_cluster_keeps_promises_through_heavy_reads_and_space_limits() -> Result<()> {
+    check_sharded_faults(
+        34,
+        &[Fault::HeavyReads, Fault::MemoryLimit, Fault::DiskFull],
+    )
+    .await
+}
+
 /// With 6 replicas, the large entries pass through the relays of a zone.
 #[tokio::test]
 async fn keeps_promises_while_relays_and_leaders_fail_under_heavy_writes() -> Result<()> {

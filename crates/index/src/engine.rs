@@ -39,7 +39,11 @@ impl IndexEngine {
     ///
     /// Fails if `directory` cannot be created or a thread cannot be started.
     pub fn start(store: Arc<Store>, directory: &Path, options: EngineOptions) -> io::Result<Self> {
-        tidegate_store::file::create_directory(directory)?;
+        let saved_timestamps = match tidegate_store::file::create_directory(directory) {
+            // Saved indexes only shorten the next start.
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => Default::default(),
+            created => created.and_then(|()| read_timestamps(directory))?,
+        };
         let thread_pool = ThreadPoolBuilder::new()
             .num_threads(options.thread_count)
             .thread_name(|index| format!("index-pool-{index}"))
@@ -48,7 +52,7 @@ impl IndexEngine {
         let context = Arc::new(EngineContext::new(
             options,
             directory.to_owned(),
-            read_timestamps(directory)?,
+            saved_timestamps,
         ));
         let engine = Self {
             state: Arc::new(EngineState {

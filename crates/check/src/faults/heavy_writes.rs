@@ -28,28 +28,31 @@ const COUNT_INTERVAL: Duration = Duration::from_millis(20);
 impl Runner {
     pub(super) fn start_heavy_writes(&mut self, victims: &[usize]) -> Result<()> {
         for &index in victims.iter().cycle().take(WRITER_COUNT) {
-            let url = self.cluster.nodes[index].endpoint.get_url();
-            let session = Client::new([url], ClientOptions::default())?.create_session();
-            self.heavy_writers
+            let session = self.create_session(index)?;
+            self.heavy_clients
                 .spawn(write_group(session, self.rng.random()));
         }
         Ok(())
     }
 
-    pub(super) async fn wait_for_heavy_writes(&mut self) -> Result<()> {
-        while let Some(result) = self.heavy_writers.join_next().await {
-            let write_count = result?.context("a heavy write failed its check")?;
-            self.note_event(format!("{write_count} of 3 heavy writes acknowledged"));
+    pub(super) fn create_session(&self, node_index: usize) -> Result<Session> {
+        let url = self.cluster.nodes[node_index].endpoint.get_url();
+        Ok(Client::new([url], ClientOptions::default())?.create_session())
+    }
+
+    pub(super) async fn wait_for_heavy_clients(&mut self) -> Result<()> {
+        while let Some(result) = self.heavy_clients.join_next().await {
+            self.note_event(result?.context("a heavy request failed its check")?);
         }
         Ok(())
     }
 }
 
-/// Upserts, updates and deletes the rows of `group`. Returns the number of acknowledged writes.
-async fn write_group(session: Session, group: u32) -> Result<usize> {
+/// Upserts, updates and deletes the rows of `group`.
+async fn write_group(session: Session, group: u32) -> Result<String> {
     let creation = session.create_collection(COLLECTION, DIMENSION as u32, Metric::L2);
     if allow_outage(creation.await)?.is_none() {
-        return Ok(0);
+        return Ok("no heavy write was sent".into());
     }
     let [mut upsert, mut update, mut delete] = [(); 3].map(|()| WriteRequest {
         collection: COLLECTION.into(),
@@ -106,7 +109,7 @@ async fn write_group(session: Session, group: u32) -> Result<usize> {
         );
         write_count += 1;
     }
-    Ok(write_count)
+    Ok(format!("{write_count} of 3 heavy writes acknowledged"))
 }
 
 /// Returns only an error, once a count sees a part of the group.
@@ -131,7 +134,7 @@ async fn count_rows(session: &Session, filter: &Value) -> Result<Option<u64>> {
 }
 
 /// Returns `None` for an error that another fault can cause.
-fn allow_outage<T>(result: tidegate_core::Result<T>) -> Result<Option<T>> {
+pub(super) fn allow_outage<T>(result: tidegate_core::Result<T>) -> Result<Option<T>> {
     match result {
         Err(error) if error.code.is_retryable() => Ok(None),
         result => Ok(Some(result?)),

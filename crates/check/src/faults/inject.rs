@@ -72,6 +72,10 @@ pub enum Fault {
     IndexNodeChange,
     /// The victims get large upserts, updates and deletes by filter for another collection
     HeavyWrites,
+    /// The victims get 32 costly reads at once for another collection, half of them abandoned
+    HeavyReads,
+    /// The victims get connections that never complete a request
+    SilentSockets,
 }
 
 impl Fault {
@@ -123,6 +127,11 @@ impl Runner {
         match fault {
             Fault::Kill => self.cluster.kill_nodes(victims).await,
             Fault::HeavyWrites => self.start_heavy_writes(victims),
+            Fault::HeavyReads => self.start_heavy_reads(victims),
+            Fault::SilentSockets => {
+                self.open_silent_sockets(victims);
+                Ok(())
+            }
             Fault::FullRestart => self.cluster.kill_nodes(&all_nodes).await,
             Fault::Terminate => {
                 for &index in victims {

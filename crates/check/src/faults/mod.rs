@@ -1,6 +1,7 @@
 //! The fault runner.
 
 pub mod disk;
+mod heavy_reads;
 mod heavy_writes;
 mod inject;
 mod power_loss;

@@ -43,8 +43,8 @@ pub(super) struct Runner {
     pub workload: Workload,
     pub power_loss: Option<PowerLossSimulator>,
     pub rng: StdRng,
-    /// Each returns its number of acknowledged writes.
-    pub heavy_writers: JoinSet<Result<usize>>,
+    /// Each returns a description of its outcome.
+    pub heavy_clients: JoinSet<Result<String>>,
     schedule: Schedule,
     start: Instant,
     events: Vec<String>,
@@ -100,7 +100,7 @@ pub async fn run_upgrade(
         workload: Workload::start(workload_options, cluster.list_endpoints()).await?,
         cluster,
         power_loss,
-        heavy_writers: JoinSet::new(),
+        heavy_clients: JoinSet::new(),
         schedule,
         start: Instant::now(),
         events: Vec::new(),
@@ -155,7 +155,7 @@ impl Runner {
             round_count += 1;
         }
         self.wait_for_recovery().await?;
-        self.wait_for_heavy_writes().await?;
+        self.wait_for_heavy_clients().await?;
         if self.cluster.is_sharded() {
             self.wait_until_settled().await?;
         }

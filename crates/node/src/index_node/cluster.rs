@@ -18,6 +18,7 @@ use tokio::time::Instant;
 use uuid::Uuid;
 
 use super::hosting::Hosting;
+use super::memory::MemoryMonitor;
 use crate::gate::GateSource;
 use crate::sharded::{CoordinatorSource, LinkSettings, RemoteLink};
 
@@ -41,6 +42,7 @@ pub(super) struct ClusterView {
     pub links: Arc<LinkSettings>,
     /// Whether the coordinator has routes.
     pub has_routes: AtomicBool,
+    pub memory: Arc<MemoryMonitor>,
     /// Nearest first, and never empty. They are the seeds until a log node has answered.
     log_nodes: ArcSwap<Vec<Arc<RemoteLink>>>,
     /// Of the log node that gets the heartbeats, modulo the number of log nodes.
@@ -62,6 +64,7 @@ impl ClusterView {
             membership: watch::Sender::default(),
             leader_id: ArcSwap::default(),
             has_routes: AtomicBool::new(false),
+            memory: Arc::default(),
             log_nodes: ArcSwap::from_pointee(seed_urls.iter().map(create_link).collect()),
             log_node_index: AtomicUsize::new(0),
             newest_commit: AtomicU64::new(0),
@@ -195,6 +198,10 @@ impl ClusterView {
 }
 
 impl ChangeSource for ClusterView {
+    fn is_memory_exhausted(&self) -> bool {
+        self.memory.is_exhausted()
+    }
+
     fn pull_changes(
         &self,
         source_index: usize,

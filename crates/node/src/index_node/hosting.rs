@@ -23,7 +23,6 @@ use crate::counters::Counter;
 use crate::divergence::DIVERGED_PREFIX;
 use crate::monitor::{MIN_BACKLOG_ROWS, find_lagging_collection};
 use crate::sharded::{SubquerySource, create_route_builder};
-use crate::space::measure_memory;
 use crate::{Node, NodeConfig};
 
 const LAYOUT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -212,8 +211,9 @@ impl Hosting {
 
     fn start_copy(&self, key: ShardKey, indexing_delay: Duration) -> Arc<HostedCopy> {
         tracing::info!(key.layout, key.shard, "hosting a shard");
-        let limits = measure_memory().into_iter().map(|usage| usage.limit_bytes);
-        let memory_limit = limits.min().unwrap_or(u64::MAX);
+        let memory_limit = Some(self.cluster.memory.get_usage().limit_bytes)
+            .filter(|&bytes| bytes > 0)
+            .unwrap_or(u64::MAX);
         let config = HostedShardConfig {
             key,
             directory: self.directory.join(format_directory_name(key)),

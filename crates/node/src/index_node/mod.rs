@@ -7,6 +7,7 @@ mod cluster;
 mod heartbeat;
 mod hosting;
 mod load;
+mod memory;
 mod status;
 
 use std::io;
@@ -79,6 +80,9 @@ impl IndexNode {
             heartbeat::confirm_reads(Arc::downgrade(&node), Arc::clone(&node.cluster)),
             hosting::follow_map(Arc::downgrade(&node), Arc::clone(&node.cluster)),
         );
+        node.cluster.memory.measure_usage();
+        let monitor = Arc::clone(&node.cluster.memory).run();
+        tokio::spawn(node.stop.clone().run_until_cancelled_owned(monitor));
         let purges = purge::run_periodically(Arc::downgrade(&node), &node.config);
         tokio::spawn(node.stop.clone().run_until_cancelled_owned(purges));
         tokio::spawn(node.stop.clone().run_until_cancelled_owned(tasks));
@@ -175,6 +179,9 @@ impl IndexNode {
     }
 
     pub(crate) fn set_faults(&self, faults: NodeFaults) {
+        *self.cluster.memory.injected_limit_bytes.lock() = faults.space.memory_limit_bytes;
+        let is_disk_full = faults.log.is_disk_full || faults.space.available_disk_bytes == Some(0);
+        tidegate_store::file::simulate_full_disk(&self.config.data_directory, is_disk_full);
         let stream_delay = faults.log.peer_delay + faults.log.log_delivery_delay;
         (self.hosting).set_indexing_delay(faults.indexing_delay + stream_delay);
     }

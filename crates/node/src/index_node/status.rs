@@ -13,7 +13,6 @@ use tidegate_proto::{
 
 use super::IndexNode;
 use crate::divergence::build_checksum_status;
-use crate::space::measure_memory;
 use crate::status::{build_index_status, describe_indexing, format_cluster_id};
 
 /// Shard requests queue in sockets, where the node cannot count them. So that clients spare it, each
@@ -116,10 +115,7 @@ impl IndexNode {
             }
         });
         let member = &self.config.member;
-        let memory = measure_memory()
-            .into_iter()
-            .min_by_key(|usage| usage.limit_bytes)
-            .unwrap_or_default();
+        let memory = self.cluster.memory.get_usage();
         IndexNodeReport {
             node_id: self.reader.node_id.clone(),
             url: member.url.clone(),
@@ -129,7 +125,8 @@ impl IndexNode {
             copies: copies.collect(),
             reads_per_second: self.reader.get_reads_per_second(),
             memory_limit_bytes: memory.limit_bytes,
-            memory_used_bytes: memory.used_bytes,
+            // Scaled, so that the memory of other processes counts too.
+            memory_used_bytes: (memory.get_used_ratio() * memory.limit_bytes as f64) as u64,
             build: Some(BuildVersion::get_current()),
         }
     }

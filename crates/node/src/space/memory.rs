@@ -27,10 +27,20 @@ impl MemoryUsage {
     }
 }
 
-/// Returns the use of every limit that the system reports.
-pub(crate) fn measure_memory() -> Vec<MemoryUsage> {
+/// Returns the use of the tightest limit, among the system's and `injected_limit_bytes`.
+pub(crate) fn measure_memory(injected_limit_bytes: Option<u64>) -> MemoryUsage {
     let rlimits = [Resource::Data, Resource::As].map(|resource| getrlimit(resource).current);
-    read_usages(Path::new("/"), rlimits)
+    let usages = read_usages(Path::new("/"), rlimits);
+    let injected =
+        (usages.first().zip(injected_limit_bytes)).map(|(machine, limit_bytes)| MemoryUsage {
+            limit_name: "injected",
+            limit_bytes,
+            used_bytes: machine.used_bytes,
+            other_bytes: 0,
+        });
+    (usages.into_iter().chain(injected))
+        .max_by(|first, second| first.get_used_ratio().total_cmp(&second.get_used_ratio()))
+        .unwrap_or_default()
 }
 
 fn read_usages(root: &Path, [data_limit, address_limit]: [Option<u64>; 2]) -> Vec<MemoryUsage> {

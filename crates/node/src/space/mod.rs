@@ -17,7 +17,7 @@ pub(crate) use self::disk::DiskUsage;
 pub(crate) use self::memory::{MemoryUsage, measure_memory};
 use crate::LogNode;
 
-const INTERVAL: Duration = Duration::from_millis(100);
+pub(crate) const INTERVAL: Duration = Duration::from_millis(100);
 const RELEASE_INTERVAL: Duration = Duration::from_secs(1);
 /// Indexes and readers let go of deleted rows within about this time.
 const RELEASE_DURATION: Duration = Duration::from_secs(30);
@@ -25,7 +25,7 @@ const RELEASE_DURATION: Duration = Duration::from_secs(30);
 pub(crate) const MEMORY_ALARM_RATIO: f64 = 0.8;
 /// The ratio while new rows can reuse the memory of rows that were deleted under the alarm.
 const MEMORY_REUSE_RATIO: f64 = 0.85;
-const MEMORY_EXHAUSTED_RATIO: f64 = 0.9;
+pub(crate) const MEMORY_EXHAUSTED_RATIO: f64 = 0.9;
 const RETRY_AFTER_MS: u32 = 1000;
 
 /// Injected limits.
@@ -118,19 +118,7 @@ impl Monitor {
         if let Err(error) = disk.update_reserve(&node.data_directory) {
             tracing::debug!(%error, "cannot update the disk reserve");
         }
-        let usages = measure_memory();
-        let injected =
-            (usages.first().zip(faults.memory_limit_bytes)).map(|(machine, limit_bytes)| {
-                MemoryUsage {
-                    limit_name: "injected",
-                    limit_bytes,
-                    used_bytes: machine.used_bytes,
-                    other_bytes: 0,
-                }
-            });
-        let memory = (usages.into_iter().chain(injected))
-            .max_by(|first, second| first.get_used_ratio().total_cmp(&second.get_used_ratio()))
-            .unwrap_or_default();
+        let memory = measure_memory(faults.memory_limit_bytes);
 
         let status = SpaceStatus {
             memory_used_ratio: memory.get_used_ratio(),

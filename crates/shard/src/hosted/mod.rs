@@ -44,6 +44,11 @@ pub trait ChangeSource: Send + Sync + 'static {
         source_index: usize,
         request: PullChangesRequest,
     ) -> BoxFuture<'_, Result<PullChangesResponse>>;
+
+    /// Returns whether the receiving node has no memory for more rows.
+    fn is_memory_exhausted(&self) -> bool {
+        false
+    }
 }
 
 /// Settings of a [`HostedShard`].

@@ -3,8 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use tidegate_core::{Error, ErrorCode};
 use tidegate_proto::PullChangesResponse;
+use tidegate_store::{Effect, ResolvedChange};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
@@ -12,6 +14,7 @@ use super::checksums::quarantine_rows;
 use super::sources::Sources;
 use super::writer::{ShardWriter, remove_directory};
 use super::{ChangeSource, Directive, Shared};
+use crate::encoding::read_records;
 
 /// Smaller responses are applied on the task's thread, in less time than a hand-off would take on
 /// a busy core.
@@ -24,6 +27,11 @@ const RESTART_DELAY: Duration = Duration::from_secs(1);
 /// A fault that recurs must not keep a log node sending snapshots.
 const MIN_REBUILD_INTERVAL: Duration = Duration::from_secs(600);
 
+/// A copy is discarded once its node has lacked the memory for a change for this long.
+const MEMORY_TIMEOUT: Duration = Duration::from_secs(2);
+/// The first delay before such a copy is rebuilt. It doubles up to [`MIN_REBUILD_INTERVAL`].
+const MEMORY_RETRY_DELAY: Duration = Duration::from_secs(2);
+
 /// Runs until `directives` says otherwise or closes.
 pub(super) async fn run(
     shared: Arc<Shared>,
@@ -33,10 +41,15 @@ pub(super) async fn run(
     let mut sources = Sources::new(source);
     let mut restart_delay = Duration::ZERO;
     let mut rebuild_time = Instant::now();
+    let mut memory_delay = MEMORY_RETRY_DELAY;
     loop {
         let result = follow_log(&shared, &mut sources, &mut directives).await;
         if let Err(error) = &result {
-            tracing::warn!(key = ?shared.config.key, error, "discarding a copy of a shard");
+            tracing::warn!(key = ?shared.config.key, %error, "discarding a copy of a shard");
+        }
+        if (result.as_ref()).is_err_and(|error| error.code == ErrorCode::Overloaded) {
+            restart_delay = memory_delay;
+            memory_delay = MIN_REBUILD_INTERVAL.min(2 * memory_delay);
         }
         if shared.verification.lock().is_divergent {
             let config = shared.config.clone();
@@ -72,10 +85,10 @@ async fn follow_log(
     shared: &Arc<Shared>,
     sources: &mut Sources,
     directives: &mut watch::Receiver<Directive>,
-) -> Result<(), String> {
+) -> Result<(), Error> {
     let config = shared.config.clone();
     let writer = run_blocking(move || ShardWriter::open(&config)).await;
-    let mut writer = writer.map_err(|error| error.to_string())?;
+    let mut writer = writer.map_err(|error| Error::unavailable(error.to_string()))?;
     shared.set_reader(Some(Arc::clone(&writer.reader)));
     let mut pull_time = Instant::now();
     let result: Result<(), Error> = loop {
@@ -99,6 +112,14 @@ async fn follow_log(
             pull_time = start_time + PULL_INTERVAL;
         } else {
             pull_time = start_time;
+        }
+        if let Ok(response) = &pull_result
+            && !wait_for_memory(&*sources.source, response).await
+        {
+            break Err(Error::new(
+                ErrorCode::Overloaded,
+                "the node is low on memory",
+            ));
         }
         let apply_result;
         (apply_result, writer) = match pull_result {
@@ -126,7 +147,27 @@ async fn follow_log(
         writer.close();
     })
     .await;
-    result.map_err(|error| error.to_string())
+    result
+}
+
+/// Returns whether `response` may be applied. One that adds no row always may.
+async fn wait_for_memory(source: &dyn ChangeSource, response: &PullChangesResponse) -> bool {
+    let has_upsert = |bytes: &Bytes| {
+        let mut has_upsert = false;
+        // A malformed record is reported when it is applied.
+        let _ = read_records(bytes, |change: ResolvedChange<'_>| {
+            has_upsert |= matches!(change.effect, Effect::Upsert(_));
+        });
+        has_upsert
+    };
+    if !source.is_memory_exhausted() || !response.changes.iter().any(has_upsert) {
+        return true;
+    }
+    let deadline = Instant::now() + MEMORY_TIMEOUT;
+    while source.is_memory_exhausted() && Instant::now() < deadline {
+        tokio::time::sleep(PULL_INTERVAL).await;
+    }
+    !source.is_memory_exhausted()
 }
 
 async fn wait_for_stop(directives: &mut watch::Receiver<Directive>) {

@@ -25,7 +25,7 @@ const MAX_BACKOFF: Duration = Duration::from_millis(500);
 const PROBE_INTERVAL: Duration = Duration::from_secs(3);
 
 pub(super) struct Sources {
-    source: Arc<dyn ChangeSource>,
+    pub source: Arc<dyn ChangeSource>,
     index: usize,
     preferred_index: usize,
     /// The timeouts since the last response that the copy could apply.

@@ -51,7 +51,15 @@ pub(super) struct ShardWriter {
 impl ShardWriter {
     /// Loads the copy's files, which blocks. An error means that they should be removed.
     pub fn open(config: &HostedShardConfig) -> io::Result<Self> {
-        let (store, writer) = Store::open(&config.directory.join("rows"), StoreOptions::default())?;
+        let opened = Store::open(&config.directory.join("rows"), StoreOptions::default());
+        let (store, writer) = match opened {
+            Err(StoreError::Io(error)) if error.kind() == io::ErrorKind::StorageFull => {
+                tracing::warn!(%error, "keeping a copy of a shard only in memory");
+                remove_directory(&config.directory)?;
+                Store::open_in_memory()
+            }
+            opened => opened?,
+        };
         let index_directory = config.directory.join("indexes");
         let provenance = match store.get_checkpoint() {
             Some(checkpoint) => {
