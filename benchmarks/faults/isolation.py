@@ -1,16 +1,19 @@
 #!/usr/bin/env python3
 """Measure one collection's latency while 32 clients send the costliest requests to others.
 
-Give half of the node's passing rate, and `--replicas 1`.
+Give half of the node's passing rate, and `--replicas 1`. `--protocol grpc` needs the Python client.
 """
 
+import array
 import contextlib
+import functools
 import http.client
+import importlib
 import json
 import random
 import threading
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
@@ -18,6 +21,7 @@ from harness import Cluster, Json, create_parser, print_table, send_request, sum
 from overload import pin_nodes
 
 CLIENT_COUNT = 32
+MAX_ERROR_BYTES = 4096
 # The dimension, the row count, the bytes of text in a row and the rows in a write.
 COLLECTIONS = {
     "many": (64, 500_000, 0, 10_000),
@@ -48,12 +52,14 @@ def create_cases() -> dict[str, tuple[str, Json]]:
     search = {"vector": generate_vector(64), "k": 10}
     ids = [str(number) for number in range(10_000)]
     no_match = {"$or": [{"tags": {"$ne": 9}, "number": {"$ne": value}} for value in range(500)]}
+    longest_list = {"number": {"$in": list(range(500, 440_000))}}
     updates = [{"id": row_id, "attributes": {"edited": True}} for row_id in ids]
     return {
         "exact-batch": ("many/search/batch", {"searches": [search | {"exact": True}] * 256}),
         "large-k-batch": ("many/search/batch", {"searches": [search | {"k": 1000}] * 256}),
         "long-filter": ("many/search", search | {"filter": no_match}),
         "long-list": ("many/count", {"filter": {"number": {"$nin": list(range(10_000))}}}),
+        "longest-list": ("many/search", search | {"filter": longest_list}),
         "filter-on-text": ("verbose/search", search | {"filter": {"tags": {"$ne": 9}}}),
         "large-hits": ("verbose/search", search | {"k": 1000}),
         "large-get": ("wide/get", {"ids": ids}),
@@ -77,6 +83,45 @@ def post_body(url: str, path: str, body: bytes) -> int:
         return response.status
 
 
+def prepare_http(url: str, path: str, body: Json) -> Callable[[], int]:
+    return functools.partial(post_body, url, path, json.dumps(body).encode())
+
+
+def convert_json_fields(fields: Json) -> Json:
+    """Return `fields` in the form of the Python client's protobuf messages."""
+    if "vector" in fields:
+        fields["vector"] = array.array("f", fields["vector"]).tobytes()
+    names = fields.keys() & {"filter", "delete_filter", "attributes"}
+    return fields | {name: json.dumps(fields[name]).encode() for name in names}
+
+
+def prepare_grpc(url: str, path: str, body: Json) -> Callable[[], int]:
+    """Return a function that sends the request on a new stream and returns its HTTP status."""
+    grpc, messages = map(importlib.import_module, ["grpc", "tidegate._messages_pb2"])
+    collection, operation = path.replace("search/batch", "batch_search").split("/")
+    fields = json.loads(json.dumps(body), object_hook=convert_json_fields)
+    fields |= {"collection": collection, "options": {"timeout_ms": fields.pop("timeout_ms", None)}}
+    encoded_frame = messages.RequestFrame(requests=[{operation: fields}]).SerializeToString()
+    options = [("grpc.max_receive_message_length", -1), ("grpc.use_local_subchannel_pool", 1)]
+    options.append(("grpc.enable_http_proxy", 0))
+
+    def send_frame() -> int:
+        channel = grpc.insecure_channel(urlsplit(url).netloc, options)
+        with channel, contextlib.suppress(grpc.RpcError):
+            open_stream = channel.stream_stream("/tidegate.v1.Tidegate/Multiplex")
+            for encoded in open_stream(iter([encoded_frame]), timeout=20):
+                if len(encoded) > MAX_ERROR_BYTES:
+                    return 200
+                for response in messages.ResponseFrame.FromString(encoded).responses:
+                    return {"": 200, "OVERLOADED": 429}.get(response.error.code, 500)
+        return 0
+
+    return send_frame
+
+
+PROTOCOLS = {"http": prepare_http, "grpc": prepare_grpc}
+
+
 def load_collections(url: str) -> None:
     for name, (dimension, row_count, _, rows_per_write) in COLLECTIONS.items():
         settings = {"dimension": dimension, "metric": "l2"}
@@ -89,16 +134,15 @@ def load_collections(url: str) -> None:
 
 
 @contextlib.contextmanager
-def repeat_request(url: str, path: str, body: Json) -> Iterator[list[int]]:
+def repeat_request(send: Callable[[], int]) -> Iterator[list[int]]:
     """Send the request from every client until the block ends, and collect the statuses."""
     statuses: list[int] = []
     is_stopped = threading.Event()
-    encoded_body = json.dumps(body).encode()
 
     def run_client() -> None:
         status = 200
         while not is_stopped.wait(0 if status == 200 else 0.2):
-            statuses.append(status := post_body(url, path, encoded_body))
+            statuses.append(status := send())
 
     with ThreadPoolExecutor(CLIENT_COUNT) as pool:
         for _ in range(CLIENT_COUNT):
@@ -115,17 +159,21 @@ def main() -> None:
     parser = create_parser(__doc__)
     parser.add_argument("--node-cores", type=int, default=4, help="cores that only the nodes use")
     parser.add_argument("--cases", nargs="+", choices=cases, default=list(cases))
+    parser.add_argument("--protocol", choices=PROTOCOLS, default="http", help="of costly requests")
+    parser.add_argument("--shards", type=int, default=1, help="shards in the cluster")
     arguments = parser.parse_args()
-    with Cluster(arguments, ["--threads", arguments.node_cores]) as cluster:
+    flags = ["--threads", arguments.node_cores, "--shards", arguments.shards]
+    with Cluster(arguments, flags) as cluster:
         url = cluster.nodes[0].url
         load_collections(url)
         pin_nodes(cluster, arguments.node_cores)
         report = cluster.start_bench(cluster.nodes).finish("none")
         rows = [{"case": "none", **summarize_report(report), "statuses": {}}]
         for name in arguments.cases:
+            send = PROTOCOLS[arguments.protocol](url, *cases[name])
             bench = cluster.start_bench(cluster.nodes)
             bench.wait_for_measurement()
-            with repeat_request(url, *cases[name]) as statuses:
+            with repeat_request(send) as statuses:
                 bench.wait_for_line("measurement finished")
             summary = summarize_report(bench.finish(name))
             rows.append({"case": name, **summary, "statuses": dict(Counter(statuses))})

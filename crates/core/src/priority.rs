@@ -4,7 +4,7 @@
 //! every search scans a longer tail, which takes still more of the CPU. See `journal/overload.md`.
 
 /// A priority below that of the process. The value is added to its main thread's nice value.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ThreadPriority {
     /// Reads and answers requests, also those that it refuses.
     Connections = 4,
@@ -13,6 +13,9 @@ pub enum ThreadPriority {
     /// Works on one costly request. Several such threads share a core, and together they must weigh
     /// less than one that serves ordinary requests. See `journal/read-isolation.md`.
     Bulk = 16,
+    /// Does the same beside many ordinary requests. Linux treats the core of such a thread as idle
+    /// when it places another that wakes. On a saturated machine the thread hardly runs.
+    Idle = 19,
 }
 
 impl ThreadPriority {
@@ -23,6 +26,18 @@ impl ThreadPriority {
         #[cfg(target_os = "linux")]
         let _ = rustix::process::getpriority_process(Some(rustix::process::getpid()))
             .and_then(|nice| rustix::process::setpriority_process(None, nice + self as i32));
+        #[cfg(target_os = "linux")]
+        #[expect(unsafe_code, reason = "rustix has no call for scheduling policies")]
+        if self == Self::Idle {
+            // SAFETY: the call only reads its parameters, which are integers that must be zero.
+            unsafe {
+                libc::pthread_setschedparam(
+                    libc::pthread_self(),
+                    libc::SCHED_IDLE,
+                    &std::mem::zeroed(),
+                );
+            }
+        }
     }
 }
 

@@ -47,6 +47,7 @@ impl IndexEngine {
         let thread_pool = ThreadPoolBuilder::new()
             .num_threads(options.thread_count)
             .thread_name(|index| format!("index-pool-{index}"))
+            .start_handler(|_| ThreadPriority::Deferrable.apply_to_current_thread())
             .build()
             .map_err(io::Error::other)?;
         let context = Arc::new(EngineContext::new(

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::future::ready;
 use futures::{FutureExt, TryFutureExt};
+use tidegate_core::priority::ThreadPriority;
 use tidegate_core::{ClusterVersion, Error, Result};
 use tidegate_log::{LogFaults, ReplicatedLog, format_node_id};
 use tidegate_proto::{
@@ -86,6 +87,11 @@ impl Node {
             return Err(executor.shed_read());
         }
         Ok(())
+    }
+
+    /// Returns the priority of a thread that starts to work on a costly request.
+    pub fn get_bulk_priority(&self) -> ThreadPriority {
+        self.get_executor().get_bulk_priority()
     }
 
     pub(crate) fn get_executor(&self) -> &Arc<Executor> {

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use tidegate_core::Watermark;
@@ -39,7 +39,6 @@ pub(crate) struct Reader<S> {
     /// Subqueries of other nodes' searches that wait for their watermark.
     pub(crate) waiting_subqueries: Limiter,
     pub(crate) executor: Arc<Executor>,
-    reads_per_second: AtomicU32,
 }
 
 /// The state of the measurement behind [`Reader::get_reads_per_second`].
@@ -81,7 +80,6 @@ impl<S: GateSource> Reader<S> {
                 config.format_node_id(),
                 config.thread_count,
             )?),
-            reads_per_second: AtomicU32::new(0),
         })
     }
 
@@ -132,7 +130,7 @@ impl<S: GateSource> Reader<S> {
 
     /// Returns the smoothed rate of admitted reads.
     pub(crate) fn get_reads_per_second(&self) -> u32 {
-        self.reads_per_second.load(Ordering::Relaxed)
+        self.executor.reads_per_second.load(Ordering::Relaxed)
     }
 
     /// Updates the rate with the reads since `sample`, which is at least about `interval` old.
@@ -148,6 +146,6 @@ impl<S: GateSource> Reader<S> {
             admitted_reads: total,
             reads_per_second: sample.reads_per_second + (rate - sample.reads_per_second) * weight,
         };
-        (self.reads_per_second).store(sample.reads_per_second as u32, Ordering::Relaxed);
+        (self.executor.reads_per_second).store(sample.reads_per_second as u32, Ordering::Relaxed);
     }
 }

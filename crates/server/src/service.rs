@@ -6,7 +6,10 @@ use std::time::{Duration, Instant};
 use axum::http::HeaderMap;
 use axum::http::header::AUTHORIZATION;
 use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, ready};
 use prost::Message;
+use tidegate_core::priority::ThreadPriority;
 use tidegate_core::{Error, Result};
 use tidegate_node::{Node, ResponseCharge};
 use tidegate_proto::{request, response};
@@ -14,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::endpoint::{Endpoint, OperationKind};
 use crate::metrics::RequestMetrics;
-use crate::payload::{LARGE_PAYLOAD_BYTES, MemoryBudget, Payload};
+use crate::payload::{BULK_PAYLOAD_BYTES, LARGE_PAYLOAD_BYTES, MemoryBudget, Payload};
 use crate::security::{ApiKeys, Role};
 use crate::transport::ThreadPool;
 
@@ -82,8 +85,10 @@ impl Service {
         encode: impl FnOnce(E::Response) -> Bytes + Send + 'static,
     ) -> Result<Bytes> {
         self.check_capacity(E::KIND)?;
-        let pool = payload.is_large().then(|| self.pool.clone());
-        let request_bytes = payload.as_slice().len();
+        let (service, request_bytes) = (
+            payload.is_large().then(|| self.clone()),
+            payload.as_slice().len(),
+        );
         let run = async move {
             let request = decode(payload.as_slice())?;
             let _reservation = payload.into_reservation();
@@ -92,15 +97,46 @@ impl Service {
             if response_bytes > LARGE_PAYLOAD_BYTES {
                 let _charge = ResponseCharge::record(response_bytes);
                 return Ok(self
-                    .pool
-                    .spawn_compute(response_bytes, async { encode(response) })
+                    .spawn_compute(response_bytes, || encode(response))
                     .await);
             }
             Ok(encode(response))
         };
-        match pool {
-            Some(pool) => pool.spawn_compute(request_bytes, run).await,
+        match service {
+            Some(service) => service.spawn_request(request_bytes, run.boxed()).await,
             None => run.await,
         }
+    }
+
+    /// Runs `compute` on the pool for a payload of `size_bytes`.
+    pub(crate) fn spawn_compute<T: Send + 'static>(
+        &self,
+        size_bytes: usize,
+        compute: impl FnOnce() -> T + Send + 'static,
+    ) -> BoxFuture<'static, T> {
+        let priority = match size_bytes {
+            ..=BULK_PAYLOAD_BYTES => ThreadPriority::Connections,
+            _ => self.node.get_bulk_priority(),
+        };
+        self.pool
+            .spawn_compute(priority, async { compute() })
+            .boxed()
+    }
+
+    /// Does the same for the first poll of `request`, which decodes and validates it. The rest holds
+    /// permits that other requests wait for, so it runs at the normal priority.
+    pub(crate) fn spawn_request<T: Send + 'static>(
+        &self,
+        size_bytes: usize,
+        mut request: BoxFuture<'static, T>,
+    ) -> BoxFuture<'static, T> {
+        let pool = self.pool.clone();
+        let start = move || match (&mut request).now_or_never() {
+            Some(output) => ready(output).boxed(),
+            None => pool
+                .spawn_compute(ThreadPriority::Connections, request)
+                .boxed(),
+        };
+        self.spawn_compute(size_bytes, start).flatten().boxed()
     }
 }

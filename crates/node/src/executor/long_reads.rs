@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::executor::block_on;
-use tidegate_core::priority::ThreadPriority;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// Further long reads stay on their pool's workers, and new reads queue behind them.
@@ -62,7 +61,6 @@ impl LongReads {
     ) -> Option<LongRead> {
         let thread = Arc::clone(&self.threads).try_acquire_owned().ok()?;
         replace_worker().ok()?;
-        ThreadPriority::Bulk.apply_to_current_thread();
         Some(LongRead {
             _thread: thread,
             group: acquire_permit(Arc::clone(

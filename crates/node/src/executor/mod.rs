@@ -19,9 +19,11 @@ mod view_cache;
 use std::io;
 use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use thread_local::ThreadLocal;
+use tidegate_core::priority::ThreadPriority;
 use tidegate_core::{Error, Result};
 use tokio::sync::oneshot;
 
@@ -43,6 +45,8 @@ const EXPENSIVE_QUEUE_CAPACITY: usize = 1024;
 const MIN_TIMEOUT: Duration = Duration::from_millis(100);
 /// A batch of cheap reads ends after this time, so that responses leave and writes are read.
 const TIME_SLICE: Duration = Duration::from_millis(2);
+/// From this rate, ordinary reads need a tenth of a core and must find idle ones.
+const MIN_BUSY_READS_PER_SECOND: u32 = 1000;
 
 /// Why a read has no output.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,12 +66,16 @@ pub(crate) struct ReadSchedule {
     pub(crate) is_deadline_strict: bool,
     /// Identifies the collection, whose long reads share one turn.
     pub(crate) collection_hash: u64,
+    pub(crate) request_bytes: usize,
 }
 
 /// Runs reads on their I/O threads or on worker threads.
 pub(crate) struct Executor {
     node_id: String,
+    pub(crate) thread_count: usize,
     pub(crate) shed_reads: Counter,
+    /// The smoothed rate of admitted reads.
+    pub(crate) reads_per_second: AtomicU32,
     queues: ThreadLocal<Arc<JobQueue>>,
     cheap_pool: Pool,
     /// Separate, so that exact scans do not delay ordinary searches.
@@ -80,7 +88,9 @@ impl Executor {
     pub(crate) fn start(node_id: String, thread_count: usize) -> io::Result<Self> {
         Ok(Self {
             node_id,
+            thread_count,
             shed_reads: Counter::default(),
+            reads_per_second: AtomicU32::new(0),
             queues: ThreadLocal::new(),
             // It holds at most one task for each queue.
             cheap_pool: Pool::start("read", thread_count, usize::MAX)?,
@@ -115,6 +125,7 @@ impl Executor {
         let (pool, caller) = (&self.expensive_pool.0, Arc::new(()));
         let expensive = ExpensiveRead {
             schedule,
+            priority: self.get_bulk_priority(),
             pool: pool.clone(),
             long_reads: Arc::clone(&self.long_reads),
             caller: Arc::downgrade(&caller),
@@ -143,6 +154,20 @@ impl Executor {
                 },
             })
         }
+    }
+
+    /// Returns the priority of costly work that starts now.
+    pub(crate) fn get_bulk_priority(&self) -> ThreadPriority {
+        if self.is_busy() {
+            ThreadPriority::Idle
+        } else {
+            ThreadPriority::Bulk
+        }
+    }
+
+    /// Returns whether costly work must leave idle cores to many ordinary reads.
+    pub(crate) fn is_busy(&self) -> bool {
+        self.reads_per_second.load(Ordering::Relaxed) >= MIN_BUSY_READS_PER_SECOND
     }
 
     /// Counts a read that the node has no time for, and returns its error.

@@ -3,17 +3,23 @@
 use std::cell::RefCell;
 use std::ops::ControlFlow;
 use std::sync::{Arc, Weak};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
+use rustix::time::{ClockId, clock_gettime};
 use tidegate_core::preemption::{Cancelled, set_scheduler};
+use tidegate_core::priority::ThreadPriority;
 
 use super::long_reads::{LongRead, LongReads};
 use super::pool::PoolHandle;
 use super::{ReadSchedule, Shed, TIME_SLICE};
 
+/// Planning the filter of a larger request takes many time slices, without a yield.
+const LONG_REQUEST_BYTES: usize = 64 << 10;
+
 /// What a read needs to continue after its first time slice.
 pub(super) struct ExpensiveRead {
     pub(super) schedule: ReadSchedule,
+    pub(super) priority: ThreadPriority,
     pub(super) pool: PoolHandle,
     pub(super) long_reads: Arc<LongReads>,
     /// The caller holds the only strong reference.
@@ -22,6 +28,8 @@ pub(super) struct ExpensiveRead {
 
 struct RunningRead {
     slice_end: Instant,
+    /// The thread's CPU time at which the first slice ends. It is set halfway through that.
+    cpu_deadline: Option<Duration>,
     expensive: Option<ExpensiveRead>,
     long_read: Option<LongRead>,
     cancellation: Option<Shed>,
@@ -45,16 +53,25 @@ pub(super) fn run_preemptibly<T>(
     set_scheduler(|| {
         RUNNING_READ.with_borrow_mut(|read| read.as_mut().map_or(Ok(()), RunningRead::yield_thread))
     });
-    RUNNING_READ.set(Some(RunningRead {
-        slice_end: now + TIME_SLICE,
+    let is_long =
+        (expensive.as_ref()).is_some_and(|read| read.schedule.request_bytes > LONG_REQUEST_BYTES);
+    let mut running = RunningRead {
+        slice_end: now + TIME_SLICE / 2,
+        cpu_deadline: is_long.then_some(Duration::ZERO),
         expensive,
         long_read: None,
         cancellation: None,
-    }));
+    };
+    if is_long && let Err(cause) = running.wait_for_time_slice(now) {
+        return (Err(cause), running.get_worker_flow());
+    }
+    RUNNING_READ.set(Some(running));
     let output = read();
     let running = RUNNING_READ.take().expect("the read was running");
-    let flow = (running.long_read).map_or(ControlFlow::Continue(()), |_| ControlFlow::Break(()));
-    (running.cancellation.map_or(Ok(output), Err), flow)
+    (
+        running.cancellation.map_or(Ok(output), Err),
+        running.get_worker_flow(),
+    )
 }
 
 /// Cancels the calling read if it runs in a batch, so that it starts again as an expensive one.
@@ -67,6 +84,10 @@ pub(crate) fn end_cheap_time_slice() {
 }
 
 impl RunningRead {
+    fn get_worker_flow(&self) -> ControlFlow<()> {
+        (self.long_read.as_ref()).map_or(ControlFlow::Continue(()), |_| ControlFlow::Break(()))
+    }
+
     fn yield_thread(&mut self) -> Result<(), Cancelled> {
         let now = Instant::now();
         if self.cancellation.is_none() && now >= self.slice_end {
@@ -76,12 +97,25 @@ impl RunningRead {
     }
 
     fn wait_for_time_slice(&mut self, now: Instant) -> Result<(), Shed> {
+        // A read has not become expensive because its thread has waited for a core.
+        let cpu_time = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime))
+            .expect("CPU time is not negative");
+        let cpu_deadline = *self.cpu_deadline.get_or_insert(cpu_time + TIME_SLICE / 2);
+        if cpu_time < cpu_deadline {
+            self.slice_end = now + (cpu_deadline - cpu_time);
+            return Ok(());
+        }
         let read = self.expensive.as_ref().ok_or(Shed::TimedOut)?;
         read.check_caller(now)?;
         self.long_read = match self.long_read.take() {
             Some(long_read) => Some(long_read.wait_for_turn(now)),
             None => {
-                (read.long_reads).enter(read.schedule.collection_hash, || read.pool.start_worker())
+                let leave_pool = || {
+                    read.pool
+                        .start_worker()
+                        .map(|()| read.priority.apply_to_current_thread())
+                };
+                (read.long_reads).enter(read.schedule.collection_hash, leave_pool)
             }
         };
         let now = Instant::now();

@@ -2,6 +2,7 @@ use std::sync::Barrier;
 use std::thread;
 
 use futures::future::try_join_all;
+use rustix::time::{ClockId, clock_gettime};
 use tidegate_core::preemption::yield_thread;
 use tokio::sync::mpsc;
 
@@ -18,21 +19,31 @@ fn create_schedule(timeout: Duration) -> ReadSchedule {
         deadline: Instant::now() + timeout,
         is_deadline_strict: true,
         collection_hash: 0,
+        request_bytes: 0,
     }
 }
 
 fn run_until_cancelled() {
-    while yield_thread().is_ok() {
-        thread::sleep(TIME_SLICE / 4);
-    }
+    while yield_thread().is_ok() {}
 }
 
-/// Returns whether several time slices passed without a cancellation.
+/// Returns whether several time slices of computation passed without a cancellation.
 fn run_for_several_slices() -> bool {
-    (0..4).all(|_| {
-        thread::sleep(TIME_SLICE);
-        yield_thread().is_ok()
-    })
+    let read_cpu_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+    let end = read_cpu_time() + 4 * TIME_SLICE;
+    (std::iter::repeat_with(yield_thread).take_while(|_| read_cpu_time() < end))
+        .all(|result| result.is_ok())
+}
+
+#[test]
+fn time_without_a_core_does_not_end_a_time_slice() {
+    let read = || {
+        for _ in 0..3 {
+            thread::sleep(TIME_SLICE);
+            yield_thread().unwrap();
+        }
+    };
+    assert_eq!(run_for_time_slice(Instant::now(), read), Some(()));
 }
 
 #[tokio::test]

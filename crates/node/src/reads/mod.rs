@@ -27,7 +27,7 @@ use crate::reader::Reader;
 use crate::{LogNode, ResponseCharge};
 
 /// A read that can be answered from a view.
-pub trait LocalRead: ReadOperation {
+pub trait LocalRead: ReadOperation + Message {
     /// The parsed parts of the request, such as its filter.
     type Parsed: Send + Sync + 'static;
 
@@ -129,6 +129,7 @@ impl<R: LocalRead> Read for ClientRead<R> {
             deadline: self.requirements.get_deadline().into_std(),
             is_deadline_strict: self.requirements.is_deadline_strict,
             collection_hash: RowKey::from_id(collection).0,
+            request_bytes: self.request.encoded_len(),
         }
     }
 

@@ -100,8 +100,12 @@ pub(crate) fn find_hits<'a>(
     Ok(hits)
 }
 
+/// Stops early if the read is cancelled, whose output is then discarded.
 pub(crate) fn copy_hits(hits: &[HitRef<'_>]) -> Vec<Hit> {
-    hits.iter().map(Hit::from).collect()
+    let may_copy = |hit: &&HitRef| hit.attributes.len() < 4096 || yield_thread().is_ok();
+    let mut copies = Vec::with_capacity(hits.len());
+    copies.extend(hits.iter().take_while(may_copy).map(Hit::from));
+    copies
 }
 
 pub(crate) fn select_target(collection: &str, is_exact: bool, has_filter: bool) -> ReadTarget<'_> {

@@ -174,6 +174,7 @@ impl Read for Subquery {
             deadline: std::time::Instant::now() + timeout,
             is_deadline_strict: self.query.is_deadline_strict,
             collection_hash: RowKey::from_id(&self.query.collection).0,
+            request_bytes: self.query.filter.len(),
         }
     }
 

@@ -18,22 +18,22 @@ const MAX_STAGED_BYTES: usize = 64 << 20;
 const MAX_UNCOUNTED_BYTES: usize = 4 << 10;
 
 /// One mutex for each collection, except that names with equal hashes share one.
-pub(super) struct CollectionLocks {
-    locks: Vec<Mutex<()>>,
+pub(super) struct CollectionLocks<T = ()> {
+    locks: Vec<Mutex<T>>,
     hasher: RandomState,
 }
 
-impl CollectionLocks {
+impl<T: Default> CollectionLocks<T> {
     const LOCK_COUNT: usize = 1024;
 
     fn new() -> Self {
         Self {
-            locks: (0..Self::LOCK_COUNT).map(|_| Mutex::new(())).collect(),
+            locks: (0..Self::LOCK_COUNT).map(|_| Mutex::default()).collect(),
             hasher: RandomState::new(),
         }
     }
 
-    pub(super) async fn lock(&self, collection: &str) -> MutexGuard<'_, ()> {
+    pub(super) async fn lock(&self, collection: &str) -> MutexGuard<'_, T> {
         let index = self.hasher.hash_one(collection) as usize % Self::LOCK_COUNT;
         self.locks[index].lock().await
     }
@@ -76,6 +76,8 @@ pub(crate) struct WriteAdmission {
     pub(super) staged_updates: CollectionLocks,
     /// Long scans of one collection run in turn, since each holds a list of its matches.
     pub(super) long_scans: CollectionLocks,
+    /// When the background work of a collection's paced writes should be done.
+    paced_until: CollectionLocks<Option<tokio::time::Instant>>,
 }
 
 impl Default for WriteAdmission {
@@ -85,11 +87,22 @@ impl Default for WriteAdmission {
             staged_bytes: FairSemaphore::new(MAX_STAGED_BYTES),
             staged_updates: CollectionLocks::new(),
             long_scans: CollectionLocks::new(),
+            paced_until: CollectionLocks::new(),
         }
     }
 }
 
 impl WriteAdmission {
+    /// Waits until the earlier writes of `collection` have had their durations, and adds `duration`.
+    pub(super) async fn pace_write(&self, collection: &str, duration: Duration) {
+        let mut paced_until = self.paced_until.lock(collection).await;
+        let now = tokio::time::Instant::now();
+        if let Some(time) = paced_until.filter(|&time| time > now) {
+            tokio::time::sleep_until(time).await;
+        }
+        *paced_until = Some(paced_until.unwrap_or(now).max(now) + duration);
+    }
+
     /// Waits until a write of `size_bytes` may be staged.
     pub(super) async fn admit_staged_write(
         &self,
@@ -136,6 +149,23 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_paced_write_delays_only_the_next_of_its_collection() {
+        let (admission, start) = (WriteAdmission::default(), tokio::time::Instant::now());
+        let duration = Duration::from_millis(50);
+        for _ in 0..3 {
+            admission.pace_write("bulk", duration).await;
+        }
+        assert_eq!(start.elapsed(), 2 * duration);
+        let is_admitted = |name| {
+            admission
+                .pace_write(name, duration)
+                .now_or_never()
+                .is_some()
+        };
+        assert!(["a", "b", "c"].into_iter().any(is_admitted));
+    }
 
     #[test]
     fn costly_commands_wait_and_collections_alternate() {

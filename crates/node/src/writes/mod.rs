@@ -26,6 +26,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 /// A write that has waited is not proposed with less time left, which would turn a refusal into an
 /// unknown outcome.
 const MIN_PROPOSAL_TIMEOUT: Duration = Duration::from_millis(100);
+const LARGE_COMMAND_BYTES: usize = 64 << 10;
 
 /// What delays a command.
 #[derive(Clone, Copy, PartialEq)]
@@ -84,6 +85,10 @@ impl LogNode {
     pub(crate) async fn commit<W: LogWrite>(&self, mut request: W) -> Result<WriteResponse> {
         let write = PreparedWrite::new(&mut request, Instant::now())?;
         drop(request);
+        if write.command.len() > LARGE_COMMAND_BYTES {
+            // The first poll may run on a thread of idle priority, which must take no lock of the log.
+            tokio::task::yield_now().await;
+        }
         self.commit_prepared(write).await
     }
 

@@ -10,7 +10,9 @@ use tidegate_core::command::{CommandOutcome, Operation, Progress, RowChanges};
 use tidegate_core::{ClusterVersion, Command, Error, ErrorCode, Result};
 
 use super::admission::{MAX_UNCOUNTED_COST, wait_for_admission};
-use super::{Backpressure, MIN_PROPOSAL_TIMEOUT, PreparedWrite, RETRY_INTERVAL};
+use super::{
+    Backpressure, LARGE_COMMAND_BYTES, MIN_PROPOSAL_TIMEOUT, PreparedWrite, RETRY_INTERVAL,
+};
 use crate::LogNode;
 
 /// The pause after a step that was blocked.
@@ -31,6 +33,7 @@ impl LogNode {
             .resolve_cluster_version(write.deadline)
             .await?;
         let mut command = Command::decode(&write.command)?;
+        self.pace_bulk_write(&command, write).await?;
         command.operation = match command.operation {
             Operation::ChangeRows { changes, .. } if version == ClusterVersion::V1 => {
                 if changes.delete_if.is_some() {
@@ -72,6 +75,29 @@ impl LogNode {
         }
         self.propose_by_cost(&command, write, Backpressure::Indexes)
             .await
+    }
+
+    /// Storing and indexing rows outrank reads. While the node has many reads, the bulk writes of a
+    /// collection therefore get a quarter of its cores. See `journal/read-isolation.md`.
+    async fn pace_bulk_write(&self, command: &Command<'_>, write: &PreparedWrite) -> Result<()> {
+        const UPSERT_CPU_TIME: Duration = Duration::from_micros(6);
+        const BYTE_CPU_TIME: Duration = Duration::from_nanos(4);
+        let upsert_count = match &command.operation {
+            Operation::ChangeRows { changes, .. } => changes.base.write.upserts.len(),
+            Operation::Write(rows) => rows.upserts.len(),
+            _ => 0,
+        };
+        let executor = &self.reader.executor;
+        if write.command.len() <= LARGE_COMMAND_BYTES || !executor.is_busy() {
+            return Ok(());
+        }
+        let cpu_time =
+            UPSERT_CPU_TIME * upsert_count as u32 + BYTE_CPU_TIME * write.command.len() as u32;
+        let duration = 4 * cpu_time / executor.thread_count.max(4) as u32;
+        let turn = self
+            .write_admission
+            .pace_write(command.collection, duration);
+        wait_for_admission(write.deadline, turn).await
     }
 
     async fn commit_staged(

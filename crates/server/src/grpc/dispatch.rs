@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{BoxFuture, lazy, ready};
+use futures::future::{BoxFuture, ready};
 use tidegate_core::limits::MAX_REQUEST_BYTES;
 use tidegate_core::{Error, Result};
 use tidegate_node::{BatchOutput, ResponseCharge};
@@ -126,18 +126,12 @@ impl RequestGroup {
             return;
         }
         let mut future = group.execute_request(role, self.requests.remove(0)).boxed();
-        // The first poll decodes and validates the request.
-        let start = move || match (&mut future).now_or_never() {
-            Some(completion) => ready(completion).boxed(),
-            None => future,
-        };
         pending.push(if self.size_bytes > LARGE_PAYLOAD_BYTES {
-            let started = service
-                .pool
-                .spawn_compute(self.size_bytes, lazy(|_| start()));
-            started.flatten().boxed()
+            service.spawn_request(self.size_bytes, future)
         } else {
-            start()
+            // The first poll decodes and validates the request, which counts toward the time slice.
+            let completion = (&mut future).now_or_never();
+            completion.map_or(future, |completion| ready(completion).boxed())
         });
     }
 }
@@ -186,11 +180,7 @@ impl StartedGroup {
             frame
         };
         let responses = if size_bytes > BULK_PAYLOAD_BYTES {
-            (self
-                .service
-                .pool
-                .spawn_compute(size_bytes, async { encode() }))
-            .await
+            self.service.spawn_compute(size_bytes, encode).await
         } else {
             encode()
         };

@@ -118,9 +118,8 @@ impl MultiplexStream {
                     Poll::Ready(Some(payload)) if payload.as_slice().len() > BULK_PAYLOAD_BYTES => {
                         let (service, role) = (self.service.clone(), self.role);
                         let size_bytes = payload.as_slice().len();
-                        let split = async move { split_frame(&service, role, payload) };
-                        let splitting = self.service.pool.spawn_compute(size_bytes, split);
-                        self.splitting = Some(splitting.boxed());
+                        let split = move || split_frame(&service, role, payload);
+                        self.splitting = Some(self.service.spawn_compute(size_bytes, split));
                         continue;
                     }
                     Poll::Ready(Some(payload)) => split_frame(&self.service, self.role, payload)?,

@@ -110,7 +110,11 @@ impl Call {
         payload: Payload,
         decode: impl FnOnce(&[u8]) -> Result<E, Error> + Send + 'static,
     ) -> HttpResult {
-        let encode = |response| encode_json(&R::from(response));
+        let encode = |response: E::Response| {
+            // A bulk response whose buffer grew would be copied, and its pages zeroed, several times.
+            let capacity = prost::Message::encoded_len(&response) * 9 / 8 + 768;
+            encode_json(&R::from(response), capacity)
+        };
         let body = self
             .service
             .execute_payload(self.role, payload, decode, encode)

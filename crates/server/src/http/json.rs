@@ -24,7 +24,6 @@ const EXCERPT_RADIUS: usize = 16;
 const MAX_MESSAGE_BYTES: usize = 400;
 /// No field accepts a longer string than a filter does.
 const MAX_STRING_BYTES: usize = tidegate_filter::MAX_FILTER_BYTES;
-const RESPONSE_CAPACITY: usize = 2048;
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 /// Parses a request body, which must be a JSON object.
@@ -122,8 +121,8 @@ pub(super) fn parse_query<T: DeserializeOwned>(query: &str) -> Result<T> {
     })
 }
 
-pub(super) fn encode_json(value: &impl Serialize) -> Bytes {
-    let mut buffer = Vec::with_capacity(RESPONSE_CAPACITY);
+pub(super) fn encode_json(value: &impl Serialize, capacity: usize) -> Bytes {
+    let mut buffer = Vec::with_capacity(capacity);
     let mut serializer = serde_json::Serializer::with_formatter(&mut buffer, StoredJsonFormatter);
     value
         .serialize(&mut serializer)
@@ -144,7 +143,7 @@ pub(super) struct Json<T>(pub T);
 
 impl<T: Serialize> IntoResponse for Json<T> {
     fn into_response(self) -> Response {
-        create_json_response(encode_json(&self.0))
+        create_json_response(encode_json(&self.0, 256))
     }
 }
 

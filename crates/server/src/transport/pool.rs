@@ -26,8 +26,6 @@ use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::payload::BULK_PAYLOAD_BYTES;
-
 /// The period over which thread utilization is measured.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// Above this utilization a thread is saturated, and more threads become active.
@@ -75,8 +73,7 @@ impl IdleTime {
 /// The I/O threads and the compute pool.
 pub(crate) struct ThreadPool {
     io_threads: Vec<Handle>,
-    compute_handle: Handle,
-    bulk_handle: Handle,
+    compute_handles: Vec<(ThreadPriority, Handle)>,
     bulk_io_handle: Handle,
     handshake_handle: Handle,
     active_count: AtomicUsize,
@@ -129,22 +126,18 @@ impl ThreadPool {
                 Some(index),
             )?);
         }
-        let compute_handle = start_runtime(
-            Builder::new_multi_thread()
-                .worker_threads(thread_count)
-                .on_thread_start(|| ThreadPriority::Connections.apply_to_current_thread())
-                .thread_name("compute"),
-            "compute-owner".to_owned(),
-            None,
-        )?;
-        let bulk_handle = start_runtime(
-            Builder::new_multi_thread()
-                .worker_threads(thread_count)
-                .on_thread_start(|| ThreadPriority::Bulk.apply_to_current_thread())
-                .thread_name("bulk"),
-            "bulk-owner".to_owned(),
-            None,
-        )?;
+        let mut compute_handles = Vec::new();
+        for (name, priority) in [
+            ("compute", ThreadPriority::Connections),
+            ("bulk", ThreadPriority::Bulk),
+            ("bulk-idle", ThreadPriority::Idle),
+        ] {
+            let mut builder = Builder::new_multi_thread();
+            builder.worker_threads(thread_count).thread_name(name);
+            builder.on_thread_start(move || priority.apply_to_current_thread());
+            let handle = start_runtime(&mut builder, format!("{name}-owner"), None)?;
+            compute_handles.push((priority, handle));
+        }
         let handshake_handle = start_runtime(
             &mut Builder::new_current_thread(),
             "handshake".to_owned(),
@@ -158,8 +151,7 @@ impl ThreadPool {
         bulk_io_handle.spawn(async { ThreadPriority::Bulk.apply_to_current_thread() });
         let pool = Self {
             io_threads,
-            compute_handle,
-            bulk_handle,
+            compute_handles,
             bulk_io_handle,
             handshake_handle,
             active_count: AtomicUsize::new(1),
@@ -181,20 +173,17 @@ impl ThreadPool {
             .assign_connection(connection_number, false, connection);
     }
 
-    /// Starts `future` on the pool for a payload of `size_bytes`. Dropping the result cancels it.
+    /// Starts `future` on the compute pool of `priority`. Dropping the result cancels it.
     pub(crate) fn spawn_compute<F>(
         &self,
-        size_bytes: usize,
+        priority: ThreadPriority,
         future: F,
     ) -> impl Future<Output = F::Output> + use<F>
     where
         F: Future<Output: Send> + Send + 'static,
     {
-        if size_bytes > BULK_PAYLOAD_BYTES {
-            spawn_cancellable(&self.bulk_handle, future)
-        } else {
-            spawn_cancellable(&self.compute_handle, future)
-        }
+        let pool = self.compute_handles.iter().find(|pool| pool.0 == priority);
+        spawn_cancellable(&pool.expect("the priority has a pool").1, future)
     }
 
     /// Runs `handshake` on the handshake thread.
