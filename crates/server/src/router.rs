@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use axum::extract::Request;
-use axum::http::Method;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use futures::future::{BoxFuture, Either, ready};
@@ -12,7 +11,6 @@ use tidegate_core::Error;
 use tidegate_node::Node;
 use tower::ServiceExt;
 
-use crate::endpoint::OperationKind;
 use crate::grpc::{self, GrpcRouter};
 use crate::http::{self, HttpError};
 use crate::proxy;
@@ -63,29 +61,12 @@ impl Router {
                 pass.unwrap_or_else(convert_error).boxed()
             }
             (None, _) if is_grpc => self.grpc.route(request),
-            (None, _) if let Err(error) = self.check_search_capacity(&request) => {
-                // By the first poll the body has arrived, so discarding it needs no task.
-                Box::pin(async move {
-                    drop(request);
-                    create_error_response(error, false)
-                })
-            }
             (None, _) => {
                 let response = self.http.clone().oneshot(request);
                 return Either::Left(response.map(IntoResponse::into_response));
             }
         };
         Either::Right(response)
-    }
-
-    /// Refuses an HTTP search before routing, which would be a large part of the refusal's cost.
-    fn check_search_capacity(&self, request: &Request) -> Result<(), Error> {
-        let is_search =
-            request.method() == Method::POST && http::is_search_path(request.uri().path());
-        if is_search && self.service.authenticate(request.headers()).is_ok() {
-            self.service.check_capacity(OperationKind::Search)?;
-        }
-        Ok(())
     }
 }
 

@@ -3,11 +3,12 @@
 use axum::http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
 use serde::Serialize;
 use tidegate_core::{Error, ErrorCode};
 use utoipa::ToSchema;
 
-use super::json::{Json, Timestamp};
+use super::json::{Timestamp, create_json_response, encode_json};
 
 pub(super) type HttpResult<T = Response> = Result<T, HttpError>;
 
@@ -70,22 +71,32 @@ struct ErrorDetail {
     retry_after_ms: Option<u32>,
 }
 
+/// Returns the body of the response for `error`.
+pub(crate) fn encode_error(error: Error) -> Bytes {
+    let detail = ErrorDetail {
+        code: error.code.as_str(),
+        message: error.message,
+        watermark: error.watermark.map(|value| Timestamp(value.to_u64())),
+        token: error.token,
+        retry_after_ms: error.retry_after_ms,
+    };
+    encode_json(&ErrorResponse { error: detail }, 256)
+}
+
 impl IntoResponse for HttpError {
     fn into_response(self) -> Response {
-        let Self { status, error } = self;
-        let detail = ErrorDetail {
-            code: error.code.as_str(),
-            message: error.message,
-            watermark: error.watermark.map(|value| Timestamp(value.to_u64())),
-            token: error.token,
-            retry_after_ms: error.retry_after_ms,
-        };
-        let mut response = (status, Json(ErrorResponse { error: detail })).into_response();
+        let Error {
+            code,
+            retry_after_ms,
+            ..
+        } = self.error;
+        let mut response = create_json_response(encode_error(self.error));
+        *response.status_mut() = self.status;
         let headers = response.headers_mut();
-        if error.code == ErrorCode::Unauthenticated {
+        if code == ErrorCode::Unauthenticated {
             headers.insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
         }
-        if let Some(retry_after_ms) = error.retry_after_ms {
+        if let Some(retry_after_ms) = retry_after_ms {
             headers.insert(RETRY_AFTER, retry_after_ms.div_ceil(1000).into());
         }
         response

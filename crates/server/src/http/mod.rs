@@ -26,7 +26,7 @@ use tidegate_core::validation::quote;
 use tidegate_core::{Error, ErrorCode};
 use utoipa_axum::router::OpenApiRouter;
 
-pub(crate) use self::error::HttpError;
+pub(crate) use self::error::{HttpError, encode_error};
 pub(crate) use self::search::is_search_path;
 pub(crate) use self::status_page::STATUS_SCRIPT_PATH;
 use crate::service::Service;

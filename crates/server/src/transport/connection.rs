@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::http::{Request, Version};
-use futures::FutureExt;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use http_body::{Body as _, SizeHint};
 use hyper::body::Incoming;
 use hyper::service::service_fn;
@@ -30,8 +31,11 @@ use super::connection_table::{ConnectionTable, Registration, get_connection_limi
 use super::executor::InlineExecutor;
 use super::linger::LingeringBody;
 use super::pool::set_bulk_connection;
+use super::shedding::SheddingStream;
 use super::socket::MigratingSocket;
 use super::unsent::{ChargedBody, UnsentFrames};
+use crate::endpoint::OperationKind;
+use crate::http::encode_error;
 use crate::payload::BULK_PAYLOAD_BYTES;
 use crate::router::{Router, is_grpc_request};
 use crate::security::log_refusal;
@@ -165,6 +169,13 @@ impl Acceptor {
     {
         let has_request = AtomicBool::new(false);
         let unsent_frames = Arc::<UnsentFrames>::default();
+        let service = self.service.clone();
+        let refuse_search = move |authorization: Option<&[u8]>| {
+            service.api_keys.authenticate(authorization).ok()?;
+            (service.check_capacity(OperationKind::Search).err()).map(encode_error)
+        };
+        let stream =
+            SheddingStream::new(stream, unsent_frames.response_count.clone(), refuse_search);
         let handler = service_fn(|request: Request<Incoming>| {
             if !has_request.swap(true, Ordering::Relaxed) {
                 registration.establish();
@@ -202,16 +213,24 @@ impl Acceptor {
                     std::future::pending().await
                 }
             };
-            // A child token has its own lock, so connections do not contend on each poll.
-            let shutdown = self.service.shutdown.child_token();
+            // The output is `None` for a graceful shutdown.
+            let wait_for_end = async {
+                tokio::select! {
+                    () = never_used => Some(Ok(())),
+                    timeout = unsent_frames.wait_for_stall(ResponseCharge::is_memory_low) => {
+                        Some(Err(format!("the client left a response unread for {timeout:?}")))
+                    }
+                    () = self.service.shutdown.cancelled() => None,
+                }
+            };
+            // The set polls that future only after its own wake-ups, and not for each request.
+            let mut end = FuturesUnordered::from_iter([wait_for_end]);
             tokio::select! {
                 biased;
                 result = &mut connection => return result,
-                () = never_used => return Ok(()),
-                timeout = unsent_frames.wait_for_stall(ResponseCharge::is_memory_low) => {
-                    return Err(format!("the client left a response unread for {timeout:?}").into());
+                outcome = end.next() => if let Some(result) = outcome.flatten() {
+                    return Ok(result?);
                 }
-                () = shutdown.cancelled() => {}
             }
             connection.as_mut().graceful_shutdown();
             connection.await

@@ -5,6 +5,7 @@ mod connection_table;
 mod executor;
 mod linger;
 mod pool;
+mod shedding;
 mod socket;
 mod unsent;
 

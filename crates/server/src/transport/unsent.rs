@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -32,6 +33,8 @@ pub(super) struct UnsentFrames {
     /// When each began to wait, by a number that rises with that time.
     start_times: Mutex<BTreeMap<u64, Instant>>,
     frame_added: Notify,
+    /// The responses whose bodies the connection has taken.
+    pub(super) response_count: Arc<AtomicUsize>,
 }
 
 /// Removes a frame from [`UnsentFrames`] when it is dropped.
@@ -128,6 +131,12 @@ impl ChargedBody {
             Some(charge) => self.take_chunk(bytes, Arc::new(charge)),
             None => bytes,
         }
+    }
+}
+
+impl Drop for ChargedBody {
+    fn drop(&mut self) {
+        self.frames.response_count.fetch_add(1, Ordering::Relaxed);
     }
 }
 
