@@ -110,3 +110,13 @@ collection, and resuming an incomplete copy from the ring.
 that is filled only while an index lags, and compacts when half are marked. Its test discards 40 of 50,000
 rows a round and allows 6 visited entries for each; the pass visited 1,250. The compaction still holds the lock, but
 only once for as many discards as the backlog has rows.
+
+## Relays
+
+A log node's cost grew with the copies that it fed. Copies now relay, but an exchange costs a one-core node several hundred
+microseconds, and each level adds up to one pull interval of staleness. So a single root with a chain of siblings, the first plan, was
+rejected on paper: it makes every layout pay. With four roots a replica, small layouts have no relay, 12 copies need two
+levels, and a log node feeds at most four copies a shard.
+
+Concatenating the buffered responses would be wrong, because those from different log nodes overlap, and the receiver skips only
+what precedes its own timestamp. A relay therefore sends them as a list, and each is applied as it was on the relay.

@@ -194,6 +194,18 @@ impl Client {
         Ok(rows)
     }
 
+    /// Waits until the copies of this index node hold `expected` rows.
+    pub async fn wait_for_hosted_rows(&self, expected: u64) -> Result<()> {
+        wait_until("the index node's row count", async || {
+            let status = self.0.get_status().await?;
+            let copies = get_array(&status, "shards").iter();
+            let row_count: u64 = copies.filter_map(|copy| copy["row_count"].as_u64()).sum();
+            ensure!(row_count == expected, "{status}");
+            Ok(())
+        })
+        .await
+    }
+
     /// Returns the value of the metric `name`, which has no labels.
     pub async fn get_metric(&self, name: &str) -> Result<f64> {
         let (_, metrics) = self.0.get_text("/metrics").await?;

@@ -169,3 +169,24 @@ async fn nodes_are_ready_only_for_writes_while_a_shard_has_no_copy() -> Result<(
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn a_fifth_copy_follows_a_sibling_and_outlives_it() -> Result<()> {
+    let mut fixture =
+        Fixture::start_with(&ClusterOptions::new(BINARY, 1).with_shards(1, 5)).await?;
+    let [writer, child] = [0, 5].map(|index| fixture.clients[index].clone());
+    writer.load_rows(0..100).await?;
+    child.wait_for_hosted_rows(100).await?;
+    fixture
+        .cluster
+        .block_links(|source, destination| (source, destination) == (5, 0))
+        .await?;
+    writer.load_rows(100..200).await?;
+    writer.delete_rows(0..50).await?;
+    child.wait_for_hosted_rows(150).await?;
+
+    fixture.recover().await?;
+    fixture.cluster.kill_nodes(&[1, 2, 3, 4]).await?;
+    let token = writer.delete_rows(50..100).await?.token;
+    assert_searches_return(&fixture, &BTreeSet::from_iter(100..200), &token).await
+}

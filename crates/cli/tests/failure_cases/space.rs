@@ -82,18 +82,6 @@ async fn a_leader_without_space_takes_no_more_rows_and_stops_no_write() -> Resul
     Ok(())
 }
 
-/// Waits until the copies of the index node of `client` hold `expected` rows.
-async fn wait_for_hosted_rows(client: &Client, expected: u64) -> Result<()> {
-    wait_until("the index node's row count", async || {
-        let status = client.0.get_status().await?;
-        let copies = get_array(&status, "shards").iter();
-        let row_count: u64 = copies.filter_map(|copy| copy["row_count"].as_u64()).sum();
-        ensure!(row_count == expected, "{status}");
-        Ok(())
-    })
-    .await
-}
-
 async fn count_hits(client: &Client, token: &str) -> Result<usize> {
     let answer = client
         .read_locally("/search", build_search(0, 1000), token)
@@ -108,7 +96,7 @@ async fn an_index_node_without_memory_takes_deletes_but_no_rows_and_stops_no_wri
     let [writer, small] = [0, 3].map(|index| fixture.clients[index].clone());
     writer.load_rows(0..100).await?;
     for client in &fixture.clients[3..] {
-        wait_for_hosted_rows(client, 100).await?;
+        client.wait_for_hosted_rows(100).await?;
     }
     for node in &mut fixture.cluster.nodes[3..] {
         node.inject_faults(json!({"memory_limit_bytes": 1})).await?;
@@ -120,17 +108,17 @@ async fn an_index_node_without_memory_takes_deletes_but_no_rows_and_stops_no_wri
     .await?;
     let token = writer.delete_rows(0..10).await?.token;
     assert_eq!(count_hits(&small, &token).await?, 90);
-    wait_for_hosted_rows(&small, 90).await?;
+    small.wait_for_hosted_rows(90).await?;
     wait_for_refusal(&writer, "memory").await?;
 
     for node in &mut fixture.cluster.nodes[4..] {
         node.clear_faults().await?;
     }
     let token = writer.load_rows(0..200).await?.token;
-    wait_for_hosted_rows(&small, 0).await?;
+    small.wait_for_hosted_rows(0).await?;
     assert_eq!(count_hits(&writer, &token).await?, 200);
     fixture.recover().await?;
-    wait_for_hosted_rows(&small, 200).await
+    small.wait_for_hosted_rows(200).await
 }
 
 #[tokio::test]

@@ -11,7 +11,7 @@ use tidegate_core::{
 };
 use tidegate_log::{EpochStart, Freshness, Identity, RequiredVersion};
 use tidegate_proto::{HeartbeatResponse, LogNode, PullChangesRequest, PullChangesResponse};
-use tidegate_shard::{ChangeSource, ShardMap, SketchTable};
+use tidegate_shard::{ChangeSource, ShardKey, ShardMap, SketchTable};
 use tidegate_store::exit_on_uninterpretable_entry;
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -48,6 +48,8 @@ pub(super) struct ClusterView {
     /// Of the log node that gets the heartbeats, modulo the number of log nodes.
     log_node_index: AtomicUsize,
     newest_commit: AtomicU64,
+    /// The index node from which each copy pulls, unless that is a log node.
+    relays: ArcSwap<Vec<(ShardKey, Arc<RemoteLink>)>>,
 }
 
 impl ClusterView {
@@ -68,6 +70,7 @@ impl ClusterView {
             log_nodes: ArcSwap::from_pointee(seed_urls.iter().map(create_link).collect()),
             log_node_index: AtomicUsize::new(0),
             newest_commit: AtomicU64::new(0),
+            relays: ArcSwap::default(),
             links,
         }
     }
@@ -75,6 +78,25 @@ impl ClusterView {
     fn get_log_node(&self, index: usize) -> Arc<RemoteLink> {
         let log_nodes = self.log_nodes.load();
         Arc::clone(&log_nodes[index % log_nodes.len()])
+    }
+
+    fn find_relay(&self, key: ShardKey) -> Option<Arc<RemoteLink>> {
+        let relays = self.relays.load();
+        let (_, link) = relays.iter().find(|(other, _)| *other == key)?;
+        (self.required_version.get() >= ClusterVersion::V2).then(|| Arc::clone(link))
+    }
+
+    fn update_relays(&self, map: &ShardMap) {
+        let node_id = &self.links.location.node_id;
+        let copies = map
+            .find_node(node_id)
+            .into_iter()
+            .flat_map(|node| &node.copies);
+        let relays = copies.filter_map(|copy| {
+            let relay = map.find_relay(node_id, copy.key)?;
+            Some((copy.key, self.links.get_link(&relay.id, &relay.url)))
+        });
+        self.relays.store(Arc::new(relays.collect()));
     }
 
     pub fn get_current_log_node(&self) -> Arc<RemoteLink> {
@@ -180,6 +202,7 @@ impl ClusterView {
         }
         if has_new_map || has_new_members {
             self.order_log_nodes(&membership);
+            self.update_relays(&membership.map);
             self.membership.send_replace(membership);
         }
     }
@@ -221,10 +244,17 @@ impl ChangeSource for ClusterView {
         .map(|copy| copy.key.shard);
         request.needs_sketches =
             first_shard == Some(request.shard) && self.required_version.get() >= ClusterVersion::V2;
-        let log_node = self.get_log_node(source_index);
+        let key = ShardKey {
+            layout: request.layout,
+            shard: request.shard,
+        };
+        let source = match (self.find_relay(key), source_index) {
+            (Some(relay), 0) => relay,
+            (relay, _) => self.get_log_node(source_index - usize::from(relay.is_some())),
+        };
         match request.cursor {
-            0 => log_node.send(request),
-            _ => log_node.send_bulk(request),
+            0 => source.send(request),
+            _ => source.send_bulk(request),
         }
     }
 }

@@ -17,14 +17,14 @@ use std::time::Duration;
 
 use tidegate_core::{Error, ErrorCode, Result, Timestamp, Watermark};
 use tidegate_proto::{
-    BatchSearchRequest, OnLag, PurgeNodeRequest, ReadOperation, SearchRequest, WriteOperation,
-    request, response,
+    BatchSearchRequest, OnLag, PullChangesRequest, PurgeNodeRequest, ReadOperation, SearchRequest,
+    WriteOperation, request, response,
 };
 use tidegate_shard::ShardKey;
 use tokio_util::sync::CancellationToken;
 
 use self::cluster::{ClusterView, SearchSource};
-use self::hosting::Hosting;
+use self::hosting::{HostedCopy, Hosting};
 use crate::forwarding::{Forwarder, hide_credential_error};
 use crate::gate::ReadRequirements;
 use crate::node::{refuse_role, wrap_result};
@@ -125,6 +125,9 @@ impl IndexNode {
             Body::PurgeNode(request) => {
                 wrap_result::<PurgeNodeRequest>(answer_purge(self, request).await)
             }
+            Body::PullChanges(request) => {
+                wrap_result::<PullChangesRequest>(self.relay_changes(request).await)
+            }
             Body::CommitRestore(request) => self.proxy_write(request).await,
             Body::RebuildIndex(request) => self.proxy_write(request).await,
             _ => response::Body::Error(refuse_role(&self.reader.node_id, "a log node").into()),
@@ -167,9 +170,26 @@ impl IndexNode {
         wrap_result::<W>(self.reader.forwarder.proxy_write(request).await)
     }
 
-    pub(crate) fn find_shard(&self, key: ShardKey) -> Result<Arc<dyn SubquerySource>> {
+    async fn relay_changes(
+        &self,
+        request: PullChangesRequest,
+    ) -> Result<tidegate_proto::PullChangesResponse> {
+        self.get_cluster_version()
+            .check_node(request.max_cluster_version)?;
+        let key = ShardKey {
+            layout: request.layout,
+            shard: request.shard,
+        };
+        self.find_copy(key)?.shard.relay_changes(request).await
+    }
+
+    fn find_copy(&self, key: ShardKey) -> Result<Arc<HostedCopy>> {
         let refuse = || build_refusal("it does not host the shard", Watermark::default());
-        Ok(self.hosting.find_copy(key).ok_or_else(refuse)?)
+        self.hosting.find_copy(key).ok_or_else(refuse)
+    }
+
+    pub(crate) fn find_shard(&self, key: ShardKey) -> Result<Arc<dyn SubquerySource>> {
+        Ok(self.find_copy(key)?)
     }
 
     /// Returns the watermark that the node reports to coordinators.

@@ -12,6 +12,7 @@ mod checksums;
 mod difference;
 mod puller;
 mod reader;
+mod relay;
 mod sources;
 mod writer;
 
@@ -37,7 +38,7 @@ const DEFAULT_HISTORY_DURATION: Duration = Duration::from_secs(1);
 
 /// The connections from an index node to the log nodes.
 pub trait ChangeSource: Send + Sync + 'static {
-    /// Sends `request` once, to the log node at `source_index` modulo their number. Index 0 is the
+    /// Sends `request` once, to the source at `source_index` modulo their number. Index 0 is the
     /// preferred one. The caller handles timeouts and failover.
     fn pull_changes(
         &self,
@@ -224,6 +225,17 @@ impl HostedShard {
         let purge =
             move || (reader.store.purge_expired_rows(timestamp)).and(reader.engine.purge_files());
         tokio::task::spawn_blocking(purge).await?
+    }
+
+    /// Relays recent changes to another copy of the shard.
+    ///
+    /// # Errors
+    ///
+    /// `NOT_READY` if that copy must ask a log node instead.
+    pub async fn relay_changes(&self, request: PullChangesRequest) -> Result<PullChangesResponse> {
+        let reader =
+            (self.shared.reader.load_full()).ok_or_else(|| relay::build_refusal(request))?;
+        reader.relay.pull_changes(request, &reader.demand).await
     }
 
     /// Stops the copy, and saves its rows and indexes.

@@ -160,7 +160,7 @@ async fn wait_for_memory(source: &dyn ChangeSource, response: &PullChangesRespon
         });
         has_upsert
     };
-    if !source.is_memory_exhausted() || !response.changes.iter().any(has_upsert) {
+    if !source.is_memory_exhausted() || !iter_changes(response).any(has_upsert) {
         return true;
     }
     let deadline = Instant::now() + MEMORY_TIMEOUT;
@@ -177,14 +177,13 @@ async fn wait_for_stop(directives: &mut watch::Receiver<Directive>) {
         .await;
 }
 
+fn iter_changes(response: &PullChangesResponse) -> impl Iterator<Item = &Bytes> {
+    (response.earlier.iter().chain([response])).flat_map(|part| &part.changes)
+}
+
 fn is_small(response: &PullChangesResponse) -> bool {
     response.snapshot.is_none()
-        && response
-            .changes
-            .iter()
-            .map(|bytes| bytes.len())
-            .sum::<usize>()
-            <= MAX_INLINE_BYTES
+        && iter_changes(response).map(Bytes::len).sum::<usize>() <= MAX_INLINE_BYTES
 }
 
 async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {

@@ -11,6 +11,7 @@ use tidegate_store::{ChecksumHistory, Store, TableView};
 use tokio::sync::Notify;
 
 use super::HostedShardStatus;
+use super::relay::Relay;
 use crate::{ShardKey, SketchTable};
 
 pub(super) const NOT_SERVING: ViewRefusal = ViewRefusal::Behind {
@@ -38,6 +39,7 @@ pub(super) struct ShardReader {
     pub has_caught_up: AtomicBool,
     /// Is notified when a read asks for a timestamp that the store has not reached.
     pub demand: Notify,
+    pub relay: Relay,
     pub checksums: ChecksumHistory,
     /// Is notified when one of `checksums` is proven wrong.
     pub divergence: Notify,

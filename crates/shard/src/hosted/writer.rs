@@ -90,6 +90,7 @@ impl ShardWriter {
             provenance: ArcSwap::from_pointee(provenance),
             has_caught_up: false.into(),
             demand: Default::default(),
+            relay: Default::default(),
             checksums: Default::default(),
             divergence: Default::default(),
         };
@@ -134,7 +135,11 @@ impl ShardWriter {
 
     /// Applies the response to [`create_request`](Self::create_request). After an error the copy
     /// must be removed.
-    pub fn apply_response(&mut self, response: PullChangesResponse) -> Result<()> {
+    pub fn apply_response(&mut self, mut response: PullChangesResponse) -> Result<()> {
+        for earlier in std::mem::take(&mut response.earlier) {
+            self.apply_response(earlier)?;
+        }
+        (self.reader.relay).record_response(self.reader.store.get_applied_timestamp().0, &response);
         let timestamp = Timestamp(response.timestamp);
         let snapshot_timestamp = response
             .snapshot

@@ -1,0 +1,192 @@
+//! Passes a copy's recent change stream on to other copies of its shard, so that a log node feeds
+//! only a few of them. It forwards responses as they arrived, and never the copy's own rows.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tidegate_core::{Error, ErrorCode, Result};
+use tidegate_proto::{PullChangesRequest, PullChangesResponse};
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, timeout_at};
+
+use crate::publisher::MAX_PULL_WAIT;
+use crate::{CopyState, IndexNode, ShardCopy, ShardKey, ShardMap};
+
+/// This many copies of a shard in each replica pull from a log node.
+const ROOT_COUNT: usize = 4;
+const CHILDREN_PER_COPY: usize = 2;
+const MAX_AGE: Duration = Duration::from_secs(1);
+const MAX_BYTES: usize = 16 << 20;
+
+impl ShardMap {
+    /// Returns the node from which `node_id` pulls the changes of `key`, or `None` for a log node.
+    /// The serving copies of a replica form trees, in the order of the map.
+    pub fn find_relay(&self, node_id: &str, key: ShardKey) -> Option<&IndexNode> {
+        let replica = self.find_node(node_id)?.replica;
+        let is_serving = |copy: &ShardCopy| copy.key == key && copy.state == CopyState::Serving;
+        let mut siblings = (self.nodes.iter()).filter(|node| {
+            node.replica == replica && !node.is_down && node.copies.iter().any(is_serving)
+        });
+        let position = siblings.clone().position(|node| node.id == node_id)?;
+        siblings.nth(position.checked_sub(ROOT_COUNT)? / CHILDREN_PER_COPY)
+    }
+}
+
+struct Received {
+    after_timestamp: u64,
+    response: PullChangesResponse,
+    size_bytes: usize,
+    time: Instant,
+}
+
+/// Consecutive responses of one history, oldest first.
+#[derive(Default)]
+pub(super) struct Relay(watch::Sender<VecDeque<Received>>);
+
+impl Relay {
+    /// Keeps `response`, which holds the changes after `after_timestamp`.
+    pub fn record_response(&self, after_timestamp: u64, response: &PullChangesResponse) {
+        self.0.send_modify(|queue| {
+            let is_continuation =
+                queue.back().is_some_and(|Received { response: last, .. }| {
+                    (last.timestamp, last.epoch, last.has_sketches)
+                        == (after_timestamp, response.epoch, response.has_sketches)
+                });
+            if !is_continuation || response.snapshot.is_some() {
+                queue.clear();
+            }
+            let mut total_bytes: usize = queue.iter().map(|item| item.size_bytes).sum();
+            while let Some(oldest) = queue
+                .pop_front_if(|oldest| total_bytes > MAX_BYTES || oldest.time.elapsed() > MAX_AGE)
+            {
+                total_bytes -= oldest.size_bytes;
+            }
+            let buffers = response.changes.iter().chain(&response.sketches);
+            queue.extend(response.snapshot.is_none().then(|| Received {
+                after_timestamp,
+                response: response.clone(),
+                size_bytes: buffers.map(|bytes| bytes.len()).sum(),
+                time: Instant::now(),
+            }));
+        });
+    }
+
+    /// Answers `request`. If there is nothing new, it notifies `demand` and waits for that pull.
+    pub async fn pull_changes(
+        &self,
+        request: PullChangesRequest,
+        demand: &Notify,
+    ) -> Result<PullChangesResponse> {
+        let (mut receiver, deadline) = (self.0.subscribe(), Instant::now() + 2 * MAX_PULL_WAIT);
+        let mut min_timestamp = request.after_timestamp.saturating_add(1);
+        loop {
+            if let Some(response) =
+                read_changes(&receiver.borrow_and_update(), request, min_timestamp)?
+            {
+                return Ok(response);
+            }
+            demand.notify_one();
+            if timeout_at(deadline, receiver.changed()).await.is_err() {
+                return Err(build_refusal(request));
+            }
+            min_timestamp = request.after_timestamp;
+        }
+    }
+}
+
+/// Returns `None` if `queue` ends before `min_timestamp`.
+fn read_changes(
+    queue: &VecDeque<Received>,
+    request: PullChangesRequest,
+    min_timestamp: u64,
+) -> Result<Option<PullChangesResponse>> {
+    let after = request.after_timestamp;
+    let can_serve = queue.front().is_some_and(|first| {
+        let response = &first.response;
+        first.after_timestamp.max(request.snapshot_timestamp) <= after
+            && (response.cluster_id, response.epoch, 0)
+                == (request.cluster_id, request.epoch, request.cursor)
+            && (response.has_sketches || !request.needs_sketches)
+    });
+    let newest = queue
+        .back()
+        .filter(|_| can_serve)
+        .ok_or_else(|| build_refusal(request))?;
+    if newest.response.timestamp < min_timestamp {
+        return Ok(None);
+    }
+    let copy_response = |item: &Received| {
+        let mut response = item.response.clone();
+        response.has_sketches = request.needs_sketches;
+        response.sketches.retain(|_| request.needs_sketches);
+        response
+    };
+    let earlier = (queue.range(..queue.len() - 1)).filter(|item| item.response.timestamp > after);
+    Ok(Some(PullChangesResponse {
+        earlier: Vec::from_iter(earlier.map(|item| PullChangesResponse {
+            has_more: true,
+            ..copy_response(item)
+        })),
+        ..copy_response(newest)
+    }))
+}
+
+pub(super) fn build_refusal(request: PullChangesRequest) -> Error {
+    let message = format!(
+        "the copy cannot relay the changes after {}",
+        request.after_timestamp
+    );
+    Error::new(ErrorCode::NotReady, message)
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    fn record(relay: &Relay, after_timestamp: u64, timestamp: u64, epoch: u32) {
+        relay.record_response(
+            after_timestamp,
+            &PullChangesResponse {
+                timestamp,
+                epoch,
+                ..Default::default()
+            },
+        );
+    }
+
+    async fn pull_timestamps(relay: &Relay, after_timestamp: u64) -> Option<Vec<u64>> {
+        let request = PullChangesRequest {
+            after_timestamp,
+            ..Default::default()
+        };
+        let response = relay.pull_changes(request, &Notify::new()).await.ok()?;
+        Some(
+            response
+                .earlier
+                .iter()
+                .chain([&response])
+                .map(|part| part.timestamp)
+                .collect(),
+        )
+    }
+
+    #[tokio::test]
+    async fn relays_only_a_gapless_stream_of_the_requested_epoch() {
+        let relay = Relay::default();
+        for timestamp in [20, 30, 40] {
+            record(&relay, timestamp - 10, timestamp, 0);
+        }
+        assert_eq!(pull_timestamps(&relay, 9).await, None);
+        assert_eq!(pull_timestamps(&relay, 25).await, Some(vec![30, 40]));
+        let mut waiting = pull_timestamps(&relay, 45).boxed();
+        assert_eq!((&mut waiting).now_or_never(), None);
+        record(&relay, 40, 50, 0);
+        assert_eq!(waiting.await, Some(vec![50]));
+        record(&relay, 60, 70, 0);
+        assert_eq!(pull_timestamps(&relay, 50).await, None);
+        record(&relay, 70, 80, 1);
+        assert_eq!(pull_timestamps(&relay, 70).await, None);
+    }
+}
