@@ -9,7 +9,7 @@ const STEPS_PER_HALVING: u32 = 4;
 const REMOTENESS_COUNT: usize = 256;
 
 /// How unlikely a shard is to hold a query's neighbors: the negated logarithm of its weight.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ShardDistance(u8);
 
 impl ShardDistance {
@@ -52,10 +52,10 @@ impl Histogram {
         hits.for_each(|hit| self.weights[usize::from(hit.0)] += weight);
     }
 
-    /// Returns the lowest distance above which few enough hits lie.
-    pub fn find_limit(&self) -> ShardDistance {
+    /// Returns the lowest distance above which at most `max_missed_share` of the hits lie.
+    pub fn find_limit(&self, max_missed_share: f32) -> ShardDistance {
         // One more search is assumed to miss everything, which makes a small sample cautious.
-        let mut allowance = MAX_MISSED_SHARE * (self.count_searches() + 1.0) - 1.0;
+        let mut allowance = max_missed_share * (self.count_searches() + 1.0) - 1.0;
         let index = self.weights.iter().rposition(|weight| {
             allowance -= weight;
             allowance < 0.0

@@ -3,6 +3,7 @@
 
 mod distance;
 mod neighborhoods;
+mod row_shards;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -10,6 +11,7 @@ pub use self::distance::{Histogram, MAX_MISSED_SHARE, ShardDistance};
 pub use self::neighborhoods::{
     Cell, CellSearch, Neighborhoods, Projection, ShardRanking, Tables, compute_norm,
 };
+pub use self::row_shards::RowShards;
 
 /// Makes the shard independent of the row key, by which each shard's id index is ordered.
 const HASH_SEED: u64 = 0x7368_6172_6473;

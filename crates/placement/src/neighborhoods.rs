@@ -6,7 +6,7 @@
 use std::array::from_fn;
 use std::cell::RefCell;
 use std::fmt;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -15,12 +15,15 @@ use tidegate_kernels::{
     CentroidCode, CentroidScan, CentroidTable, LANE_COUNT, compute_dot, normalize, run_vectorized,
 };
 
-use crate::{Histogram, ShardDistance, hash_id};
+use crate::{Histogram, MAX_MISSED_SHARE, RowShards, ShardDistance, hash_id};
 
 /// Keeps every distance finite.
 const MAX_PROJECTED_MAGNITUDE: f32 = 1e6;
 /// A cell whose weight has halved more often is left out for a row.
 const MAX_ROW_HALVINGS: f32 = 7.0;
+/// With overlap, most misses are in a few searches. This keeps those with a recall under 0.5 to
+/// about 0.25%; see `journal/shard-overlap.md`.
+const MAX_MISSED_SHARE_WITH_OVERLAP: f32 = 0.007;
 
 thread_local! {
     static SEARCH: RefCell<CellSearch> = RefCell::default();
@@ -61,7 +64,7 @@ struct StoredCentroid {
 }
 
 /// One k-means cluster.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Cell {
     /// In the projected space.
     #[serde(with = "StoredCentroid")]
@@ -124,7 +127,7 @@ impl ShardRanking {
 }
 
 /// K-means cells, packed into shards. The encoding is part of the stored format.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Neighborhoods {
     /// The space of the cells.
     pub projection: Projection,
@@ -140,9 +143,12 @@ pub struct Neighborhoods {
     pub prior: Histogram,
     /// A search whose hits are farther than this, in squared distance, is unlike those of the prior.
     pub max_prior_radius: f32,
+    /// A row is also stored in the shards within this distance of its vector. The layout stores it.
+    #[serde(skip)]
+    pub overlap: Option<ShardDistance>,
     /// Must be empty when `cells` is set.
     #[serde(skip)]
-    pub tables: OnceLock<Tables>,
+    pub tables: OnceLock<Arc<Tables>>,
 }
 
 impl Neighborhoods {
@@ -173,17 +179,25 @@ impl Neighborhoods {
         Some(self.rank_shards(vector, shard_count).find_nearest_shard())
     }
 
-    /// Returns the shard that stores the row `id` with `vector`.
-    pub fn assign_row(&self, id: &str, vector: &[f32], shard_count: u32) -> u32 {
-        self.scan_cells(vector, |search| self.choose_shard(search, id, shard_count))
+    /// Returns the shards that store the row `id` with `vector`.
+    pub fn assign_row(&self, id: &str, vector: &[f32], shard_count: u32) -> RowShards {
+        self.scan_cells(vector, |search| self.choose_shards(search, id, shard_count))
     }
 
     /// Does the same as [`Self::assign_row`] for a vector that is already projected.
-    pub fn assign_projected_row(&self, id: &str, vector: &[f32], shard_count: u32) -> u32 {
+    pub fn assign_projected_row(&self, id: &str, vector: &[f32], shard_count: u32) -> RowShards {
         SEARCH.with_borrow_mut(|search| {
             self.get_tables().centroids.scan(vector, &mut search.scan);
-            self.choose_shard(search, id, shard_count)
+            self.choose_shards(search, id, shard_count)
         })
+    }
+
+    /// Returns the share of hits that may lie in shards that are not asked.
+    pub fn get_max_missed_share(&self) -> f32 {
+        match self.overlap {
+            None => MAX_MISSED_SHARE,
+            Some(_) => MAX_MISSED_SHARE_WITH_OVERLAP,
+        }
     }
 
     /// Returns the mean squared distance of the contiguous `vectors` to their nearest cells.
@@ -200,47 +214,49 @@ impl Neighborhoods {
 
     /// Weighs every cell, because the limit of a search lies far out in the tail.
     pub fn rank_shards(&self, vector: &[f32], shard_count: u32) -> ShardRanking {
+        self.scan_cells(vector, |search| self.weigh_shards(search, shard_count))
+    }
+
+    fn weigh_shards(&self, search: &mut CellSearch, shard_count: u32) -> ShardRanking {
         let Tables {
             row_counts, runs, ..
         } = self.get_tables();
-        self.scan_cells(vector, |search| {
-            let CellSearch {
-                scan,
-                cell_weights,
-                shard_weights,
-                ..
-            } = search;
-            let min_distance = scan.get_min_distance();
-            let reference_distance = self.compute_reference_distance(min_distance);
-            let decay = (self.query_bandwidth * reference_distance).recip();
-            cell_weights.resize(row_counts.len(), 0.0);
-            shard_weights.clear();
-            shard_weights.resize(shard_count as usize, 0.0);
-            run_vectorized(
-                #[inline(always)]
-                || {
-                    let cells = scan.get_distances().iter().zip(row_counts);
-                    for (weight, (distance, row_count)) in cell_weights.iter_mut().zip(cells) {
-                        *weight = row_count * estimate_exp2((min_distance - distance) * decay);
-                    }
-                    for &(start, end) in runs {
-                        let weight = sum_values(&cell_weights[start..end]);
-                        self.cells[start].add_weight(weight, shard_weights);
-                    }
-                },
-            );
-            let inverse_total = shard_weights.iter().sum::<f32>().recip();
-            ShardRanking {
-                distances: (shard_weights.iter())
-                    .map(|weight| ShardDistance::from_share(weight * inverse_total))
-                    .collect(),
-                reference_distance,
-            }
-        })
+        let CellSearch {
+            scan,
+            cell_weights,
+            shard_weights,
+            ..
+        } = search;
+        let min_distance = scan.get_min_distance();
+        let reference_distance = self.compute_reference_distance(min_distance);
+        let decay = (self.query_bandwidth * reference_distance).recip();
+        cell_weights.resize(row_counts.len(), 0.0);
+        shard_weights.clear();
+        shard_weights.resize(shard_count as usize, 0.0);
+        run_vectorized(
+            #[inline(always)]
+            || {
+                let cells = scan.get_distances().iter().zip(row_counts);
+                for (weight, (distance, row_count)) in cell_weights.iter_mut().zip(cells) {
+                    *weight = row_count * estimate_exp2((min_distance - distance) * decay);
+                }
+                for &(start, end) in runs {
+                    let weight = sum_values(&cell_weights[start..end]);
+                    self.cells[start].add_weight(weight, shard_weights);
+                }
+            },
+        );
+        let inverse_total = shard_weights.iter().sum::<f32>().recip();
+        ShardRanking {
+            distances: (shard_weights.iter())
+                .map(|weight| ShardDistance::from_share(weight * inverse_total))
+                .collect(),
+            reference_distance,
+        }
     }
 
-    /// Weighs only the cells that can decide which shard is the heaviest.
-    fn choose_shard(&self, search: &mut CellSearch, id: &str, shard_count: u32) -> u32 {
+    /// For the home, it weighs only the cells that can decide which shard is the heaviest.
+    fn choose_shards(&self, search: &mut CellSearch, id: &str, shard_count: u32) -> RowShards {
         let CellSearch {
             scan,
             shard_weights,
@@ -258,18 +274,33 @@ impl Neighborhoods {
                 scan.get_distances()[index as usize],
             );
             if distance == min_distance && cell.shards.len() > 1 {
-                return cell.shards[hash_id(id, cell.shards.len() as u32) as usize].into();
+                return RowShards::new(
+                    cell.shards[hash_id(id, cell.shards.len() as u32) as usize].into(),
+                );
             }
             let weight = cell.row_count * estimate_exp2((min_distance - distance) * decay);
             cell.add_weight(weight, shard_weights);
         }
         let shards = shard_weights.iter().zip(0..);
-        shards
-            .fold(
-                (&0.0, 0),
-                |best, next| if next.0 > best.0 { next } else { best },
-            )
-            .1
+        let (_, home) = shards.fold(
+            (&0.0, 0),
+            |best, next| if next.0 > best.0 { next } else { best },
+        );
+        let Some(max_distance) = self.overlap else {
+            return RowShards::new(home);
+        };
+        let mut guests: SmallVec<[_; 8]> = (self
+            .weigh_shards(search, shard_count)
+            .distances
+            .into_iter()
+            .zip(0..))
+        .filter(|&(distance, shard)| distance <= max_distance && shard != home)
+        .collect();
+        guests.sort_unstable();
+        (guests.iter().take(RowShards::MAX_GUEST_COUNT))
+            .fold(RowShards::new(home), |shards, &(_, shard)| {
+                shards.add_guest(shard)
+            })
     }
 
     fn compute_reference_distance(&self, min_distance: f32) -> f32 {
@@ -294,11 +325,11 @@ impl Neighborhoods {
                 (end - run.len(), end)
             });
             let centroids = self.cells.iter().map(|cell| &cell.centroid);
-            Tables {
+            Arc::new(Tables {
                 centroids: CentroidTable::new(self.projection.center.len(), centroids),
                 row_counts: self.cells.iter().map(|cell| cell.row_count).collect(),
                 runs: runs.collect(),
-            }
+            })
         })
     }
 

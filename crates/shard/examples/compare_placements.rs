@@ -15,7 +15,8 @@ use tidegate_core::{CollectionSettings, Command, Metric, Timestamp};
 use tidegate_dataset::{GroundTruth, Matrix, Neighbor, read_npy};
 use tidegate_filter::Filter;
 use tidegate_kernels::compute_dot;
-use tidegate_shard::{Layout, PlacementPolicy, ProbeQuery, Prober};
+use tidegate_placement::RowShards;
+use tidegate_shard::{Layout, LayoutChoices, PlacementPolicy, ProbeQuery, Prober};
 use tidegate_store::{Snapshot, Store};
 
 /// Neighbors beyond these count as absent from their shards, which only widens a search.
@@ -32,6 +33,9 @@ struct Args {
     /// Also measure k = 100 and filters
     #[arg(long)]
     wide: bool,
+    /// Store each row in one shard only
+    #[arg(long)]
+    disjoint: bool,
 }
 
 /// One kind of search, with the rows that it can return.
@@ -57,8 +61,11 @@ fn main() -> anyhow::Result<()> {
         .id;
     for shard_count in args.shards {
         let start = Instant::now();
-        let layout =
-            Arc::new(Layout::train(&snapshot, shard_count, PlacementPolicy::Neighborhood).0);
+        let choices = LayoutChoices {
+            allows_overlap: !args.disjoint,
+            ..LayoutChoices::new(shard_count, PlacementPolicy::Neighborhood)
+        };
+        let layout = Arc::new(Layout::train(&snapshot, choices).0);
         let training_time = start.elapsed();
         let assign_row =
             |row: usize| layout.assign_row(collection, &row.to_string(), || base.get_row(row));
@@ -72,12 +79,14 @@ fn main() -> anyhow::Result<()> {
         let mut sizes = vec![0; shard_count as usize];
         row_shards
             .iter()
-            .for_each(|&shard| sizes[shard as usize] += 1);
+            .flat_map(|shards| shards.iter())
+            .for_each(|shard| sizes[shard as usize] += 1);
         println!(
-            "{shard_count} shards: {:?}, {} KiB, training {training_time:.1?}, assignment {assignment_time:.1?}, largest shard {:.2} of the mean",
+            "{shard_count} shards: {:?}, {} KiB, training {training_time:.1?}, assignment {assignment_time:.1?}, largest shard {:.2} of the mean, {:.2} shards a row",
             layout.get_placement(collection),
             layout.encode().len() >> 10,
             compute_peak_ratio(&sizes),
+            sizes.iter().sum::<usize>() as f64 / row_shards.len() as f64,
         );
         let prober = Prober::new(layout);
         let query = ProbeQuery {
@@ -173,18 +182,18 @@ fn run_searches(
     template: ProbeQuery<'_>,
     queries: &Matrix,
     workloads: &[Workload],
-    row_shards: &[u32],
+    row_shards: &[RowShards],
 ) {
     let shard_count = prober.get_layout().get_shard_count() as usize;
     let query_count = queries.get_row_count();
     // The first half of the queries calibrates, and the second is measured.
-    let mut totals = vec![(vec![0; shard_count], 0, Duration::ZERO); workloads.len()];
+    let mut totals = vec![(vec![0; shard_count], Vec::new(), Duration::ZERO); workloads.len()];
     for index in 0..query_count {
         if index == query_count / 2 {
-            totals.fill((vec![0; shard_count], 0, Duration::ZERO));
+            totals.fill((vec![0; shard_count], Vec::new(), Duration::ZERO));
         }
-        for (workload, (loads, found_count, time)) in workloads.iter().zip(&mut totals) {
-            let get_shard = |neighbor: &Neighbor| row_shards[workload.rows[neighbor.row as usize]];
+        for (workload, (loads, found_counts, time)) in workloads.iter().zip(&mut totals) {
+            let get_shards = |neighbor: &Neighbor| row_shards[workload.rows[neighbor.row as usize]];
             let neighbors = workload.truth.get_neighbors(index);
             let start = Instant::now();
             let mut probe = prober.start_probe(ProbeQuery {
@@ -195,30 +204,41 @@ fn run_searches(
             });
             let mut round = probe.take_next_round(None);
             *time += start.elapsed();
-            let (mut is_asked, mut hits) = (vec![false; shard_count], Vec::new());
+            let (mut asked, mut hits) = (Vec::new(), Vec::new());
             while !round.is_empty() {
                 for shard in round {
-                    is_asked[shard as usize] = true;
+                    asked.push(shard);
                     loads[shard as usize] += 1;
                 }
-                let found = neighbors
-                    .iter()
-                    .filter(|neighbor| is_asked[get_shard(neighbor) as usize]);
+                let found = neighbors.iter().filter_map(|neighbor| {
+                    Some((
+                        neighbor.distance,
+                        *asked
+                            .iter()
+                            .find(|&&shard| get_shards(neighbor).contains(shard))?,
+                    ))
+                });
                 hits = found.take(workload.k).collect();
-                round = probe.take_next_round(hits.get(workload.k - 1).map(|hit| -hit.distance));
+                round = probe.take_next_round(hits.get(workload.k - 1).map(|hit| -hit.0));
             }
             let limit = neighbors[workload.k - 1].distance;
-            *found_count += hits.iter().filter(|hit| hit.distance <= limit).count();
-            probe.finish(hits.into_iter().map(get_shard));
+            found_counts.push(hits.iter().filter(|hit| hit.0 <= limit).count());
+            probe.finish(hits.into_iter().map(|hit| hit.1));
         }
     }
     let measured_count = query_count - query_count / 2;
-    for (workload, (loads, found_count, time)) in workloads.iter().zip(totals) {
+    for (workload, (loads, found_counts, time)) in workloads.iter().zip(totals) {
         println!(
-            "  {:<18} {:5.2} shards, recall {:.4}, hottest shard {:.2} of the mean, ranking {:.1?}",
+            "  {:<18} {:5.2} shards, recall {:.4}, {:.2}% under 0.5, hottest shard {:.2} of the mean, ranking {:.1?}",
             workload.name,
             loads.iter().sum::<usize>() as f64 / measured_count as f64,
-            found_count as f64 / (measured_count * workload.k) as f64,
+            found_counts.iter().sum::<usize>() as f64 / (measured_count * workload.k) as f64,
+            100.0
+                * found_counts
+                    .iter()
+                    .filter(|&&count| 2 * count < workload.k)
+                    .count() as f64
+                / measured_count as f64,
             compute_peak_ratio(&loads),
             time / measured_count as u32,
         );

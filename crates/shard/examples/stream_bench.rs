@@ -19,8 +19,8 @@ use tidegate_dataset::{Generator, Matrix};
 use tidegate_index::{EngineOptions, IndexEngine};
 use tidegate_proto::{PullChangesRequest, PullChangesResponse};
 use tidegate_shard::{
-    ChangeSource, HostedShard, HostedShardConfig, Layout, LogState, PlacementPolicy, Publisher,
-    PublisherOptions, ShardKey,
+    ChangeSource, HostedShard, HostedShardConfig, Layout, LayoutChoices, LogState, PlacementPolicy,
+    Publisher, PublisherOptions, ShardKey,
 };
 use tidegate_store::{Store, StoreWriter};
 use tokio::runtime::Runtime;
@@ -238,7 +238,13 @@ fn main() -> anyhow::Result<()> {
     } else {
         PlacementPolicy::Neighborhood
     };
-    let layout = Arc::new(Layout::train(&store.pin_latest(), arguments.shards, policy).0);
+    let layout = Arc::new(
+        Layout::train(
+            &store.pin_latest(),
+            LayoutChoices::new(arguments.shards, policy),
+        )
+        .0,
+    );
     let source = Arc::new(LocalSource {
         publisher: Publisher::start(store, Arc::new(CurrentLog), PublisherOptions::default())?,
         response_count: 0.into(),

@@ -2,9 +2,11 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 use tidegate_core::{CollectionId, Error, Result};
+use tidegate_placement::RowShards;
 use tidegate_store::Snapshot;
 
 use crate::{Placement, PlacementPolicy, TrainedCollection};
@@ -29,7 +31,32 @@ pub struct ShardKey {
     pub shard: u32,
 }
 
-/// Assigns every row to one shard. It never changes, and gives the same result on every CPU.
+/// The layouts among which training chooses.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LayoutChoices {
+    /// Without a collection to train on, the lowest is chosen.
+    pub shard_counts: RangeInclusive<u32>,
+    /// How rows are placed.
+    pub policy: PlacementPolicy,
+    /// Whether a row may be stored in several shards.
+    pub allows_overlap: bool,
+    /// The cores of an index node.
+    pub core_count: u32,
+}
+
+impl LayoutChoices {
+    /// Returns the choices with exactly `shard_count` shards, on nodes of one core.
+    pub fn new(shard_count: u32, policy: PlacementPolicy) -> Self {
+        Self {
+            shard_counts: shard_count..=shard_count,
+            policy,
+            allows_overlap: true,
+            core_count: 1,
+        }
+    }
+}
+
+/// Assigns every row to its shards. It never changes, and gives the same result on every CPU.
 ///
 /// The encoding is part of the stored format.
 #[derive(Debug, Serialize, Deserialize)]
@@ -61,29 +88,32 @@ impl Layout {
         key.strip_prefix(METADATA_KEY_PREFIX)?.parse().ok()
     }
 
-    /// Plans a layout for the rows of `snapshot`, and reports the collections that it trained on.
+    /// Plans a layout for the rows of `snapshot`, and reports the collections that it trained on. The
+    /// largest collection decides the shard count.
     pub fn train(
         snapshot: &Snapshot,
-        shard_count: u32,
-        policy: PlacementPolicy,
+        mut choices: LayoutChoices,
     ) -> (Self, BTreeMap<CollectionId, TrainedCollection>) {
-        let mut layout = Self::new(snapshot.get_timestamp().0, shard_count);
+        let mut layout = Self::new(snapshot.get_timestamp().0, *choices.shard_counts.start());
         let mut tables: Vec<_> = snapshot.list_tables().collect();
         tables.sort_by_key(|table| Reverse(table.get_row_count()));
         let mut trained_collections = BTreeMap::new();
         for table in tables {
             let (id, row_count) = (table.get_collection().id, table.get_row_count() as u64);
             let placement = match layout.encode().len() < MAX_LAYOUT_BYTES {
-                true => Placement::train(table, shard_count, policy),
-                false => Some(Placement::Hash),
+                true => Placement::train(table, &choices),
+                false => Some((Placement::Hash, layout.shard_count)),
             };
-            let Some(placement) = placement else { continue };
+            let Some((placement, shard_count)) = placement else {
+                continue;
+            };
+            (layout.shard_count, choices.shard_counts) = (shard_count, shard_count..=shard_count);
             let trained = TrainedCollection {
                 row_count,
                 is_neighborhood: placement.depends_on_vector(),
             };
             trained_collections.insert(id, trained);
-            layout.placements.insert(id, placement);
+            layout.set_placement(id, placement);
         }
         (layout, trained_collections)
     }
@@ -112,13 +142,18 @@ impl Layout {
         self.placements.get(&collection).unwrap_or(&Placement::Hash)
     }
 
-    /// Returns the shard of a row. It calls `read_vector` only if the placement needs the vector.
+    /// Replaces the placement of `collection`, which must have this layout's shard count.
+    pub fn set_placement(&mut self, collection: CollectionId, placement: Placement) {
+        self.placements.insert(collection, placement);
+    }
+
+    /// Returns the shards of a row. It calls `read_vector` only if the placement needs the vector.
     pub fn assign_row<'a>(
         &self,
         collection: CollectionId,
         id: &str,
         read_vector: impl FnOnce() -> &'a [f32],
-    ) -> u32 {
+    ) -> RowShards {
         self.get_placement(collection)
             .assign_row(self.shard_count, id, read_vector)
     }

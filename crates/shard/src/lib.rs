@@ -3,6 +3,7 @@
 
 pub mod coordinator;
 mod encoding;
+mod guests;
 mod hosted;
 mod layout;
 mod map;
@@ -16,7 +17,7 @@ mod topology;
 pub use hosted::{
     ChangeSource, CopyVerification, HostedShard, HostedShardConfig, HostedShardStatus,
 };
-pub use layout::{Layout, LayoutId, ShardKey};
+pub use layout::{Layout, LayoutChoices, LayoutId, ShardKey};
 pub use map::{
     CopyState, IndexNode, LayoutSummary, MAX_COPY_COUNT, MAX_SHARD_COUNT, PlacementPolicy,
     ShardCopy, ShardMap, ShardSettings, TrainedCollection,

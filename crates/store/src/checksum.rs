@@ -66,7 +66,18 @@ pub struct ChecksumHistory(Mutex<VecDeque<ChecksumSample>>);
 impl ChecksumHistory {
     /// Records the content of `writer`, which must not change again at or before `timestamp`.
     pub fn record_sample(&self, timestamp: Timestamp, writer: &StoreWriter) {
-        let checksum = writer.compute_checksum();
+        self.record_partial_sample(timestamp, writer, 0);
+    }
+
+    /// Like [`Self::record_sample`], without the rows whose checksum terms add up to `excluded_sum`.
+    pub fn record_partial_sample(
+        &self,
+        timestamp: Timestamp,
+        writer: &StoreWriter,
+        excluded_sum: u64,
+    ) {
+        let mut checksum = writer.compute_checksum();
+        checksum.rows = checksum.rows.wrapping_sub(excluded_sum);
         let mut samples = self.0.lock();
         samples.truncate(MAX_SAMPLE_COUNT - 1);
         samples.push_front(ChecksumSample {

@@ -58,7 +58,7 @@ impl LocalSearch {
         match &self.plan.own_bounds {
             Some(bounds) if !bounds.is_empty() => (bounds
                 .iter()
-                .filter(|row| row.shard == self.shard.shard)
+                .filter(|row| row.shards.contains(self.shard.shard))
                 .map(|row| row.key))
             .collect(),
             _ => own_rows.into(),

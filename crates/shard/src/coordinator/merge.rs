@@ -1,12 +1,13 @@
 //! Merges the hits of shards into the best `k`.
 
 use std::cmp::Ordering;
+use std::collections::HashSet;
 
 use tidegate_core::Metric;
 use tidegate_proto::Hit;
 
-/// The best hits so far, best first, each with its shard. At one watermark of one layout, no row
-/// is in two shards.
+/// The best hits so far, best first, each with the first shard that returned it. With overlap, several
+/// shards can return the same version of a row.
 pub(super) struct MergedHits {
     metric: Metric,
     k: usize,
@@ -29,11 +30,13 @@ impl MergedHits {
     }
 
     pub fn add_shard_hits(&mut self, results: impl Iterator<Item = (u32, Vec<Hit>)>) {
-        for (shard, hits) in results {
+        for (shard, mut hits) in results.filter(|(_, hits)| !hits.is_empty()) {
+            let known_ids: HashSet<_> = self.hits.iter().map(|(hit, _)| &hit.id).collect();
+            hits.retain(|hit| !known_ids.contains(&hit.id));
             self.hits.extend(hits.into_iter().map(|hit| (hit, shard)));
+            (self.hits).sort_by(|(left, _), (right, _)| compare_hits(self.metric, left, right));
+            self.hits.truncate(self.k);
         }
-        (self.hits).sort_by(|(left, _), (right, _)| compare_hits(self.metric, left, right));
-        self.hits.truncate(self.k);
     }
 
     pub fn get_kth_score(&self) -> Option<f32> {

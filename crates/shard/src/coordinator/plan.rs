@@ -77,7 +77,7 @@ impl SearchPlan {
         let metric = self.collection.settings.metric;
         if let Some(bounds) = &mut self.own_bounds {
             bounds.retain(|row| {
-                !self.shards.contains(&row.shard)
+                !self.shards.iter().any(|&shard| row.shards.contains(shard))
                     && score_bound.is_none_or(|score| row.can_reach(metric, score))
             });
         }

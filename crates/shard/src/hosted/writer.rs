@@ -20,6 +20,7 @@ use super::difference::{list_catalog_changes, list_deletes};
 use super::reader::{Provenance, ShardReader};
 use crate::SketchTable;
 use crate::encoding::read_records;
+use crate::guests::GuestChecksums;
 
 /// A copy has caught up once its indexes are this close to its rows.
 const MAX_CAUGHT_UP_LAG: Duration = Duration::from_millis(100);
@@ -34,11 +35,13 @@ struct PendingBatch {
     collections: Option<Bytes>,
     changes: Vec<Bytes>,
     retained_rows: Vec<Bytes>,
+    guest_changes: Vec<Bytes>,
 }
 
 pub(super) struct ShardWriter {
     pub reader: Arc<ShardReader>,
     pub store: StoreWriter,
+    guests: GuestChecksums,
     pending: PendingBatch,
     /// Continues the current snapshot, or is zero.
     cursor: u64,
@@ -61,18 +64,17 @@ impl ShardWriter {
             opened => opened?,
         };
         let index_directory = config.directory.join("indexes");
-        let provenance = match store.get_checkpoint() {
-            Some(checkpoint) => {
-                postcard::from_bytes(&checkpoint.log_state).map_err(io::Error::other)?
-            }
+        let (provenance, guests) = match store.get_checkpoint() {
+            Some(checkpoint) => decode_state(&checkpoint.log_state).map_err(io::Error::other)?,
             None => {
                 // Nothing tells from which history such indexes are.
                 remove_directory(&index_directory)?;
-                Provenance {
+                let provenance = Provenance {
                     key: config.key,
                     identity: None,
                     snapshot_timestamp: Timestamp::ZERO,
-                }
+                };
+                (provenance, GuestChecksums::default())
             }
         };
         if provenance.key != config.key {
@@ -97,6 +99,7 @@ impl ShardWriter {
         Ok(Self {
             reader: Arc::new(reader),
             store: writer,
+            guests,
             pending: PendingBatch::default(),
             cursor: 0,
             snapshot_base: Timestamp::ZERO,
@@ -129,7 +132,7 @@ impl ShardWriter {
         (self.pending, self.cursor) = (PendingBatch::default(), 0);
         // A copy that is cut off must still purge its files.
         if self.store.is_checkpoint_due() {
-            (self.store).start_checkpoint(self.encode_provenance(), report_checkpoint);
+            (self.store).start_checkpoint(self.encode_state(), report_checkpoint);
         }
     }
 
@@ -146,6 +149,7 @@ impl ShardWriter {
             .as_ref()
             .map(|page| Timestamp(page.timestamp));
         self.pending.changes.extend(response.changes);
+        self.pending.guest_changes.extend(response.guest_changes);
         if let Some(page) = response.snapshot {
             if std::mem::replace(&mut self.cursor, page.cursor) == 0 {
                 tracing::info!(request = ?self.create_request(), page.timestamp, "receiving a snapshot");
@@ -174,7 +178,7 @@ impl ShardWriter {
         self.apply_pending(timestamp, snapshot_timestamp)?;
         if ends_snapshot || self.store.is_checkpoint_due() {
             self.store
-                .start_checkpoint(self.encode_provenance(), report_checkpoint);
+                .start_checkpoint(self.encode_state(), report_checkpoint);
         }
         if !(response.has_more
             || response.is_lagging
@@ -235,6 +239,7 @@ impl ShardWriter {
             })?;
         }
         let size_bytes = batch.changes.iter().map(Bytes::len).sum();
+        let mut guest_timestamp = applied;
         // During a snapshot the copy is incomplete, so it has no checksum to compare.
         if snapshot_timestamp.is_none()
             && let Some(agreed) = ChecksumSample::find_timestamp(applied, timestamp)
@@ -245,23 +250,39 @@ impl ShardWriter {
             if agreed > applied {
                 self.store.apply_resolved(agreed, &earlier, 0)?;
             }
-            self.reader.checksums.record_sample(agreed, &self.store);
+            self.guests
+                .add_changes(&batch.guest_changes, applied, agreed)?;
+            guest_timestamp = agreed;
+            let guest_sum = self.guests.sum_collections(&self.reader.store.pin_latest());
+            (self.reader.checksums).record_partial_sample(agreed, &self.store, guest_sum);
+        } else if ends_snapshot {
+            (self.guests, guest_timestamp) = (GuestChecksums::default(), Timestamp::ZERO);
         }
+        (self.guests).add_changes(&batch.guest_changes, guest_timestamp, timestamp)?;
         self.store.apply_resolved(timestamp, &changes, size_bytes)
     }
 
-    fn encode_provenance(&self) -> Vec<u8> {
-        postcard::to_stdvec(&**self.reader.provenance.load()).expect("a provenance is serializable")
+    fn encode_state(&self) -> Vec<u8> {
+        postcard::to_stdvec(&(**self.reader.provenance.load(), &self.guests))
+            .expect("the state is serializable")
     }
 
     /// Saves the rows, which blocks.
     pub fn write_checkpoint(&mut self) {
-        report_checkpoint(self.store.write_checkpoint(self.encode_provenance()));
+        report_checkpoint(self.store.write_checkpoint(self.encode_state()));
     }
 
     /// Stops the threads, which blocks. Afterwards nothing writes to the directory.
     pub fn close(self) {
         self.reader.engine.shutdown();
+    }
+}
+
+/// Inverts [`ShardWriter::encode_state`]. A checkpoint of release 0.1 has only the provenance.
+fn decode_state(bytes: &[u8]) -> postcard::Result<(Provenance, GuestChecksums)> {
+    match postcard::take_from_bytes(bytes)? {
+        (provenance, []) => Ok((provenance, GuestChecksums::default())),
+        (provenance, rest) => Ok((provenance, postcard::from_bytes(rest)?)),
     }
 }
 

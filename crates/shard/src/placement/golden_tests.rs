@@ -6,7 +6,7 @@ use std::process::Command;
 use smallvec::smallvec;
 use tidegate_core::Metric;
 use tidegate_kernels::{CentroidCode, INSTRUCTION_SET_VARIABLE, InstructionSet};
-use tidegate_placement::{Cell, Neighborhoods, Projection};
+use tidegate_placement::{Cell, Neighborhoods, Projection, ShardDistance};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::Placement;
@@ -56,6 +56,7 @@ fn build_placement(metric: Metric, dimension: usize) -> Placement {
         query_bandwidth: 0.05,
         prior: Default::default(),
         max_prior_radius: 1.0,
+        overlap: None,
         tables: Default::default(),
     }))
 }
@@ -73,7 +74,7 @@ fn hash_assignments(placement: &Placement, dimension: usize) -> u64 {
                 .map(|(a, b)| a * start_weight + b * end_weight);
             let vector = Vec::from_iter(values);
             let shard = placement.assign_row(SHARD_COUNT.into(), &row.to_string(), || &vector);
-            shards.push(shard as u8);
+            shards.extend(shard.iter().map(|shard| shard as u8));
             shard
         };
         let [.., start_shard] = [0.0, 1e-30, 1e30, 1.0].map(|scale| assign_sum(scale, 0.0));
@@ -113,16 +114,36 @@ fn version_1_assigns_the_shards_of_the_first_release() {
     assert_eq!(hashes, expected);
 }
 
+#[test]
+fn version_1_assigns_the_same_guests_in_every_release() {
+    let hashes =
+        [(Metric::L2, 5), (Metric::Dot, 100), (Metric::Cosine, 768)].map(|(metric, dimension)| {
+            let mut placement = build_placement(metric, dimension);
+            if let Placement::Neighborhood(neighborhoods) = &mut placement {
+                neighborhoods.overlap = Some(ShardDistance::from_share(0.125));
+            }
+            hash_assignments(&placement, dimension)
+        });
+    assert_eq!(
+        hashes,
+        [
+            3872031885663696964,
+            4715619788825094102,
+            2337223427531660243
+        ]
+    );
+}
+
 /// A process selects its instruction set once, so each set needs a process of its own.
 #[test]
 fn every_instruction_set_assigns_the_same_shards() {
     for set in InstructionSet::list_supported() {
         let output = Command::new(std::env::current_exe().unwrap())
-            .arg("version_1_assigns_the_shards_of_the_first_release")
+            .arg("version_1_assigns_")
             .env(INSTRUCTION_SET_VARIABLE, set.get_name())
             .output();
         let report = String::from_utf8(output.unwrap().stdout).unwrap();
-        assert!(report.contains("ok. 1 passed"), "{set:?}: {report}");
+        assert!(report.contains("ok. 2 passed"), "{set:?}: {report}");
     }
 }
 

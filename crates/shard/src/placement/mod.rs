@@ -1,5 +1,6 @@
 //! How one collection's rows are divided among shards.
 
+mod cost;
 #[cfg(test)]
 mod golden_tests;
 mod packing;
@@ -7,14 +8,16 @@ mod packing;
 pub(crate) mod tests;
 mod training;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use tidegate_core::RowKey;
-use tidegate_placement::{Neighborhoods, hash_id};
+use tidegate_placement::{Neighborhoods, RowShards, ShardDistance, hash_id};
 use tidegate_store::TableView;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-pub(crate) use self::training::count_sample_rows;
-use crate::PlacementPolicy;
+use self::cost::SearchProfile;
+pub(crate) use self::cost::count_indexing_shards;
+pub(crate) use self::training::{MAX_OVERLAP_FACTOR, count_sample_rows};
+use crate::{LayoutChoices, PlacementPolicy};
 
 /// Limits the memory that training takes on the leader.
 const MAX_SAMPLE_BYTES: usize = 384 << 20;
@@ -24,9 +27,9 @@ const DRIFT_SAMPLE_ROWS: usize = 3000;
 /// Rows have drifted when their squared distance to their cells has grown by this factor.
 const MAX_ERROR_GROWTH: f32 = 1.15;
 
-/// The function from one collection's rows to shards. The variant order is part of the stored
-/// format.
-#[derive(Debug, Serialize, Deserialize)]
+/// The function from one collection's rows to shards.
+#[derive(Debug, Deserialize)]
+#[serde(from = "StoredPlacement<Box<Neighborhoods>>")]
 pub enum Placement {
     /// By hash of the id. A row never moves, and a search asks every shard.
     Hash,
@@ -34,16 +37,49 @@ pub enum Placement {
     Neighborhood(Box<Neighborhoods>),
 }
 
+/// The variant order is part of the stored format.
+#[derive(Serialize, Deserialize)]
+enum StoredPlacement<N> {
+    Hash,
+    Disjoint(N),
+    /// Needs cluster version 2.
+    Overlapping(N, ShardDistance),
+}
+
+impl From<StoredPlacement<Box<Neighborhoods>>> for Placement {
+    fn from(stored: StoredPlacement<Box<Neighborhoods>>) -> Self {
+        match stored {
+            StoredPlacement::Hash => Self::Hash,
+            StoredPlacement::Disjoint(neighborhoods) => Self::Neighborhood(neighborhoods),
+            StoredPlacement::Overlapping(mut neighborhoods, overlap) => {
+                neighborhoods.overlap = Some(overlap);
+                Self::Neighborhood(neighborhoods)
+            }
+        }
+    }
+}
+
+impl Serialize for Placement {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let stored = match self {
+            Self::Hash => StoredPlacement::Hash,
+            Self::Neighborhood(neighborhoods) => match neighborhoods.overlap {
+                None => StoredPlacement::Disjoint(neighborhoods),
+                Some(overlap) => StoredPlacement::Overlapping(neighborhoods, overlap),
+            },
+        };
+        stored.serialize(serializer)
+    }
+}
+
 impl Placement {
-    /// Returns the placement that `policy` selects for `table`, or `None` if it has too few rows.
-    pub(crate) fn train(
-        table: TableView<'_>,
-        shard_count: u32,
-        policy: PlacementPolicy,
-    ) -> Option<Self> {
-        let min_row_count = count_min_training_rows(policy, shard_count)?;
+    /// Returns the best placement of `table` among `choices` with its shard count, or `None` if the
+    /// table has too few rows.
+    pub(crate) fn train(table: TableView<'_>, choices: &LayoutChoices) -> Option<(Self, u32)> {
+        let max_shard_count = *choices.shard_counts.end();
+        let min_row_count = count_min_training_rows(choices.policy, max_shard_count)?;
         let settings = table.get_collection().settings;
-        let row_limit = count_sample_rows(shard_count)
+        let row_limit = count_sample_rows(max_shard_count)
             .min(MAX_SAMPLE_BYTES / size_of::<f32>() / settings.dimension);
         let sample = read_sample(table, row_limit);
         let sample_count = (sample.len() / settings.dimension) as u64;
@@ -51,19 +87,19 @@ impl Placement {
             return None;
         }
         let row_count = sample_count.max(table.get_row_count() as u64);
-        let (neighborhoods, probe_count) =
-            training::train_neighborhoods(sample, row_count, settings, shard_count);
+        let (neighborhoods, profile) =
+            training::train_neighborhoods(sample, row_count, settings, choices);
         let collection = &table.get_collection().name;
-        tracing::info!(
-            collection,
-            ?neighborhoods,
-            probe_count,
-            "trained a placement"
-        );
-        let is_useful = probe_count <= MAX_PROBED_SHARE * shard_count as f32;
-        Some(match policy {
-            PlacementPolicy::Auto if !is_useful => Self::Hash,
-            _ => Self::Neighborhood(Box::new(neighborhoods)),
+        tracing::info!(collection, ?neighborhoods, ?profile, "trained a placement");
+        let is_useful = profile.probe_count <= MAX_PROBED_SHARE * profile.shard_count as f32
+            && (*choices.shard_counts.start() > 1
+                || profile.is_better(SearchProfile::UNSHARDED, choices.core_count));
+        Some(match choices.policy {
+            PlacementPolicy::Auto if !is_useful => (Self::Hash, *choices.shard_counts.start()),
+            _ => (
+                Self::Neighborhood(Box::new(neighborhoods)),
+                profile.shard_count,
+            ),
         })
     }
 
@@ -72,14 +108,19 @@ impl Placement {
         !matches!(self, Self::Hash)
     }
 
+    /// Returns whether a row can be in several shards.
+    pub fn has_overlap(&self) -> bool {
+        matches!(self, Self::Neighborhood(neighborhoods) if neighborhoods.overlap.is_some())
+    }
+
     pub(crate) fn assign_row<'a>(
         &self,
         shard_count: u32,
         id: &str,
         read_vector: impl FnOnce() -> &'a [f32],
-    ) -> u32 {
+    ) -> RowShards {
         match self {
-            Self::Hash => hash_id(id, shard_count),
+            Self::Hash => RowShards::new(hash_id(id, shard_count)),
             Self::Neighborhood(neighborhoods) => {
                 neighborhoods.assign_row(id, read_vector(), shard_count)
             }

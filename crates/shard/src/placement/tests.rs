@@ -9,9 +9,10 @@ use tidegate_core::{CollectionId, CollectionSettings, Command, Metric, Timestamp
 use tidegate_dataset::{Generator, Matrix};
 use tidegate_filter::Filter;
 use tidegate_kernels::ExactQuery;
+use tidegate_placement::RowShards;
 use tidegate_store::{Snapshot, Store};
 
-use crate::{Layout, PlacementPolicy, ProbeQuery, Prober};
+use crate::{Layout, LayoutChoices, PlacementPolicy, ProbeQuery, Prober};
 
 const SHARD_COUNT: u32 = 8;
 const K: usize = 10;
@@ -72,7 +73,7 @@ struct Fixture {
     metric: Metric,
     rows: Matrix,
     collection: CollectionId,
-    row_shards: Vec<u32>,
+    row_shards: Vec<RowShards>,
     prober: Arc<Prober>,
 }
 
@@ -80,8 +81,10 @@ impl Fixture {
     /// Trains a layout, and checks that its stored form assigns the same shards.
     fn train(metric: Metric, rows: Matrix) -> Self {
         let (snapshot, collection) = load_rows(metric, &rows);
-        let (layout, trained) =
-            Layout::train(&snapshot, SHARD_COUNT, PlacementPolicy::Neighborhood);
+        let (layout, trained) = Layout::train(
+            &snapshot,
+            LayoutChoices::new(SHARD_COUNT, PlacementPolicy::Neighborhood),
+        );
         assert!(trained[&collection].is_neighborhood);
         let decoded = Layout::decode(&layout.encode()).unwrap();
         let row_shards = assign_rows(&layout, collection, &rows);
@@ -132,9 +135,10 @@ impl Fixture {
                 asked.extend(round);
                 hits = ranked
                     .iter()
-                    .filter(|hit| asked.contains(&hit.1))
+                    .filter_map(|hit| {
+                        Some((hit.0, *asked.iter().find(|&&shard| hit.1.contains(shard))?))
+                    })
                     .take(K)
-                    .copied()
                     .collect();
             }
             assert_eq!(hits.len(), ranked.len().min(K));
@@ -153,16 +157,19 @@ impl Fixture {
     }
 }
 
-fn assign_rows(layout: &Layout, collection: CollectionId, rows: &Matrix) -> Vec<u32> {
+fn assign_rows(layout: &Layout, collection: CollectionId, rows: &Matrix) -> Vec<RowShards> {
     (0..rows.get_row_count())
         .map(|row| layout.assign_row(collection, &row.to_string(), || rows.get_row(row)))
         .collect()
 }
 
 #[track_caller]
-fn assert_balanced(row_shards: &[u32]) {
+fn assert_balanced(row_shards: &[RowShards]) {
     for shard in 0..SHARD_COUNT {
-        let count = row_shards.iter().filter(|&&other| other == shard).count();
+        let count = row_shards
+            .iter()
+            .filter(|other| other.get_home() == shard)
+            .count();
         let ratio = (count * SHARD_COUNT as usize) as f32 / row_shards.len() as f32;
         assert!(
             (0.7..1.3).contains(&ratio),
@@ -226,7 +233,7 @@ fn duplicates_are_spread_over_shards_and_all_of_them_are_asked() {
         assert!(
             fixture.row_shards[..duplicate_count]
                 .iter()
-                .all(|shard| asked.contains(shard))
+                .all(|shards| shards.iter().any(|shard| asked.contains(&shard)))
         );
     }
 }
@@ -288,7 +295,7 @@ fn small_collections_and_those_without_structure_are_hashed() {
         ),
     ] {
         let (snapshot, collection) = load_rows(Metric::Cosine, &rows);
-        let (layout, trained) = Layout::train(&snapshot, SHARD_COUNT, policy);
+        let (layout, trained) = Layout::train(&snapshot, LayoutChoices::new(SHARD_COUNT, policy));
         assert_eq!(trained.contains_key(&collection), is_trained);
         assert!(!layout.get_placement(collection).depends_on_vector());
         if rows.get_row_count() > 0 {
@@ -300,9 +307,66 @@ fn small_collections_and_those_without_structure_are_hashed() {
 #[test]
 fn new_topics_count_as_drift_and_new_rows_of_old_topics_do_not() {
     let (snapshot, collection) = load_rows(Metric::Cosine, &generate_clusters(6, 25_000, 0.0));
-    let (layout, _) = Layout::train(&snapshot, 2, PlacementPolicy::Auto);
+    let (layout, _) = Layout::train(&snapshot, LayoutChoices::new(2, PlacementPolicy::Auto));
     for (seed, expected) in [(6, vec![]), (7, vec![collection])] {
         let (snapshot, _) = load_rows(Metric::Cosine, &generate_clusters(seed, 24_000, 0.0));
         assert_eq!(layout.find_drifted_collections(&snapshot), expected);
+    }
+}
+
+fn generate_uniform_rows(dimension: usize, row_count: usize) -> Matrix {
+    let mut rng = SmallRng::seed_from_u64(row_count as u64);
+    let values = (0..dimension * row_count)
+        .map(|_| rng.random_range(-1.0..1.0))
+        .collect();
+    Matrix { dimension, values }
+}
+
+#[test]
+fn overlap_spares_shards_where_neighbors_cross_boundaries() {
+    let fixture = Fixture::train(Metric::L2, generate_uniform_rows(4, 20_000));
+    let layout = fixture.prober.get_layout();
+    assert!(layout.get_placement(fixture.collection).has_overlap());
+    let (shard_count, recall) = fixture.run_searches(&generate_uniform_rows(4, 300), None);
+    assert!(recall >= 0.98, "{recall}");
+
+    let (snapshot, collection) = load_rows(Metric::L2, &fixture.rows);
+    let choices = LayoutChoices {
+        allows_overlap: false,
+        ..LayoutChoices::new(SHARD_COUNT, PlacementPolicy::Neighborhood)
+    };
+    let layout = Layout::train(&snapshot, choices).0;
+    let disjoint = Fixture {
+        row_shards: assign_rows(&layout, collection, &fixture.rows),
+        prober: Prober::new(Arc::new(layout)),
+        ..fixture
+    };
+    assert!(
+        disjoint
+            .row_shards
+            .iter()
+            .all(|shards| shards.get_count() == 1)
+    );
+    assert!(
+        shard_count
+            < disjoint
+                .run_searches(&generate_uniform_rows(4, 300), None)
+                .0
+    );
+}
+
+#[test]
+fn training_adds_shards_only_if_searches_ask_few() {
+    for (dimension, is_sharded) in [(2, true), (32, false)] {
+        let (snapshot, _) = load_rows(Metric::L2, &generate_uniform_rows(dimension, 12_000));
+        let choices = LayoutChoices {
+            shard_counts: 1..=3,
+            ..LayoutChoices::new(1, PlacementPolicy::Auto)
+        };
+        let (layout, trained) = Layout::train(&snapshot, choices);
+        assert_eq!(
+            (layout.get_shard_count() > 1, trained.len()),
+            (is_sharded, 1)
+        );
     }
 }

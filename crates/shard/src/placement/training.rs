@@ -4,13 +4,17 @@ use std::collections::BTreeMap;
 use std::sync::OnceLock;
 
 use rayon::prelude::*;
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 use tidegate_core::{CollectionSettings, Metric};
 use tidegate_index::partition::clustering::Vectors;
 use tidegate_kernels::{CentroidCode, CentroidTable, GroundTruth, Matrix};
-use tidegate_placement::{Cell, CellSearch, Histogram, Neighborhoods, Projection, compute_norm};
+use tidegate_placement::{
+    Cell, CellSearch, Histogram, Neighborhoods, Projection, RowShards, ShardDistance, compute_norm,
+};
 
+use super::cost::SearchProfile;
 use super::packing::{Item, pack_items};
+use crate::LayoutChoices;
 
 /// More cells route better, and cost time for every write and search.
 const CELL_COUNT: usize = 4096;
@@ -35,6 +39,10 @@ const ROW_BANDWIDTHS: [f32; 4] = [0.045, 0.025, 0.01, 1e-5];
 /// The largest shard may have this multiple of the mean rows.
 const MAX_SHARD_RATIO: f32 = 1.15;
 const BALANCE_ROWS_PER_SHARD: usize = 3000;
+/// A row can be a guest in the shards that have one of these shares of the weight near it.
+const OVERLAP_SHARES: [f32; 2] = [1.0 / 8.0, 1.0 / 64.0];
+/// The most shards that may store a row, on average.
+pub(crate) const MAX_OVERLAP_FACTOR: f32 = 1.35;
 
 /// Returns the most rows that training reads.
 pub(crate) fn count_sample_rows(shard_count: u32) -> usize {
@@ -47,14 +55,14 @@ fn count_cells(shard_count: usize, dimension: usize) -> usize {
         .max(MIN_CELLS_PER_SHARD * shard_count)
 }
 
-/// Trains on `sample`, at least eight vectors in random order out of `row_count`. Also returns the
-/// mean number of shards that a search is expected to ask.
+/// Trains on `sample`, at least eight vectors in random order out of `row_count`. Returns the best
+/// of the `choices` with more than one shard.
 pub(super) fn train_neighborhoods(
     mut sample: Vec<f32>,
     row_count: u64,
     settings: CollectionSettings,
-    shard_count: u32,
-) -> (Neighborhoods, f32) {
+    choices: &LayoutChoices,
+) -> (Neighborhoods, SearchProfile) {
     let dimension = settings.dimension;
     let query_count = MAX_QUERY_COUNT.min(sample.len() / dimension / 8);
     let queries = Matrix {
@@ -72,22 +80,14 @@ pub(super) fn train_neighborhoods(
         values: &sample,
         dimension,
     };
-    let centroids = find_centroids(rows, shard_count as usize);
+    let centroids = find_centroids(rows, *choices.shard_counts.end() as usize);
     let table = CentroidTable::new(dimension, centroids.iter());
     let row_cells = assign_cells(&table, rows);
     let items = measure_affinities(&table, centroids.len(), rows, &row_cells);
-    let cell_shards = pack_cells(&items, shard_count as usize);
-    let mut cells: Vec<_> = (centroids.into_iter().zip(cell_shards).zip(items))
-        .map(|((centroid, shards), item)| Cell {
-            centroid,
-            row_count: item.row_count.max(1.0) / shards.len() as f32,
-            shards,
-        })
-        .collect();
-    cells.sort_by(|a, b| a.shards.cmp(&b.shards));
     let mut neighborhoods = Neighborhoods {
         projection,
-        cells,
+        cells: build_cells(&centroids, &items, 1),
+        overlap: None,
         mean_error: 0.0,
         row_bandwidth: 0.0,
         query_bandwidth: 0.0,
@@ -107,21 +107,67 @@ pub(super) fn train_neighborhoods(
     radii.sort_unstable_by(f32::total_cmp);
     neighborhoods.max_prior_radius = PRIOR_RADIUS_MARGIN * radii[radii.len() * 99 / 100];
     neighborhoods.mean_error = neighborhoods.measure_error(&queries.values);
-    choose_row_bandwidth(&mut neighborhoods, rows, shard_count);
-    let list_neighbor_shards = |query| {
-        let neighbors = truth.get_neighbors(query).iter();
-        let shards = neighbors.map(|neighbor| {
-            assign_sampled_row(&neighborhoods, rows, neighbor.row as usize, shard_count)
-        });
-        shards.collect()
+    let mut best: Option<(Neighborhoods, SearchProfile)> = None;
+    for shard_count in choices.shard_counts.clone().filter(|&count| count > 1) {
+        neighborhoods.cells = build_cells(&centroids, &items, shard_count);
+        (neighborhoods.overlap, neighborhoods.tables) = (None, OnceLock::new());
+        choose_row_bandwidth(&mut neighborhoods, rows, shard_count);
+        let overlaps = OVERLAP_SHARES.map(|share| Some(ShardDistance::from_share(share)));
+        for overlap in [None]
+            .into_iter()
+            .chain(overlaps.into_iter().filter(|_| choices.allows_overlap))
+        {
+            neighborhoods.overlap = overlap;
+            let list_neighbor_shards = |query| {
+                (truth.get_neighbors(query).iter())
+                    .map(|neighbor| {
+                        assign_sampled_row(&neighborhoods, rows, neighbor.row as usize, shard_count)
+                    })
+                    .collect()
+            };
+            let neighbor_shards: Vec<_> = (0..query_count)
+                .into_par_iter()
+                .map(list_neighbor_shards)
+                .collect();
+            let shares = measure_row_shares(&neighborhoods, rows, shard_count);
+            let profile = SearchProfile {
+                shard_count,
+                overlap_factor: shares.iter().sum(),
+                probe_count: calibrate_probing(
+                    &mut neighborhoods,
+                    &queries,
+                    &neighbor_shards,
+                    shard_count,
+                ),
+            };
+            let is_better = |(_, simpler): &(_, SearchProfile)| {
+                profile.overlap_factor <= MAX_OVERLAP_FACTOR
+                    && are_shards_even(&shares)
+                    && profile.is_better(*simpler, choices.core_count)
+            };
+            if best.as_ref().is_none_or(is_better) {
+                best = Some((neighborhoods.clone(), profile));
+            }
+        }
+    }
+    best.expect("a choice has more than one shard")
+}
+
+/// Packs the cells with `centroids`, which `items` describe, into `shard_count` shards.
+fn build_cells(centroids: &[CentroidCode], items: &[Item], shard_count: u32) -> Vec<Cell> {
+    let cell_shards = match shard_count {
+        1 => vec![smallvec![0]; items.len()],
+        _ => pack_cells(items, shard_count as usize),
     };
-    let neighbor_shards: Vec<Vec<usize>> = (0..query_count)
-        .into_par_iter()
-        .map(list_neighbor_shards)
+    let mut cells: Vec<_> = (centroids.iter().zip(cell_shards).zip(items))
+        .map(|((centroid, shards), item)| Cell {
+            centroid: centroid.clone(),
+            row_count: item.row_count.max(1.0) / shards.len() as f32,
+            shards,
+        })
         .collect();
-    let probe_count =
-        calibrate_probing(&mut neighborhoods, &queries, &neighbor_shards, shard_count);
-    (neighborhoods, probe_count)
+    cells.sort_by(|a, b| a.shards.cmp(&b.shards));
+    cells
 }
 
 fn assign_sampled_row(
@@ -129,23 +175,39 @@ fn assign_sampled_row(
     rows: Vectors<'_>,
     row: usize,
     shard_count: u32,
-) -> usize {
-    neighborhoods.assign_projected_row(&row.to_string(), rows.get_vector(row), shard_count) as usize
+) -> RowShards {
+    neighborhoods.assign_projected_row(&row.to_string(), rows.get_vector(row), shard_count)
+}
+
+/// Returns the share of the rows that each shard stores.
+fn measure_row_shares(
+    neighborhoods: &Neighborhoods,
+    rows: Vectors<'_>,
+    shard_count: u32,
+) -> Vec<f32> {
+    let row_count =
+        (rows.values.len() / rows.dimension).min(BALANCE_ROWS_PER_SHARD * shard_count as usize);
+    let row_shards: Vec<_> = ((0..row_count).into_par_iter())
+        .map(|row| assign_sampled_row(neighborhoods, rows, row, shard_count))
+        .collect();
+    let mut sizes = vec![0; shard_count as usize];
+    (row_shards.into_iter().flat_map(RowShards::iter)).for_each(|shard| sizes[shard as usize] += 1);
+    sizes
+        .into_iter()
+        .map(|size: u32| size as f32 / row_count as f32)
+        .collect()
+}
+
+fn are_shards_even(shares: &[f32]) -> bool {
+    let max_share = MAX_SHARD_RATIO * shares.iter().sum::<f32>() / shares.len() as f32;
+    shares.iter().all(|&share| share <= max_share)
 }
 
 /// Sets the widest bandwidth that leaves the shards even.
 fn choose_row_bandwidth(neighborhoods: &mut Neighborhoods, rows: Vectors<'_>, shard_count: u32) {
-    let row_count =
-        (rows.values.len() / rows.dimension).min(BALANCE_ROWS_PER_SHARD * shard_count as usize);
-    let max_size = MAX_SHARD_RATIO * row_count as f32 / shard_count as f32;
     for bandwidth in ROW_BANDWIDTHS {
         neighborhoods.row_bandwidth = bandwidth;
-        let shards: Vec<_> = ((0..row_count).into_par_iter())
-            .map(|row| assign_sampled_row(neighborhoods, rows, row, shard_count))
-            .collect();
-        let mut sizes = vec![0.0; shard_count as usize];
-        shards.into_iter().for_each(|shard| sizes[shard] += 1.0);
-        if sizes.into_iter().all(|size| size <= max_size) {
+        if are_shards_even(&measure_row_shares(neighborhoods, rows, shard_count)) {
             return;
         }
     }
@@ -156,19 +218,27 @@ fn choose_row_bandwidth(neighborhoods: &mut Neighborhoods, rows: Vectors<'_>, sh
 fn calibrate_probing(
     neighborhoods: &mut Neighborhoods,
     queries: &Matrix,
-    neighbor_shards: &[Vec<usize>],
+    neighbor_shards: &[Vec<RowShards>],
     shard_count: u32,
 ) -> f32 {
-    let trials = QUERY_BANDWIDTHS.map(|bandwidth| {
+    // The bandwidth also decides the guests, so with overlap it must stay that of `neighbor_shards`.
+    let bandwidths = match neighborhoods.overlap {
+        Some(_) => vec![neighborhoods.query_bandwidth],
+        None => QUERY_BANDWIDTHS.to_vec(),
+    };
+    let trials = bandwidths.into_iter().map(|bandwidth| {
         neighborhoods.query_bandwidth = bandwidth;
         let rankings: Vec<_> = (queries.values.par_chunks_exact(queries.dimension))
             .map(|query| neighborhoods.rank_shards(query, shard_count).distances)
             .collect();
         let mut prior = Histogram::default();
         for (ranking, shards) in rankings.iter().zip(neighbor_shards) {
-            prior.add_search(shards.iter().map(|&shard| ranking[shard]));
+            prior.add_search(shards.iter().map(|shards| {
+                (shards.iter().map(|shard| ranking[shard as usize]))
+                    .fold(ShardDistance::MAX, Ord::min)
+            }));
         }
-        let limit = prior.find_limit();
+        let limit = prior.find_limit(neighborhoods.get_max_missed_share());
         let probe_counts = (rankings.iter()).map(|ranking| {
             ranking
                 .iter()
@@ -178,7 +248,7 @@ fn calibrate_probing(
         });
         (probe_counts.sum::<usize>(), bandwidth, prior)
     });
-    let best = trials.into_iter().min_by_key(|trial| trial.0);
+    let best = trials.min_by_key(|trial| trial.0);
     let probe_count;
     (
         probe_count,

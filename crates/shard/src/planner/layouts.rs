@@ -6,8 +6,10 @@ use std::time::Duration;
 use super::Round;
 use super::assignment::{DRAIN_DELAY, JOIN_DELAY, MEMORY_FRACTION};
 use super::timers::Condition;
-use crate::placement::{count_min_training_rows, count_sample_rows};
-use crate::{CopyState, LayoutId, LayoutSummary, MAX_SHARD_COUNT, PlacementPolicy, ShardMap};
+use crate::placement::{
+    MAX_OVERLAP_FACTOR, count_indexing_shards, count_min_training_rows, count_sample_rows,
+};
+use crate::{CopyState, LayoutChoices, LayoutId, LayoutSummary, MAX_SHARD_COUNT, ShardMap};
 
 /// The automatic shard count follows the number of nodes once that has been constant for this long.
 const RESIZE_DELAY: Duration = Duration::from_secs(10);
@@ -34,8 +36,7 @@ const MIN_STRAGGLER_DELAY: Duration = Duration::from_secs(10);
 /// What a new layout must be.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct LayoutRequest {
-    pub shard_count: u32,
-    pub placement: PlacementPolicy,
+    pub choices: LayoutChoices,
     pub rebalance_count: u32,
     pub reason: &'static str,
 }
@@ -152,31 +153,36 @@ impl Round<'_> {
             return None;
         }
         let node_count = replica_sizes[replica_sizes.len() / 2] as u32;
-        let shard_count =
-            (settings.shard_count).unwrap_or_else(|| self.choose_shard_count(node_count));
+        let choices = self.list_choices(node_count);
+        let (min_count, max_count) = choices.shard_counts.clone().into_inner();
+        let is_adequate = |count: u32| {
+            let nearest = count.clamp(min_count, max_count);
+            let ratio = f64::from(count.max(nearest)) / f64::from(count.min(nearest));
+            count == nearest || ratio < RESIZE_RATIO && count <= node_count
+        };
         let (reason, is_due) = match (self.map.active.clone(), &self.map.next) {
             (_, Some(_)) => return None,
             (None, _) => ("the first index nodes joined", constant_time >= JOIN_DELAY),
             (Some(active), _) if !self.map.is_requested(&active) => ("an operator asked", true),
-            (Some(active), _) if active.shard_count != shard_count => {
+            (Some(active), _) if !is_adequate(active.shard_count) => {
                 ("the cluster changed size", constant_time >= RESIZE_DELAY)
             }
-            (Some(active), _) => self.find_training_reason(&active)?,
+            (Some(active), _) => self.find_training_reason(&active, max_count)?,
         };
         self.set_activity(|| {
-            format!("planning a layout of {shard_count} shards, because {reason}")
+            format!("planning a layout of up to {max_count} shards, because {reason}")
         });
         (is_due && self.map.retired.is_none()).then_some(LayoutRequest {
-            shard_count,
-            placement: settings.placement,
+            choices,
             rebalance_count: self.map.rebalance_count,
             reason,
         })
     }
 
-    /// Each further shard adds probes, streams and waiting to a search, so this is the least count
-    /// that the memory and [`MAX_AUTOMATIC_COPY_COUNT`] allow (journal/shard-map.md).
-    fn choose_shard_count(&self, node_count: u32) -> u32 {
+    /// Each further shard adds probes, streams and waiting to a search. So the shard counts start at
+    /// the least that the memory and [`MAX_AUTOMATIC_COPY_COUNT`] allow (journal/shard-map.md), and
+    /// go beyond that only to divide the indexing among small nodes.
+    fn list_choices(&self, node_count: u32) -> LayoutChoices {
         let limits = self.observation.nodes.values();
         let limits = limits.map(|node| node.report.memory_limit_bytes);
         // A copy leaves room for one of the next layout, and for the cache of its vector files.
@@ -184,31 +190,46 @@ impl Round<'_> {
         let required_bytes: u64 = collections
             .map(|collection| 2 * collection.memory_bytes + collection.vector_file_bytes)
             .sum();
-        let count_for_memory = limits.filter(|&bytes| bytes > 0).min().map_or(1, |bytes| {
-            (required_bytes as f64 / (bytes as f64 * MEMORY_FRACTION)).ceil() as u32
+        let required_node_count = (limits.filter(|&bytes| bytes > 0).min()).map_or(0.0, |bytes| {
+            required_bytes as f64 / (bytes as f64 * MEMORY_FRACTION)
         });
+        let settings = self.map.settings;
         let max_count = node_count.min(MAX_SHARD_COUNT);
-        let min_count = count_for_memory.clamp(1, max_count);
-        let copy_count = (self.map.settings.copy_count)
+        let min_count = (required_node_count.ceil() as u32).clamp(1, max_count);
+        let copy_count = (settings.copy_count)
             .unwrap_or(node_count / min_count.max(node_count.div_ceil(MAX_AUTOMATIC_COPY_COUNT)));
-        let best_count = (node_count / copy_count).clamp(min_count, max_count);
-        let is_adequate = |&count: &u32| {
-            let ratio = f64::from(count.max(best_count)) / f64::from(count.min(best_count));
-            ratio < RESIZE_RATIO && count <= max_count
-        };
-        let active = self.map.active.as_ref();
-        (active.filter(|active| self.map.is_requested(active)))
-            .map(|active| active.shard_count)
-            .filter(is_adequate)
-            .unwrap_or(best_count)
+        let first_count =
+            (settings.shard_count).unwrap_or((node_count / copy_count).clamp(min_count, max_count));
+        let core_counts = self
+            .observation
+            .nodes
+            .values()
+            .map(|node| node.report.core_count);
+        let core_count = core_counts.filter(|&count| count > 0).min();
+        let last_count = core_count
+            .filter(|_| settings.shard_count.or(settings.copy_count).is_none())
+            .map_or(first_count, |count| {
+                count_indexing_shards(count).clamp(first_count, max_count)
+            });
+        LayoutChoices {
+            shard_counts: first_count..=last_count,
+            policy: settings.placement,
+            allows_overlap: required_node_count * f64::from(MAX_OVERLAP_FACTOR)
+                <= first_count.into(),
+            core_count: core_count.unwrap_or(1),
+        }
     }
 
     /// Returns why the rows no longer fit `active`, and whether it is time to act.
-    fn find_training_reason(&mut self, active: &LayoutSummary) -> Option<(&'static str, bool)> {
+    fn find_training_reason(
+        &mut self,
+        active: &LayoutSummary,
+        max_shard_count: u32,
+    ) -> Option<(&'static str, bool)> {
         let lifetime = self.timers.measure(Condition::Active(active.id));
-        let min_row_count = count_min_training_rows(active.placement, active.shard_count)?;
+        let min_row_count = count_min_training_rows(active.placement, max_shard_count)?;
         let collections = &self.observation.collections;
-        let full_sample_count = count_sample_rows(active.shard_count) as u64;
+        let full_sample_count = count_sample_rows(max_shard_count) as u64;
         let grown_collections = collections.iter().filter(|collection| {
             match active.trained_collections.get(&collection.id) {
                 None => collection.row_count >= min_row_count,
@@ -229,9 +250,11 @@ impl Round<'_> {
             .iter()
             .map(|collection| collection.row_count)
             .sum();
-        let largest_count = (self.observation.summarize_shards(active).iter())
-            .fold(0, |count, shard| shard.row_count.max(count));
-        let mean_count = row_count as f64 / f64::from(active.shard_count);
+        let shards = self.observation.summarize_shards(active);
+        let shard_sizes = shards.iter().map(|shard| shard.row_count);
+        let largest_count = shard_sizes.clone().max().unwrap_or(0);
+        // With overlap the shards have more rows than the collections.
+        let mean_count = row_count.max(shard_sizes.sum()) as f64 / f64::from(active.shard_count);
         let is_imbalanced = active.has_neighborhoods()
             && largest_count >= MIN_IMBALANCED_ROWS
             && largest_count as f64 > MAX_IMBALANCE * mean_count;

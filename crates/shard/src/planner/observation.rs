@@ -10,6 +10,7 @@ use tidegate_log::Member;
 use tidegate_proto::{CopyReport, IndexNodeReport};
 
 use super::DOWN_TIMEOUT;
+use crate::placement::MAX_OVERLAP_FACTOR;
 use crate::{LayoutSummary, ShardKey};
 
 /// The newest report of an index node.
@@ -41,6 +42,8 @@ pub(crate) struct CollectionObservation {
     pub row_count: u64,
     /// The estimated memory of all its rows on index nodes.
     pub memory_bytes: u64,
+    /// Whether a layout stores some of its rows in several shards.
+    pub has_overlap: bool,
     /// The size of its vectors if they are read from files, and otherwise 0.
     pub vector_file_bytes: u64,
     /// Whether its rows no longer fit the cells of the active layout.
@@ -71,8 +74,14 @@ impl Observation {
 
     /// Returns the estimated memory of one copy of every shard.
     pub(super) fn sum_memory_bytes(&self) -> u64 {
-        let collections = self.collections.iter();
-        collections.map(|collection| collection.memory_bytes).sum()
+        let sizes = self
+            .collections
+            .iter()
+            .map(|collection| match collection.has_overlap {
+                true => (collection.memory_bytes as f64 * f64::from(MAX_OVERLAP_FACTOR)) as u64,
+                false => collection.memory_bytes,
+            });
+        sizes.sum()
     }
 
     /// Returns what the ready copies of each shard of `layout` report.

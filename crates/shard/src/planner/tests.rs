@@ -38,6 +38,7 @@ struct Cluster {
     /// Searches per second of each shard of the active layout.
     search_rates: Vec<f32>,
     activity: Option<String>,
+    core_count: u32,
     map_count: usize,
     built_copy_count: usize,
 }
@@ -81,6 +82,7 @@ impl Cluster {
             id: CollectionId(Timestamp(1)),
             row_count,
             memory_bytes,
+            has_overlap: false,
             vector_file_bytes: 0,
             has_drifted: false,
         }];
@@ -141,6 +143,7 @@ impl Cluster {
                     replica: node.replica,
                     copies: copies.collect(),
                     memory_limit_bytes: 4 * GIB,
+                    core_count: self.core_count,
                     ..IndexNodeReport::default()
                 }),
             };
@@ -202,8 +205,8 @@ impl Cluster {
         });
         LayoutSummary {
             id: self.now.as_millis() as u64,
-            shard_count: request.shard_count,
-            placement: request.placement,
+            shard_count: *request.choices.shard_counts.end(),
+            placement: request.choices.policy,
             rebalance_count: request.rebalance_count,
             trained_collections: trained_collections.collect(),
         }
@@ -390,6 +393,21 @@ fn the_automatic_shard_count_leaves_memory_for_two_layouts_and_the_vector_files(
         cluster.add_nodes(18);
         cluster.wait_until_settled();
         assert_eq!(cluster.get_active().shard_count, expected);
+    }
+}
+
+#[test]
+fn training_may_choose_more_shards_only_for_small_nodes_and_its_choice_stays() {
+    for (core_count, expected) in [(1, 4), (2, 2), (8, 1)] {
+        let mut cluster = Cluster::new(3, None, None);
+        cluster.core_count = core_count;
+        cluster.set_collection(1_000_000, GIB);
+        cluster.add_nodes(24);
+        cluster.run_for(300);
+        assert_eq!(
+            (cluster.get_active().shard_count, cluster.built_copy_count),
+            (expected, 24)
+        );
     }
 }
 

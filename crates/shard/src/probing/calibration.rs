@@ -7,9 +7,9 @@ use tidegate_placement::{Histogram, ShardDistance};
 /// Searches ask every shard until this many have been sampled. A prior counts as this many.
 const MIN_SAMPLE_COUNT: f32 = 250.0;
 /// Older samples fade once there are this many.
-const MAX_SAMPLE_COUNT: f32 = 1500.0;
+const MAX_SAMPLE_COUNT: f32 = 4500.0;
 /// The shard requests that sampling adds, as a share of the others.
-const SAMPLING_OVERHEAD: f32 = 0.02;
+const SAMPLING_OVERHEAD: f32 = 0.01;
 /// The same, while a prior is being checked against real queries.
 const INITIAL_SAMPLING_OVERHEAD: f32 = 0.25;
 const INITIAL_SAMPLE_COUNT: f32 = 50.0;
@@ -23,6 +23,7 @@ const MAX_SAMPLING_INTERVAL: Duration = Duration::from_secs(1);
 /// The calibration of one class of searches.
 pub(super) struct Calibration {
     histogram: Histogram,
+    max_missed_share: f32,
     limit: ShardDistance,
     sample_count: f32,
     /// A cumulative sum of the samples' missed shares above the tolerated one.
@@ -35,13 +36,14 @@ pub(super) struct Calibration {
 }
 
 impl Calibration {
-    pub(super) fn new(prior: Option<&Histogram>, now: Instant) -> Self {
+    pub(super) fn new(prior: Option<&Histogram>, max_missed_share: f32, now: Instant) -> Self {
         let mut histogram = prior.cloned().unwrap_or_default();
-        let limit = histogram.find_limit();
+        let limit = histogram.find_limit(max_missed_share);
         histogram.limit_searches(MAX_SAMPLE_COUNT / 3.0);
         Self {
             sample_count: histogram.count_searches().min(MIN_SAMPLE_COUNT),
             histogram,
+            max_missed_share,
             limit,
             excess_misses: 0.0,
             mean_probe_count: 1.0,
@@ -83,11 +85,11 @@ impl Calibration {
         let missed_share = missed_count as f32 / hits.len() as f32;
         self.excess_misses = (self.excess_misses + missed_share - TOLERATED_MISSED_SHARE).max(0.0);
         if self.excess_misses > MAX_EXCESS_MISSES {
-            *self = Self::new(None, self.sampled_at);
+            *self = Self::new(None, self.max_missed_share, self.sampled_at);
         }
         self.sample_count += 1.0;
         self.histogram.add_search(hits.iter().copied());
         self.histogram.limit_searches(MAX_SAMPLE_COUNT);
-        self.limit = self.histogram.find_limit();
+        self.limit = self.histogram.find_limit(self.max_missed_share);
     }
 }

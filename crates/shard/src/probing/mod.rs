@@ -78,6 +78,7 @@ impl Prober {
                 let is_filtered = query.filter.is_some_and(|filter| !filter.is_empty());
                 Some(Selection {
                     ranking: neighborhoods.rank_shards(query.vector, shard_count),
+                    has_overlap: neighborhoods.overlap.is_some(),
                     collection: query.collection,
                     k: query.k,
                     is_filtered,
@@ -111,6 +112,7 @@ pub struct Probe {
 
 struct Selection {
     ranking: ShardRanking,
+    has_overlap: bool,
     collection: CollectionId,
     k: usize,
     is_filtered: bool,
@@ -163,7 +165,7 @@ impl Probe {
             score_bound.map_or(ShardDistance::MAX, |score| {
                 selection
                     .choose_limit(&self.prober, score)
-                    .max(selection.get_first_limit())
+                    .max(selection.get_min_distance())
             })
         };
         selection.take_shards(limit)
@@ -175,7 +177,7 @@ impl Probe {
         (selection.local_shard).or_else(|| Some(selection.ranking.find_nearest_shard()))
     }
 
-    /// Feeds the calibration with the shard of each final hit that a shard returned.
+    /// Feeds the calibration with the first shard that returned each final hit.
     pub fn finish(self, hit_shards: impl IntoIterator<Item = u32>) {
         let Some(selection) = self.selection else {
             return;
@@ -195,21 +197,31 @@ impl Probe {
 }
 
 impl Selection {
-    /// Returns the distance up to which every search asks the shards.
-    fn get_first_limit(&self) -> ShardDistance {
-        self.ranking.distances[self.ranking.find_nearest_shard() as usize].quarter_weight()
+    fn get_min_distance(&self) -> ShardDistance {
+        self.ranking.distances[self.ranking.find_nearest_shard() as usize]
     }
 
-    /// Returns the shards up to `limit` that have not been asked.
+    /// Returns the distance up to which a shard is as good a start as the nearest. With overlap the
+    /// nearest also has the rows at its boundary.
+    fn get_first_limit(&self) -> ShardDistance {
+        match self.has_overlap {
+            true => self.get_min_distance(),
+            false => self.get_min_distance().quarter_weight(),
+        }
+    }
+
+    /// Returns the shards up to `limit` that have not been asked, nearest first.
     fn take_shards(&mut self, limit: ShardDistance) -> ShardList {
         let asked_limit = self.asked_limit;
         self.asked_limit = asked_limit.max(Some(limit));
         let shards = (0..).zip(&self.ranking.distances);
-        shards
+        let mut shards: ShardList = shards
             .filter(|&(_, &distance)| Some(distance) > asked_limit && distance <= limit)
             .map(|(shard, _)| shard)
             .filter(|&shard| Some(shard) != self.local_shard)
-            .collect()
+            .collect();
+        shards.sort_by_key(|&shard| self.ranking.distances[shard as usize]);
+        shards
     }
 
     fn choose_limit(&mut self, prober: &Prober, score_bound: f32) -> ShardDistance {
@@ -232,7 +244,7 @@ impl Selection {
         };
         let now = Instant::now();
         let limit = (prober.calibrations.lock().entry((self.collection, class)))
-            .or_insert_with(|| Calibration::new(prior, now))
+            .or_insert_with(|| Calibration::new(prior, neighborhoods.get_max_missed_share(), now))
             .admit_search(&self.ranking.distances, now);
         self.sampled_class = limit.is_none().then_some(class);
         limit.unwrap_or(ShardDistance::MAX)

@@ -1,19 +1,20 @@
-//! Remembers the shard of each row version, so that a log node computes it once.
+//! Remembers the shards of each row version, so that a log node computes it once.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU16, Ordering};
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use parking_lot::Mutex;
 use rayon::ThreadPool;
 use rayon::prelude::*;
 use tidegate_core::CollectionId;
 use tidegate_kernels::{SegmentedArray, prefetch};
+use tidegate_placement::RowShards;
 use tidegate_store::{ChangeBatch, Row, Snapshot, TableView};
 
 use crate::{Layout, MAX_SHARD_COUNT};
 
-const _: () = assert!(MAX_SHARD_COUNT < u16::MAX as u32);
+const _: () = assert!(MAX_SHARD_COUNT <= RowShards::SHARD_LIMIT);
 
 /// The entries of this many slots are contiguous, which makes a scan of them cheap.
 pub(super) const SLOTS_PER_BLOCK: u32 = 128;
@@ -98,7 +99,7 @@ impl LayoutAssignment {
     }
 }
 
-/// The shard of each slot of one collection, where it is known.
+/// The shards of each slot of one collection, where they are known.
 ///
 /// The publisher sets or clears the entry of every new version before it publishes the version's
 /// timestamp. So an entry is right for each version that a published snapshot can see.
@@ -106,38 +107,38 @@ impl LayoutAssignment {
 pub(super) struct TableAssignment {
     collection: CollectionId,
     layout: Arc<Layout>,
-    /// The shard plus one, or zero.
-    shards: Arc<SegmentedArray<AtomicU16>>,
+    /// The bits of a [`RowShards`], or zero.
+    shards: Arc<SegmentedArray<AtomicU32>>,
 }
 
 impl TableAssignment {
     #[inline]
-    fn get_entry(&self, slot: u32) -> &AtomicU16 {
+    fn get_entry(&self, slot: u32) -> &AtomicU32 {
         &self.shards.get_row((slot / SLOTS_PER_BLOCK) as usize)[(slot % SLOTS_PER_BLOCK) as usize]
     }
 
-    /// Returns the shard of `row`, which is in `slot`.
+    /// Returns the shards of `row`, which is in `slot`.
     #[inline]
-    pub fn get_shard(&self, slot: u32, row: &Row<'_>) -> u32 {
-        load_shard(self.get_entry(slot)).unwrap_or_else(|| self.assign_row(slot, row))
+    pub fn get_shards(&self, slot: u32, row: &Row<'_>) -> RowShards {
+        load_shards(self.get_entry(slot)).unwrap_or_else(|| self.assign_row(slot, row))
     }
 
-    /// Returns each slot of the block `index` with its shard.
+    /// Returns each slot of the block `index` with its shards.
     #[inline]
-    pub fn scan_block(&self, index: u32) -> impl Iterator<Item = (u32, Option<u32>)> {
-        let shards = self.shards.get_row(index as usize).iter().map(load_shard);
+    pub fn scan_block(&self, index: u32) -> impl Iterator<Item = (u32, Option<RowShards>)> {
+        let shards = self.shards.get_row(index as usize).iter().map(load_shards);
         (index * SLOTS_PER_BLOCK..).zip(shards)
     }
 
-    /// Computes and records the shard of `row`, which is in `slot`.
+    /// Computes and records the shards of `row`, which is in `slot`.
     #[inline]
-    pub fn assign_row(&self, slot: u32, row: &Row<'_>) -> u32 {
-        let shard = self
+    pub fn assign_row(&self, slot: u32, row: &Row<'_>) -> RowShards {
+        let shards = self
             .layout
             .assign_row(self.collection, row.id, || row.vector.read());
         self.get_entry(slot)
-            .store(shard as u16 + 1, Ordering::Relaxed);
-        shard
+            .store(shards.to_bits(), Ordering::Relaxed);
+        shards
     }
 
     /// Returns the rows in `slots`, prefetching what [`assign_row`](Self::assign_row) reads.
@@ -170,6 +171,6 @@ impl TableAssignment {
 }
 
 #[inline]
-fn load_shard(entry: &AtomicU16) -> Option<u32> {
-    u32::from(entry.load(Ordering::Relaxed)).checked_sub(1)
+fn load_shards(entry: &AtomicU32) -> Option<RowShards> {
+    RowShards::from_bits(entry.load(Ordering::Relaxed))
 }

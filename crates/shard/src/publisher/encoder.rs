@@ -2,17 +2,20 @@
 
 use std::sync::Arc;
 
+use serde::Serialize;
 use tidegate_core::command::Upsert;
 use tidegate_core::{CollectionId, RowKey, Timestamp};
+use tidegate_placement::RowShards;
 use tidegate_store::{
     CatalogChange, ChangeBatch, Effect, ResolvedChange, Row, Snapshot, Subscription, TableChanges,
     TableView,
 };
 
 use super::assignment::{LayoutAssignment, TableAssignment};
-use super::ring::Segment;
+use super::ring::{Buffer, Segment};
 use crate::Placement;
 use crate::encoding::append_record;
+use crate::guests::GuestChange;
 use crate::sketches::{SketchEncoder, SketchRecord};
 
 /// A buffer that grew beyond this in a burst is freed.
@@ -31,7 +34,7 @@ pub(super) fn describe_upsert<'a>(collection: CollectionId, row: &Row<'a>) -> Re
 /// Collects the next [`Segment`] of one layout.
 pub(super) struct Encoder {
     pub assignment: Arc<LayoutAssignment>,
-    /// One for each shard, and then one for the sketches.
+    /// By [`Buffer::get_index`].
     buffers: Vec<Vec<u8>>,
     sketch_encoder: SketchEncoder,
     size_bytes: usize,
@@ -43,7 +46,7 @@ pub(super) struct Encoder {
 impl Encoder {
     pub fn new(assignment: Arc<LayoutAssignment>, max_size_bytes: usize) -> Self {
         Self {
-            buffers: vec![Vec::new(); assignment.layout.get_shard_count() as usize + 1],
+            buffers: vec![Vec::new(); Buffer::count_buffers(assignment.layout.get_shard_count())],
             sketch_encoder: SketchEncoder::default(),
             assignment,
             size_bytes: 0,
@@ -94,7 +97,7 @@ impl Encoder {
                 effect,
             };
             (0..self.assignment.layout.get_shard_count())
-                .for_each(|shard| self.append(shard, &change));
+                .for_each(|shard| self.append(Buffer::Changes(shard), &change));
         }
         batch
             .tables
@@ -104,7 +107,7 @@ impl Encoder {
     }
 
     /// Merges the new and the expired versions by timestamp. An overwrite becomes a delete for the
-    /// old version's shard, followed by an upsert.
+    /// old version's shards, followed by an upsert.
     fn add_rows(&mut self, changes: &TableChanges, snapshot: &Snapshot) {
         const RETAINED: &str = "the subscription retains what it has not released";
         let collection = changes.collection;
@@ -126,16 +129,12 @@ impl Encoder {
                 && let Some((timestamp, slot, row)) =
                     expired_rows.next_if(|&(timestamp, ..)| timestamp <= last_timestamp)
             {
-                let shard = assignment.get_shard(slot, &row);
-                let effect = Effect::Delete(row.id);
-                encoder.append(
-                    shard,
-                    &ResolvedChange {
-                        timestamp,
-                        collection,
-                        effect,
-                    },
-                );
+                let change = ResolvedChange {
+                    timestamp,
+                    collection,
+                    effect: Effect::Delete(row.id),
+                };
+                encoder.add_row_change(assignment.get_shards(slot, &row), &row, &change);
             }
         };
         for (slot, row) in table.read_rows_with_vectors(changes.inserted.iter().copied()) {
@@ -143,8 +142,9 @@ impl Encoder {
             if self.is_incomplete {
                 break;
             }
-            self.append(
-                assignment.get_shard(slot, &row),
+            self.add_row_change(
+                assignment.get_shards(slot, &row),
+                &row,
                 &describe_upsert(collection, &row),
             );
         }
@@ -175,7 +175,7 @@ impl Encoder {
             .collect();
         expired_ids.sort_unstable();
         expired_ids.dedup();
-        let buffer = self.buffers.last_mut().expect("the sketches have a buffer");
+        let buffer = &mut self.buffers[Buffer::Sketches.get_index()];
         let old_length = buffer.len();
         for ((slot, row), key) in table
             .read_rows_with_vectors(changes.inserted.iter().copied())
@@ -193,7 +193,7 @@ impl Encoder {
                 key,
                 collection: changes.collection,
                 timestamp: row.commit_timestamp,
-                shard: (!is_ambiguous).then(|| assignment.get_shard(slot, &row)),
+                shards: (!is_ambiguous).then(|| assignment.get_shards(slot, &row)),
                 sketch: (self.sketch_encoder)
                     .encode_vector(&neighborhoods.projection, row.vector.read()),
             };
@@ -202,9 +202,28 @@ impl Encoder {
         self.size_bytes += buffer.len() - old_length;
     }
 
+    /// Adds `change`, which inserts or deletes `row`, to each of its `shards`.
     #[inline]
-    fn append(&mut self, shard: u32, change: &ResolvedChange<'_>) {
-        let buffer = &mut self.buffers[shard as usize];
+    fn add_row_change(&mut self, shards: RowShards, row: &Row<'_>, change: &ResolvedChange<'_>) {
+        self.append(Buffer::Changes(shards.get_home()), change);
+        for shard in shards.iter().skip(1) {
+            let term = row.compute_checksum_term(change.collection);
+            let guest_change = GuestChange {
+                timestamp: change.timestamp,
+                collection: change.collection,
+                term: match change.effect {
+                    Effect::Delete(_) => term.wrapping_neg(),
+                    _ => term,
+                },
+            };
+            self.append(Buffer::Changes(shard), change);
+            self.append(Buffer::GuestChanges(shard), &guest_change);
+        }
+    }
+
+    #[inline]
+    fn append(&mut self, buffer: Buffer, change: &impl Serialize) {
+        let buffer = &mut self.buffers[buffer.get_index()];
         let old_length = buffer.len();
         append_record(buffer, change);
         self.size_bytes += buffer.len() - old_length;

@@ -10,18 +10,41 @@ use tidegate_proto::{PullChangesRequest, PullChangesResponse};
 /// A copy that was away for longer takes a snapshot, so a light load does not fill the ring.
 const MAX_SEGMENT_AGE: Duration = Duration::from_secs(60);
 
+/// One sequence of records in a segment.
+#[derive(Clone, Copy)]
+pub(super) enum Buffer {
+    Sketches,
+    Changes(u32),
+    GuestChanges(u32),
+}
+
+impl Buffer {
+    pub fn count_buffers(shard_count: u32) -> usize {
+        Self::Changes(shard_count).get_index()
+    }
+
+    #[inline]
+    pub fn get_index(self) -> usize {
+        match self {
+            Self::Sketches => 0,
+            Self::Changes(shard) => 2 * shard as usize + 1,
+            Self::GuestChanges(shard) => 2 * shard as usize + 2,
+        }
+    }
+}
+
 /// The changes of consecutive store batches, in one allocation.
 pub(super) struct Segment {
     /// The end of the last batch.
     timestamp: Timestamp,
     creation_time: Instant,
     bytes: Bytes,
-    /// Shard `i` has the bytes from `offsets[i]` to `offsets[i + 1]`. The sketches follow the last.
+    /// Buffer `i` has the bytes from `offsets[i]` to `offsets[i + 1]`.
     offsets: Box<[usize]>,
 }
 
 impl Segment {
-    /// `buffers` holds the changes of each shard, and then the sketches.
+    /// `buffers` are in the order of [`Buffer::get_index`].
     pub fn new(timestamp: Timestamp, buffers: &[Vec<u8>]) -> Self {
         let ends = buffers.iter().scan(0, |end, buffer| {
             *end += buffer.len();
@@ -35,8 +58,9 @@ impl Segment {
         }
     }
 
-    /// Adds the buffer `index` to `slices` unless it is empty, and returns its size.
-    fn copy_buffer(&self, index: usize, slices: &mut Vec<Bytes>) -> usize {
+    /// Adds `buffer` to `slices` unless it is empty, and returns its size.
+    fn copy_buffer(&self, buffer: Buffer, slices: &mut Vec<Bytes>) -> usize {
+        let index = buffer.get_index();
         let range = self.offsets[index]..self.offsets[index + 1];
         slices.extend((!range.is_empty()).then(|| self.bytes.slice(range.clone())));
         range.len()
@@ -104,10 +128,14 @@ impl Ring {
             .segments
             .partition_point(|segment| segment.timestamp <= after);
         for segment in self.segments.range(start..) {
-            size_bytes += segment.copy_buffer(request.shard as usize, &mut response.changes);
+            size_bytes +=
+                segment.copy_buffer(Buffer::Changes(request.shard), &mut response.changes);
+            segment.copy_buffer(
+                Buffer::GuestChanges(request.shard),
+                &mut response.guest_changes,
+            );
             if request.needs_sketches {
-                size_bytes +=
-                    segment.copy_buffer(segment.offsets.len() - 2, &mut response.sketches);
+                size_bytes += segment.copy_buffer(Buffer::Sketches, &mut response.sketches);
             }
             if size_bytes >= max_bytes && segment.timestamp < newest {
                 (response.timestamp, response.has_more) = (segment.timestamp.0, true);

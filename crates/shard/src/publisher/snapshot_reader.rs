@@ -12,6 +12,7 @@ use tidegate_store::{Snapshot, TableView};
 use super::assignment::{LayoutAssignment, SLOTS_PER_BLOCK, TableAssignment};
 use super::encoder::describe_upsert;
 use crate::encoding::append_record;
+use crate::guests::GuestChange;
 
 /// Listing pauses after this long and returns an empty page, so the copy sees that it proceeds.
 const MAX_LISTING_DURATION: Duration = Duration::from_millis(30);
@@ -30,6 +31,8 @@ struct ListedTable {
     collection: CollectionId,
     assignment: TableAssignment,
     block_count: u32,
+    /// The checksum of the listed rows whose home is another shard.
+    guest_sum: u64,
 }
 
 pub(super) struct SnapshotReader {
@@ -59,6 +62,7 @@ impl SnapshotReader {
             // The table can grow meanwhile, and the assignment must cover these blocks.
             block_count: table.get_slot_count().div_ceil(SLOTS_PER_BLOCK),
             assignment: assignment.get_table(table),
+            guest_sum: 0,
         };
         Self {
             tables: snapshot.list_tables().map(list_table).collect(),
@@ -137,7 +141,22 @@ impl SnapshotReader {
             retained_rows: retained_rows.into(),
             ..Default::default()
         };
+        let guest_tables = (self.tables.iter())
+            .filter(|table| timestamp == snapshot_timestamp && table.guest_sum != 0);
+        let guest_changes = guest_tables.map(|table| {
+            let mut bytes = Vec::new();
+            append_record(
+                &mut bytes,
+                &GuestChange {
+                    timestamp,
+                    collection: table.collection,
+                    term: table.guest_sum,
+                },
+            );
+            bytes.into()
+        });
         PullChangesResponse {
+            guest_changes: guest_changes.collect(),
             changes: vec![changes.into()],
             timestamp: timestamp.0,
             has_more: timestamp != snapshot_timestamp,
@@ -184,7 +203,8 @@ impl SnapshotReader {
             collection,
             assignment,
             block_count,
-        } = &self.tables[table_index];
+            guest_sum,
+        } = &mut self.tables[table_index];
         let table = self
             .snapshot
             .get_table(*collection)
@@ -193,33 +213,40 @@ impl SnapshotReader {
         let mut unassigned_slots = Vec::new();
         let mut shard_slots = Vec::new();
         for block in blocks {
-            for (slot, shard) in assignment.scan_block(block) {
-                if shard == Some(self.shard) {
+            for (slot, shards) in assignment.scan_block(block) {
+                if let Some(shards) = shards.filter(|shards| shards.contains(self.shard)) {
                     table.prefetch_version(slot);
-                    shard_slots.push(slot);
-                } else if shard.is_none() && table.is_visible(slot) {
+                    shard_slots.push((slot, shards.get_home()));
+                } else if shards.is_none() && table.is_visible(slot) {
                     unassigned_slots.push(slot);
                 }
             }
         }
         for (slot, row) in assignment.read_rows(table, unassigned_slots.into_iter()) {
-            if assignment.assign_row(slot, &row) == self.shard {
-                shard_slots.push(slot);
+            let shards = assignment.assign_row(slot, &row);
+            if shards.contains(self.shard) {
+                shard_slots.push((slot, shards.get_home()));
             }
         }
-        self.rows.extend(shard_slots.into_iter().filter_map(|slot| {
-            let commit_timestamp = table.get_lifetime(slot)?.commit_timestamp;
-            let is_new = commit_timestamp > self.after_timestamp;
-            Some(ListedRow {
-                commit_timestamp: if is_new {
-                    commit_timestamp
-                } else {
-                    Timestamp::MAX
-                },
-                table_index: table_index as u32,
-                slot,
-            })
-        }));
+        let guest_slots = (shard_slots.iter())
+            .filter(|&&(slot, home)| home != self.shard && table.is_visible(slot));
+        for (_, row) in table.read_rows(guest_slots.map(|&(slot, _)| slot)) {
+            *guest_sum = guest_sum.wrapping_add(row.compute_checksum_term(*collection));
+        }
+        self.rows
+            .extend(shard_slots.into_iter().filter_map(|(slot, _)| {
+                let commit_timestamp = table.get_lifetime(slot)?.commit_timestamp;
+                let is_new = commit_timestamp > self.after_timestamp;
+                Some(ListedRow {
+                    commit_timestamp: if is_new {
+                        commit_timestamp
+                    } else {
+                        Timestamp::MAX
+                    },
+                    table_index: table_index as u32,
+                    slot,
+                })
+            }));
     }
 }
 

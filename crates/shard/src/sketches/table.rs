@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 use tidegate_core::limits::MAX_OWN_ROWS;
 use tidegate_core::{ClusterIdentity, CollectionId, Metric, Result, RowKey, Timestamp};
 use tidegate_kernels::prefetch;
+use tidegate_placement::RowShards;
 
 use super::SketchRecord;
 use super::code::CenteredQuery;
@@ -46,8 +47,8 @@ pub struct SketchQuery<'a> {
 pub struct RowBound {
     /// The row's key.
     pub key: RowKey,
-    /// The shard that stores it.
-    pub shard: u32,
+    /// The shards that store it.
+    pub shards: RowShards,
     /// Its score is no better than this.
     pub best_score: f64,
 }
@@ -163,7 +164,7 @@ impl SketchTable {
                 })?;
             Some(RowBound {
                 key,
-                shard: record.shard?,
+                shards: record.shards?,
                 best_score: centered.bound_score(&record.sketch),
             })
         });

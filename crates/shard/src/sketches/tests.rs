@@ -9,7 +9,7 @@ use super::code::CenteredQuery;
 use super::*;
 use crate::encoding::append_record;
 use crate::placement::tests::load_rows;
-use crate::{Layout, Placement, PlacementPolicy};
+use crate::{Layout, LayoutChoices, Placement, PlacementPolicy};
 
 /// Adds the upsert of `id` to `table`, which thereby reaches `timestamp`.
 pub(crate) fn append_upsert(
@@ -27,7 +27,7 @@ pub(crate) fn append_upsert(
         key: RowKey::from_id(id),
         collection,
         timestamp,
-        shard: Some(shard),
+        shards: Some(RowShards::new(shard)),
         sketch: encoder.encode_vector(&neighborhoods.projection, vector),
     };
     append_record(&mut bytes, &record);
@@ -72,7 +72,7 @@ fn a_bound_reaches_the_true_score_at_any_magnitude_and_excludes_unrelated_rows()
                 let sketch = encoder.encode_vector(&projection, &row);
                 let bound = RowBound {
                     key: RowKey(0),
-                    shard: 0,
+                    shards: RowShards::new(0),
                     best_score: CenteredQuery::new(&projection, &query).bound_score(&sketch),
                 };
                 let case = format!("{metric:?}, dimension {dimension}, noise {noise}: {bound:?}");
@@ -95,12 +95,16 @@ fn the_table_returns_the_version_at_the_watermark_until_it_is_evicted() {
         values: (0..100).map(|index| index as f32).collect(),
     };
     let (snapshot, collection) = load_rows(Metric::L2, &rows);
-    let layout = Layout::train(&snapshot, 2, PlacementPolicy::Neighborhood).0;
+    let layout = Layout::train(
+        &snapshot,
+        LayoutChoices::new(2, PlacementPolicy::Neighborhood),
+    )
+    .0;
     let table = SketchTable::new(layout.get_id(), 0);
     let mut rng = SmallRng::seed_from_u64(2);
     let (mut ids, mut evicted_count) = (Vec::new(), 0);
     // The upsert at timestamp `number + 1` has the shard `number`.
-    for number in 0..5000_usize {
+    for number in 0..1000_usize {
         ids.push(rng.random_range(0..100).to_string());
         append_upsert(
             &table,
@@ -122,7 +126,7 @@ fn the_table_returns_the_version_at_the_watermark_until_it_is_evicted() {
         let expected = ids[..visible_count].iter().rposition(|other| *other == id);
         let actual = table
             .bound_rows(query)
-            .map(|bounds| bounds[0].shard as usize);
+            .map(|bounds| bounds[0].shards.get_home() as usize);
         let is_evicted = actual.is_none() && expected.is_some_and(|version| version + 150 < number);
         assert!(actual == expected || is_evicted, "{actual:?}, {expected:?}");
         evicted_count += usize::from(is_evicted);

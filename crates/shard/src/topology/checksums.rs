@@ -1,6 +1,6 @@
 //! Finds the checksum that each shard's copies must have.
 //!
-//! The shards of a layout partition the log's rows, so their checksums add up to the log's. If the
+//! Each row counts in its home shard alone, so the shards' checksums add up to the log's. If the
 //! values that most copies of each shard report do add up, they are proven. Otherwise the log node
 //! computes them from its own rows. See `journal/checksums.md`.
 
@@ -209,7 +209,9 @@ fn compute_shard_sums(snapshot: &Snapshot, layout: &Layout) -> Vec<u64> {
     for table in snapshot.list_tables() {
         let collection = table.get_collection().id;
         for (_, row) in table.read_rows(table.scan_slots()) {
-            let shard = layout.assign_row(collection, row.id, || row.vector.read()) as usize;
+            let shard = layout
+                .assign_row(collection, row.id, || row.vector.read())
+                .get_home() as usize;
             sums[shard] = sums[shard].wrapping_add(row.compute_checksum_term(collection));
         }
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rayon::ThreadPoolBuilder;
-use tidegate_core::{CollectionId, Error, Result, RowKey, Timestamp};
+use tidegate_core::{ClusterVersion, CollectionId, Error, Result, RowKey, Timestamp};
 use tidegate_store::{TableView, has_external_vectors};
 use tokio::task::JoinSet;
 
@@ -66,7 +66,7 @@ impl Term {
             map.adopt_layout(layout.clone());
         }
         self.check_drift(shared, &state);
-        let observation = self.observe_cluster(shared);
+        let observation = self.observe_cluster(shared, &state);
         let decision = (self.planner).decide(&map, &observation, self.started_at.elapsed());
         let is_changed = decision.map != state.map;
         *shared.planner_status.lock() = PlannerStatus {
@@ -108,7 +108,7 @@ impl Term {
         }
     }
 
-    fn observe_cluster(&self, shared: &Shared) -> Observation {
+    fn observe_cluster(&self, shared: &Shared, state: &MapState) -> Observation {
         let observe_collection = |table: TableView<'_>| {
             let (collection, row_count) = (table.get_collection(), table.get_row_count() as u64);
             let dimension = collection.settings.dimension;
@@ -118,6 +118,8 @@ impl Term {
                 id: collection.id,
                 row_count,
                 memory_bytes: row_count * estimate_row_bytes(table),
+                has_overlap: (state.layouts.iter())
+                    .any(|layout| layout.get_placement(collection.id).has_overlap()),
                 vector_file_bytes: row_count * file_bytes_per_row as u64,
                 has_drifted: self.drifted_collections.contains(&collection.id),
             }
@@ -167,11 +169,12 @@ fn estimate_row_bytes(table: TableView<'_>) -> u64 {
     (FIXED_BYTES + vector_bytes + text_bytes / sample_count.max(1)) as u64
 }
 
-async fn create_layout(shared: Arc<Shared>, request: LayoutRequest) -> Result<LayoutSummary> {
-    tracing::info!(request.shard_count, request.reason, "planning a layout");
+async fn create_layout(shared: Arc<Shared>, mut request: LayoutRequest) -> Result<LayoutSummary> {
+    request.choices.allows_overlap &= shared.log.get_cluster_version() >= ClusterVersion::V2;
+    tracing::info!(?request.choices, request.reason, "planning a layout");
     let snapshot = shared.store.pin_latest();
     let train = move || {
-        let train = || Layout::train(&snapshot, request.shard_count, request.placement);
+        let train = || Layout::train(&snapshot, request.choices.clone());
         // The other cores keep the log responsive.
         let thread_count =
             std::thread::available_parallelism().map_or(1, |count| count.get().div_ceil(2));
@@ -182,8 +185,8 @@ async fn create_layout(shared: Arc<Shared>, request: LayoutRequest) -> Result<La
             };
         let summary = LayoutSummary {
             id: layout.get_id(),
-            shard_count: request.shard_count,
-            placement: request.placement,
+            shard_count: layout.get_shard_count(),
+            placement: request.choices.policy,
             rebalance_count: request.rebalance_count,
             trained_collections,
         };

@@ -13,10 +13,11 @@ use rand::prelude::*;
 use tempfile::TempDir;
 use tidegate_core::{ClusterIdentity, Error, ErrorCode, Metric, Result, RowKey, Timestamp};
 use tidegate_index::{EngineOptions, ReadTarget, ReadView, ScanCursor};
+use tidegate_placement::ShardDistance;
 use tidegate_proto::{PullChangesRequest, PullChangesResponse};
 use tidegate_shard::{
-    ChangeSource, HostedShard, HostedShardConfig, Layout, LogState, Publisher, PublisherOptions,
-    ShardKey, SketchQuery,
+    ChangeSource, HostedShard, HostedShardConfig, Layout, LayoutChoices, LogState, Placement,
+    PlacementPolicy, Publisher, PublisherOptions, ShardKey, SketchQuery,
 };
 use tidegate_store::{
     ChangeBatch, ChangeListener, Row, Snapshot, Store, StoreOptions, StoreWriter, Subscription,
@@ -308,6 +309,24 @@ impl Cluster {
         keys
     }
 
+    /// Returns a layout of three shards in which many rows of the collection `name` are guests.
+    pub fn train_overlapping_layout(&self, name: &str) -> Layout {
+        let snapshot = self.pin_reference(self.get_timestamp());
+        let mut layout = Layout::train(
+            &snapshot,
+            LayoutChoices::new(3, PlacementPolicy::Neighborhood),
+        )
+        .0;
+        let collection = snapshot.find_table(name).unwrap().get_collection().id;
+        let Placement::Neighborhood(neighborhoods) = layout.get_placement(collection) else {
+            panic!("collection {name} is placed by hash");
+        };
+        let mut neighborhoods = neighborhoods.clone();
+        neighborhoods.overlap = Some(ShardDistance::from_share(1e-3));
+        layout.set_placement(collection, Placement::Neighborhood(neighborhoods));
+        layout
+    }
+
     pub fn get_copy_directory(&self, key: ShardKey) -> PathBuf {
         self.directory
             .path()
@@ -369,7 +388,9 @@ impl Cluster {
         let snapshot = self.pin_reference(timestamp);
         let table = snapshot.find_table(name)?;
         let is_in_shard = |row: &Row<'_>| {
-            layout.assign_row(table.get_collection().id, row.id, || row.vector.read()) == key.shard
+            layout
+                .assign_row(table.get_collection().id, row.id, || row.vector.read())
+                .contains(key.shard)
         };
         let rows = table.read_rows(table.scan_slots()).map(|(_, row)| row);
         Some(collect_rows(rows.filter(is_in_shard)))
@@ -411,7 +432,7 @@ impl Cluster {
                 keys: &[RowKey::from_id(row.id)],
             })?[0];
             assert_eq!(
-                bound.shard,
+                bound.shards,
                 layout.assign_row(collection.id, row.id, || vector)
             );
             let own_score = match collection.settings.metric {

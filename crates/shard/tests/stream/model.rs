@@ -8,7 +8,7 @@ use rand::prelude::*;
 use tidegate_core::Timestamp;
 use tidegate_filter::Filter;
 use tidegate_index::{ReadTarget, ReadView, SearchQuery};
-use tidegate_shard::{Layout, PlacementPolicy, PublisherOptions, ShardKey};
+use tidegate_shard::{Layout, PublisherOptions, ShardKey};
 
 use crate::cluster::{Cluster, History};
 use crate::commands::*;
@@ -235,11 +235,8 @@ impl Simulation {
     /// Adds a layout under which most overwrites move their row.
     fn add_second_layout(&mut self) {
         let cluster = &mut self.cluster;
-        let timestamp = cluster.commit(encode_upserts(0..200, DIMENSIONS[0], 1));
-        let snapshot = cluster.pin_reference(timestamp);
-        let (layout, _) = Layout::train(&snapshot, 3, PlacementPolicy::Neighborhood);
-        let notes = snapshot.find_table(NOTES).unwrap().get_collection().id;
-        assert!(layout.get_placement(notes).depends_on_vector());
+        cluster.commit(encode_upserts(0..200, DIMENSIONS[0], 1));
+        let layout = cluster.train_overlapping_layout(NOTES);
         self.keys.extend(cluster.add_layout(layout));
     }
 }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use tidegate_core::command::{Operation, Upsert, Write};
 use tidegate_core::{ClusterIdentity, RowKey, Timestamp};
 use tidegate_index::{ReadTarget, ViewRefusal};
-use tidegate_shard::{Layout, PlacementPolicy, PublisherOptions, ShardKey};
+use tidegate_shard::{Layout, LayoutChoices, PlacementPolicy, PublisherOptions, ShardKey};
 
 use crate::cluster::{Cluster, History, wait_until};
 use crate::commands::*;
@@ -301,8 +301,7 @@ async fn rows_that_are_assigned_in_parallel_reach_their_shards() {
     let timestamp = cluster.commit(encode_upserts(0..500, DIMENSION, 0));
     let (layout, _) = Layout::train(
         &cluster.pin_reference(timestamp),
-        3,
-        PlacementPolicy::Neighborhood,
+        LayoutChoices::new(3, PlacementPolicy::Neighborhood),
     );
     let keys = cluster.add_layout(layout);
     keys.iter().for_each(|&key| cluster.start_copy(key));
@@ -365,7 +364,13 @@ async fn every_copy_has_sketches_of_new_rows_unless_their_ids_share_a_key() {
     ]);
     let timestamp = cluster.commit(encode_write(&IDS[..1], &[]));
     let snapshot = cluster.pin_reference(timestamp);
-    let keys = cluster.add_layout(Layout::train(&snapshot, 2, PlacementPolicy::Neighborhood).0);
+    let keys = cluster.add_layout(
+        Layout::train(
+            &snapshot,
+            LayoutChoices::new(2, PlacementPolicy::Neighborhood),
+        )
+        .0,
+    );
     keys.iter().for_each(|&key| cluster.start_copy(key));
     for (commands, expected_ids) in [
         (vec![encode_write(&["0"], &[])], None),
@@ -386,6 +391,63 @@ async fn every_copy_has_sketches_of_new_rows_unless_their_ids_share_a_key() {
                 *expected_ids
             );
         }
+    }
+    cluster.remove_copies().await;
+}
+
+/// Checks that the checksums of the copies add up to that of the log.
+async fn check_checksum_sum(cluster: &mut Cluster) {
+    cluster.check_all_copies(NOTES).await;
+    let snapshot = cluster.pin_reference(cluster.get_timestamp());
+    let terms = snapshot.list_tables().flat_map(|table| {
+        let rows = table.read_rows(table.scan_slots());
+        rows.map(move |(_, row)| row.compute_checksum_term(table.get_collection().id))
+    });
+    let sums = wait_until("each copy has a new checksum", || {
+        (0..50).for_each(|_| drop(cluster.append(Vec::new())));
+        cluster.apply_log(0);
+        let sums = cluster.copies.values().map(|copy| {
+            let newest = *copy.list_checksums().1.first()?;
+            (newest.timestamp >= snapshot.get_timestamp().0).then_some(newest.rows)
+        });
+        sums.collect::<Option<Vec<_>>>()
+    });
+    assert_eq!(
+        sums.await.into_iter().fold(0, u64::wrapping_add),
+        terms.fold(0, u64::wrapping_add)
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_checksums_of_overlapping_shards_add_up_to_the_log() {
+    let mut cluster = Cluster::new(1, PublisherOptions::default(), History::default());
+    cluster.commit(encode_creation(DIMENSION));
+    cluster.commit(encode_upserts(0..300, DIMENSION, 0));
+    let keys = cluster.add_layout(cluster.train_overlapping_layout(NOTES));
+    keys.iter().for_each(|&key| cluster.start_copy(key));
+    check_checksum_sum(&mut cluster).await;
+    let row_counts = cluster
+        .copies
+        .values()
+        .map(|copy| copy.get_status().row_count);
+    assert!(row_counts.sum::<u64>() > 310);
+
+    // The copy continues from its files with the recent changes, and then with a snapshot.
+    for (team, needs_snapshot) in [(1, false), (2, true)] {
+        cluster.stop_copy(keys[0]).await;
+        cluster.commit(encode_upserts(100..200, DIMENSION, team));
+        if needs_snapshot {
+            cluster.restart_publisher(0);
+        }
+        cluster.start_copy(keys[0]);
+        check_checksum_sum(&mut cluster).await;
+    }
+    for command in [
+        encode_team_deletion(2),
+        encode(NOTES, Operation::DropCollection),
+    ] {
+        cluster.commit(command);
+        check_checksum_sum(&mut cluster).await;
     }
     cluster.remove_copies().await;
 }

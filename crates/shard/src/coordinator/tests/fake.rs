@@ -20,8 +20,8 @@ use crate::coordinator::{
 use crate::placement::tests::load_rows;
 use crate::sketches::tests::append_upsert;
 use crate::{
-    CopyState, IndexNode, Layout, LayoutSummary, PlacementPolicy, ShardCopy, ShardKey, ShardMap,
-    SketchTable,
+    CopyState, IndexNode, Layout, LayoutChoices, LayoutSummary, PlacementPolicy, ShardCopy,
+    ShardKey, ShardMap, SketchTable,
 };
 
 /// The watermark of a healthy node.
@@ -148,7 +148,9 @@ impl State {
             let is_in_part = match target {
                 SubqueryTarget::OwnRows => is_own,
                 SubqueryTarget::Shard(key) => {
-                    self.layout.assign_row(self.collection, id, || &vector) == key.shard
+                    self.layout
+                        .assign_row(self.collection, id, || &vector)
+                        .contains(key.shard)
                         && (is_own || query.exact || !self.hidden_ids.contains(id))
                 }
             };
@@ -272,8 +274,10 @@ impl Cluster {
             values: (0..ROW_COUNT).map(|index| index as f32).collect(),
         };
         let (snapshot, collection) = load_rows(Metric::L2, &rows);
-        let (layout, trained) =
-            Layout::train(&snapshot, shard_count, PlacementPolicy::Neighborhood);
+        let (layout, trained) = Layout::train(
+            &snapshot,
+            LayoutChoices::new(shard_count, PlacementPolicy::Neighborhood),
+        );
         assert!(trained[&collection].is_neighborhood);
         Self::start(layout, collection)
     }
@@ -347,7 +351,10 @@ impl Cluster {
 
     pub fn find_shard(&self, position: f32) -> u32 {
         let (state, vector) = (self.state.lock(), [position]);
-        state.layout.assign_row(state.collection, "", || &vector)
+        state
+            .layout
+            .assign_row(state.collection, "", || &vector)
+            .get_home()
     }
 
     /// Returns current sketches of `rows`: an id, its position, and one that decides its shard.
