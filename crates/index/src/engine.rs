@@ -71,7 +71,10 @@ impl IndexEngine {
             ThreadPriority::Deferrable.apply_to_current_thread();
             run_calibrator(state);
         })?;
-        engine.spawn_thread("index-save", run_checkpointer)?;
+        engine.spawn_thread("index-save", |state| {
+            ThreadPriority::Deferrable.apply_to_current_thread();
+            run_checkpointer(state);
+        })?;
         Ok(engine)
     }
 

@@ -37,6 +37,7 @@ pub(crate) use purge::StorageHandle;
 use save::SavedState;
 pub(crate) use segment::VectorMoves;
 use stored_sizes::StoredSizes;
+use tidegate_core::priority::ThreadPriority;
 use tidegate_core::{Error, Timestamp};
 
 use crate::deduplication::{RequestChunk, WindowSummary};
@@ -218,7 +219,10 @@ impl Checkpointer {
         directory.remove_obsolete_files();
         state.requests.enable_checkpoints();
         let (sender, receiver) = mpsc::channel::<Task>();
-        let run_jobs = move || receiver.into_iter().for_each(|run_job| run_job());
+        let run_jobs = move || {
+            ThreadPriority::Deferrable.apply_to_current_thread();
+            receiver.into_iter().for_each(|run_job| run_job());
+        };
         let thread = thread::Builder::new()
             .name("checkpoint".into())
             .spawn(run_jobs)?;
