@@ -108,6 +108,7 @@ impl Round<'_> {
                     .measure(Condition::ReplicaStable(replica.number))
                     >= RELIEF_INTERVAL
                 && self.count_building_replicas() < replicas.len().div_ceil(REPLICAS_PER_RELIEF);
+            let cluster_counts = self.count_live_copies(layout);
             let mut pool = self.create_pool(layout, replica);
             // If memory runs out, the replicas together still cover every shard.
             let mut shards: Vec<_> = (0..live_counts.len()).collect();
@@ -132,7 +133,7 @@ impl Round<'_> {
                 }
             }
             if !is_frozen {
-                pool.spread_copies();
+                pool.spread_copies(&cluster_counts);
             }
             if may_balance && pool.is_stable() {
                 pool.remove_surplus_copies();

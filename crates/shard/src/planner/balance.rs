@@ -22,8 +22,9 @@ struct Change {
 
 impl Pool<'_> {
     /// Moves copies until the nodes' counts differ by at most one, then gives each empty node that
-    /// is no spare a copy of the shard with the most searches per copy.
-    pub(super) fn spread_copies(&mut self) {
+    /// is no spare a copy of the shard with the most searches per copy. Clients use the copies of all
+    /// replicas, so of equal shards the one with the lowest of `cluster_counts` comes first.
+    pub(super) fn spread_copies(&mut self, cluster_counts: &[usize]) {
         while let Some((source, target, shard)) = self.find_move() {
             self.add_copy(target, shard);
             self.remove_copy(source, shard);
@@ -33,7 +34,9 @@ impl Pool<'_> {
                 continue;
             }
             let shards = (0..self.holders.len()).filter(|&shard| self.can_add(node, shard));
-            if let Some(shard) = find_max(shards, |shard| self.estimate_copy_load(shard, 0)) {
+            let get_priority =
+                |shard| self.estimate_copy_load(shard, 0) - 1e-9 * cluster_counts[shard] as f64;
+            if let Some(shard) = find_max(shards, get_priority) {
                 self.add_copy(node, shard);
             }
         }

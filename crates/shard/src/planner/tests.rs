@@ -412,6 +412,13 @@ fn training_may_choose_more_shards_only_for_small_nodes_and_its_choice_stays() {
 }
 
 #[test]
+fn replicas_give_their_odd_nodes_to_different_shards() {
+    let cluster = Cluster::start(8, 3, None);
+    let groups = cluster.map.group_copies(cluster.get_active());
+    assert!(groups.iter().all(|copies| copies.len() == 8));
+}
+
+#[test]
 fn hot_shards_get_copies_from_spare_or_cold_nodes_and_keep_them_while_idle() {
     for (node_count, copy_count, expected) in [
         (8, None, [5, 1, 1, 1]),
