@@ -121,6 +121,7 @@ impl<'a, O: Operation> Call<'a, O> {
                             .record_success(permit, now);
                     }
                     if self.is_read() {
+                        attempt.target.record_answer(self.started_at);
                         let policy = &mut self.cluster.lock().retry_policy;
                         (self.attempts).record_latencies(
                             Some(&attempt),
@@ -172,11 +173,18 @@ impl<'a, O: Operation> Call<'a, O> {
     }
 
     fn select_hedge_target(&self, cluster: &mut Cluster, now: Instant) -> Option<Target> {
+        let delay = cluster.retry_policy.get_hedge_delay();
+        // A node that has answered later searches is waiting for another shard, and hedges that itself.
+        let is_coordinated = matches!(self.settings.kind, RequestKind::ShardSearch(..))
+            && (self.attempts.iter_targets())
+                .all(|target| target.has_answered_after(self.started_at));
+        if is_coordinated && now < self.started_at + 2 * delay {
+            return None;
+        }
         let excluded = cluster.iter_slow_nodes(now).chain(&self.tried_nodes);
         let excluded: NodeList = excluded.cloned().collect();
         let candidate = self.select_node_except(&excluded, cluster, now);
-        let delay = cluster.retry_policy.get_hedge_delay();
-        let try_admit = || cluster.retry_policy.try_admit_attempt(now);
+        let try_admit = || cluster.retry_policy.try_admit_hedge(now);
         (self.attempts).select_hedge_target(candidate, delay, now, try_admit)
     }
 

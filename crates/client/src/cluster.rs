@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use smallvec::SmallVec;
@@ -43,7 +44,22 @@ pub(crate) enum RequestKind {
 pub(crate) struct Node {
     pub connection: Connection,
     pub reads_in_flight: AtomicU32,
+    /// When the newest of its answered reads began.
+    newest_answered_at: Mutex<Option<Instant>>,
     latency: TargetLatency,
+}
+
+impl Node {
+    /// Records the answer to a read that began at `started_at`.
+    pub fn record_answer(&self, started_at: Instant) {
+        let mut newest = self.newest_answered_at.lock();
+        *newest = (*newest).max(Some(started_at));
+    }
+
+    /// Returns whether the node has answered a read that began after `time`.
+    pub fn has_answered_after(&self, time: Instant) -> bool {
+        *self.newest_answered_at.lock() > Some(time)
+    }
 }
 
 impl AsRef<TargetLatency> for Node {
@@ -117,6 +133,7 @@ impl Cluster {
             node: Arc::new(Node {
                 connection,
                 reads_in_flight: AtomicU32::new(0),
+                newest_answered_at: Mutex::default(),
                 latency: TargetLatency::default(),
             }),
             node_id: String::new(),
@@ -331,18 +348,16 @@ impl Cluster {
                 .select_for_read(minimum, is_allowed, &mut self.rng),
             RequestKind::ShardSearch(minimum, shard) => {
                 let is_preferred = |(index, member): (usize, &Member)| {
-                    allowed[index]
-                        && member.shards.contains(&shard)
+                    member.shards.contains(&shard)
                         && self.router.is_serving(index)
+                        && route.permits(&member.node_id)
                 };
                 let preferred: SmallVec<[bool; 64]> =
                     self.members.iter().enumerate().map(is_preferred).collect();
-                let candidates = if preferred.contains(&true) {
-                    &preferred
-                } else {
-                    &allowed
-                };
-                (self.router).select_for_read(minimum, |index| candidates[index], &mut self.rng)
+                // Another node would pass the search on, so it is no help while these copies are only busy.
+                let has_copy = preferred.contains(&true);
+                let is_candidate = |index| is_allowed(index) && (preferred[index] || !has_copy);
+                (self.router).select_for_read(minimum, is_candidate, &mut self.rng)
             }
             RequestKind::Write if *route == Route::Balanced => {
                 let count_in_flight = |&index: &usize| {

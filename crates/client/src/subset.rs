@@ -57,8 +57,11 @@ impl RingArc {
             Self::Random(fraction) => ((fraction * copy_count as f64) as usize, min_length, 1),
             Self::Fleet(FleetPosition { index, count }) => {
                 let (index, count) = (index as usize, count.max(1) as usize);
-                // Arcs whose length is a multiple of their spacing cover the ring evenly.
-                let length = (min_length * count).next_multiple_of(copy_count);
+                // Arcs whose length is a multiple of their spacing cover the ring evenly. They
+                // overlap, so that the load of a slow copy can move around the whole ring.
+                let length = (min_length * count)
+                    .next_multiple_of(copy_count)
+                    .max(count.min(2) * copy_count);
                 (index * copy_count, length, count)
             }
         };

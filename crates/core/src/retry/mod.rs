@@ -24,7 +24,7 @@ use self::hedge_delay::HedgeDelay;
 const MAX_CONCURRENT_ATTEMPTS: usize = 3;
 /// A target is slow for this long after an attempt became overdue, unless it answers one in time.
 const SLOW_STATE_TTL: Duration = Duration::from_millis(100);
-/// The credit that early hedges leave for requests to targets that have failed.
+/// The credit that hedges leave for requests to targets that have failed.
 const RESERVED_CREDIT: f64 = 50.0;
 
 /// What all requests of one sender share.
@@ -58,13 +58,13 @@ impl RetryPolicy {
         self.hedge_delay.get_delay()
     }
 
-    /// Pays for a retry or a hedge. Returns false if the budget is exhausted.
+    /// Pays for a retry. Returns false if the budget is exhausted.
     pub fn try_admit_attempt(&mut self, now: Instant) -> bool {
         self.budget.try_withdraw(now, 0.0)
     }
 
-    /// Does the same for a hedge before the hedge delay.
-    pub fn try_admit_early_hedge(&mut self, now: Instant) -> bool {
+    /// Does the same for a hedge.
+    pub fn try_admit_hedge(&mut self, now: Instant) -> bool {
         self.budget.try_withdraw(now, RESERVED_CREDIT)
     }
 }

@@ -25,10 +25,10 @@ fn a_slow_target_gets_no_hedge_until_it_answers_in_time_or_its_state_expires() {
 }
 
 #[test]
-fn early_hedges_leave_credit_for_retries() {
+fn hedges_leave_credit_for_retries() {
     let now = Instant::now();
     let mut policy = RetryPolicy::new(now);
-    while policy.try_admit_early_hedge(now) {}
+    while policy.try_admit_hedge(now) {}
     let retries = (0..).take_while(|_| policy.try_admit_attempt(now));
     assert_eq!(retries.count(), RESERVED_CREDIT as usize);
 }

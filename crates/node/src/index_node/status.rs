@@ -17,7 +17,7 @@ use crate::status::{build_index_status, describe_indexing, format_cluster_id};
 
 /// Shard requests queue in sockets, where the node cannot count them. So that clients spare it, each
 /// percent of CPU load above this counts as one pending read.
-const QUEUEING_BUSY_PERCENT: u32 = 80;
+const QUEUEING_BUSY_PERCENT: u32 = 50;
 /// Building a copy takes precedence over searches. It counts as this many pending reads, at which
 /// clients prefer any other copy.
 const BUILDING_PENDING_READS: u32 = 256;
