@@ -13,6 +13,8 @@ pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A peer that answers no HTTP/2 ping is disconnected after twice this time.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(5);
 const FLOW_CONTROL_WINDOW_BYTES: u32 = 8 << 20;
+/// Each HTTP/2 frame is a separate write, and the default of 16 KiB divides a pull's response into many.
+const MAX_HTTP2_FRAME_BYTES: u32 = 256 << 10;
 
 /// Settings of a [`Connection`](crate::Connection).
 #[derive(Clone)]
@@ -134,6 +136,7 @@ pub(crate) fn build_endpoint(url: &str, options: &ConnectionOptions) -> Result<E
         })?
         .http2_keep_alive_interval(KEEP_ALIVE_INTERVAL)
         .keep_alive_timeout(KEEP_ALIVE_INTERVAL)
+        .max_frame_size(MAX_HTTP2_FRAME_BYTES)
         .initial_stream_window_size(FLOW_CONTROL_WINDOW_BYTES)
         .initial_connection_window_size(FLOW_CONTROL_WINDOW_BYTES);
     if endpoint.uri().scheme_str() == Some("http") {
