@@ -270,7 +270,9 @@ fn scan_blocks<L: Lanes, S: CodeSums, const BITS: usize>(
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
+    use std::sync::atomic::AtomicU32;
+
     use rand::prelude::*;
 
     use super::*;
@@ -278,6 +280,35 @@ mod tests {
     use crate::refinement::refine_scores;
 
     const ROW_COUNT: usize = 12 * LANE_COUNT;
+
+    /// Returns the blocks of `rows`, and the norm and the refinement of each.
+    pub fn encode_rows(
+        set: InstructionSet,
+        format: CodeFormat,
+        rows: &[Vec<f32>],
+        centroid: Centroid,
+    ) -> (Vec<AtomicLine>, Vec<(f32, Vec<AtomicU32>)>) {
+        let block_length = 1 + format.get_scanned_word_count();
+        let blocks: Vec<AtomicLine> = bytemuck::zeroed_vec(rows.len() / LANE_COUNT * block_length);
+        let mut entries = Vec::new();
+        for (position, row) in rows.iter().enumerate() {
+            let (residual, mut words) = (&mut Residual::default(), Vec::new());
+            vectorize_for_width!(
+                set,
+                format.width,
+                encode_list_entry(residual, format, row, centroid, &mut words)
+            );
+            let refinement = Vec::from_iter(words.drain(block_length..).map(Into::into));
+            for (line, &word) in blocks[position / LANE_COUNT * block_length..]
+                .iter()
+                .zip(&words)
+            {
+                line.set_word(position % LANE_COUNT, word);
+            }
+            entries.push((get_entry_norm(words[0]), refinement));
+        }
+        (blocks, entries)
+    }
 
     /// Returns the mean squared error of estimated squared distances, over the stated one. The
     /// vectors have unit variance around `offset`.
@@ -296,26 +327,8 @@ mod tests {
         };
         let centroid_lines = bytemuck::zeroed_vec(Centroid::get_line_count(format.dimension));
         let centroid = Centroid::write(&vec![offset; format.dimension], &centroid_lines);
-        let block_length = 1 + format.get_scanned_word_count();
-        let blocks: Vec<AtomicLine> = bytemuck::zeroed_vec(ROW_COUNT / LANE_COUNT * block_length);
         let rows: Vec<_> = (0..ROW_COUNT).map(|_| generate_vector()).collect();
-        let mut entries = Vec::new();
-        for (position, row) in rows.iter().enumerate() {
-            let (residual, mut words) = (&mut Residual::default(), Vec::new());
-            vectorize_for_width!(
-                set,
-                format.width,
-                encode_list_entry(residual, format, row, centroid, &mut words)
-            );
-            let refinement = Vec::from_iter(words.drain(block_length..).map(Into::into));
-            for (line, &word) in blocks[position / LANE_COUNT * block_length..]
-                .iter()
-                .zip(&words)
-            {
-                line.set_word(position % LANE_COUNT, word);
-            }
-            entries.push((get_entry_norm(words[0]), refinement));
-        }
+        let (blocks, entries) = encode_rows(set, format, &rows, centroid);
         blocks[0].set_word(0, VACANT_WORD);
 
         let (vector, query) = (generate_vector(), &mut ListQuery::default());

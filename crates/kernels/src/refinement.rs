@@ -110,3 +110,75 @@ pub(crate) fn refine_scores<'a, L: Lanes>(
         *score = formula.compute_base(norm) + dot_term;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+    use crate::list_scan::tests::encode_rows;
+    use crate::{Candidates, CodeWidth};
+
+    #[test]
+    fn refined_scores_equal_those_of_unsplit_codes_on_every_instruction_set() {
+        let (dimension, rng) = (640, &mut StdRng::seed_from_u64(1));
+        let [offset, vector, rows @ ..] = [(); 2 + LANE_COUNT]
+            .map(|()| Vec::from_iter((0..dimension).map(|_| rng.random_range(-1.0..1.0f32))));
+        let lines = bytemuck::zeroed_vec(Centroid::get_line_count(dimension));
+        let centroid = Centroid::write(
+            &Vec::from_iter(offset.iter().map(|value| 0.5 * value)),
+            &lines,
+        );
+        let format = CodeFormat::split(dimension, 256);
+        let standard_error =
+            2.0 * centroid.compute_squared_l2(&vector) * format.get_standard_error();
+        let query = &mut ListQuery::default();
+        query.set(&vector, true);
+        let formats = [
+            (CodeFormat::new(dimension, CodeWidth::One), -1.0),
+            (format, -3.0),
+        ];
+        let encoded = formats
+            .map(|(format, _)| encode_rows(InstructionSet::get_active(), format, &rows, centroid));
+        for centroid in [None, Some(centroid)] {
+            let [(_, expected), (list, scan_scores)] = [0, 1].map(|index| {
+                let (format, linear) = formats[index];
+                let list = ScannedList {
+                    blocks: &encoded[index].0,
+                    first_item: 0,
+                    formula: ScoreFormula {
+                        constant: 50.0,
+                        linear,
+                        quadratic: 1.0,
+                        dot_factor: -2.0,
+                    },
+                    centroid,
+                };
+                let mut candidates = Candidates::default();
+                query.scan(format, &[list], LANE_COUNT, &mut candidates);
+                assert!(
+                    candidates
+                        .get_items()
+                        .iter()
+                        .copied()
+                        .eq(0..LANE_COUNT as u32)
+                );
+                (list, candidates.get_scores().to_vec())
+            });
+            for set in InstructionSet::list_supported() {
+                let (mut scores, entries) = (scan_scores.clone(), &encoded[1].1);
+                let get_entry = |index: usize| (0, entries[index].0, &entries[index].1[..]);
+                vectorize!(
+                    set,
+                    refine_scores(query, format, &[list], &[-1.0], &mut scores, get_entry)
+                );
+                // Only scans round the query.
+                let is_close = |(a, b): (&f32, &f32)| (a - b).abs() < 0.2 * standard_error;
+                assert!(
+                    scores.iter().zip(&expected).all(is_close),
+                    "{set:?}: {scores:?}, expected {expected:?}"
+                );
+            }
+        }
+    }
+}

@@ -362,7 +362,8 @@ mod tests {
     use crate::compute_squared_l2;
 
     /// Returns the errors of 31 estimated squared distances, in units of the stated standard error.
-    fn measure_errors(set: InstructionSet, format: CodeFormat) -> Vec<f32> {
+    /// With `is_representable`, the query has values that lookup tables need not round.
+    fn measure_errors(set: InstructionSet, format: CodeFormat, is_representable: bool) -> Vec<f32> {
         let CodeFormat {
             dimension, width, ..
         } = format;
@@ -394,7 +395,14 @@ mod tests {
         }
         layout.clear(&blocks, 3);
 
-        let query = generate_vector();
+        let mut query = generate_vector();
+        if is_representable {
+            // The integers are multiples of 24, except for the one that sets the step.
+            query
+                .iter_mut()
+                .for_each(|value| *value = (3.0 * *value - 10.0).round().clamp(0.0, 10.0));
+            query[0] = 5.0 + 127.0 / 24.0;
+        }
         vectorize!(set, set_residual(&mut residual, &query, centroid));
         let constant = residual.get_squared_norm();
         let formula = ScoreFormula {
@@ -438,20 +446,18 @@ mod tests {
             for dimension in [32, 64, 96, 768] {
                 let format = CodeFormat::new(dimension, width);
                 let sets = InstructionSet::list_supported();
-                let expected = measure_errors(sets[sets.len() - 1], format);
-                let variance = expected.iter().map(|error| error * error).sum::<f32>() / 31.0;
-                assert!(
-                    (0.3..2.0).contains(&variance),
-                    "{width:?}, {dimension}: {variance}"
-                );
-                // The lookup tables for narrower codes round the query further.
-                let tolerance = match width {
-                    CodeWidth::One => 0.4,
-                    CodeWidth::Two => 0.5,
-                    CodeWidth::Four => 0.05,
-                };
+                // AVX2 rounds the query further for 1-bit codes, and AVX-512 its tables for 2-bit codes.
+                let tolerance = if width == CodeWidth::One { 0.4 } else { 0.05 };
+                let is_representable = width == CodeWidth::Two;
+                let expected = measure_errors(sets[sets.len() - 1], format, is_representable);
                 for set in sets {
-                    let errors = measure_errors(set, format);
+                    let errors = measure_errors(set, format, false);
+                    let variance = errors.iter().map(|error| error * error).sum::<f32>() / 31.0;
+                    assert!(
+                        (0.3..2.0).contains(&variance),
+                        "{set:?}, {width:?}, {dimension}: {variance}"
+                    );
+                    let errors = measure_errors(set, format, is_representable);
                     let is_close = errors
                         .iter()
                         .zip(&expected)

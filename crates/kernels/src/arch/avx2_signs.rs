@@ -60,6 +60,7 @@ impl CodeSums for SignSums {
                 let values =
                     _mm256_permute4x64_epi64::<0b11_01_10_00>(_mm256_packs_epi16(low, high));
                 let values = _mm256_min_epi8(values, _mm256_set1_epi8(i8::MAX >> QUERY_SHIFT));
+                let values = _mm256_max_epi8(values, _mm256_set1_epi8(-(i8::MAX >> QUERY_SHIFT)));
                 let mut tables = [_mm256_setzero_si256(); 2];
                 for (field, selector) in SELECTORS.into_iter().enumerate() {
                     let terms = _mm256_shuffle_epi8(values, cast(selector));

@@ -143,3 +143,95 @@ macro_rules! intrinsic_methods {
 }
 #[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
 pub(crate) use intrinsic_methods;
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+    use crate::residual::vectorize_for_width;
+    use crate::{CodeWidth, InstructionSet};
+
+    #[inline(always)]
+    fn sum_with<S: CodeSums, const BITS: usize>(
+        lines: &[AtomicLine],
+        query: &[i8],
+    ) -> [i32; LANE_COUNT] {
+        let (mut sums, buffer) = (S::create_zero(), &mut Vec::new());
+        let groups = S::prepare_query(bytemuck::cast_slice(query), buffer);
+        for (lines, group) in lines.as_chunks::<BITS>().0.iter().zip(groups) {
+            sums.add_lines(lines, group);
+        }
+        sums.get_totals::<BITS>()
+    }
+
+    #[inline(always)]
+    fn sum_codes<L: Lanes, const BITS: usize>(
+        lines: &[AtomicLine],
+        query: &[i8],
+    ) -> [i32; LANE_COUNT] {
+        match BITS {
+            1 => sum_with::<L::SignSums, BITS>(lines, query),
+            2 => sum_with::<L::PairSums, BITS>(lines, query),
+            _ => sum_with::<L::Sums, BITS>(lines, query),
+        }
+    }
+
+    /// Returns the errors of 1,600 sums against integer arithmetic. The values of the queries are
+    /// multiples of `step`.
+    fn measure_errors(
+        set: InstructionSet,
+        width: CodeWidth,
+        dimension: usize,
+        step: i8,
+    ) -> Vec<f32> {
+        let (rng, bits, mut errors) = (&mut StdRng::seed_from_u64(1), width as usize, Vec::new());
+        let lines: Vec<AtomicLine> = bytemuck::zeroed_vec(dimension * bits / 32);
+        for _ in 0..100 {
+            let query =
+                Vec::from_iter((0..dimension).map(|_| rng.random_range(-127..=127) / step * step));
+            (lines.iter()).for_each(|line| line.store(rng.random::<[u32; LANE_COUNT]>()));
+            let sums = vectorize_for_width!(set, width, sum_codes(&lines, &query));
+            errors.extend((0..LANE_COUNT).map(|lane| {
+                let products = query.iter().enumerate().map(|(index, &value)| {
+                    let shift = index % 4 * 8 + index / 4 * bits % 8;
+                    let code = lines[index * bits / 32].get_word(lane) >> shift & ((1 << bits) - 1);
+                    code as i32 * i32::from(value)
+                });
+                (sums[lane] - products.sum::<i32>()) as f32
+            }));
+        }
+        errors
+    }
+
+    #[test]
+    fn sums_differ_from_integer_arithmetic_only_by_the_rounding_of_tables() {
+        // Rounding to a unit of `u` adds about `u^2 / 12`, and there is one rounding for two dimensions.
+        for (width, variance_per_dimension) in [
+            (CodeWidth::One, 4.0),
+            (CodeWidth::Two, 6.6),
+            (CodeWidth::Four, 0.0),
+        ] {
+            for set in InstructionSet::list_supported() {
+                for dimension in [32, 64, 96, 768] {
+                    let case = format!("{set:?}, {width:?}, {dimension}");
+                    let errors = measure_errors(set, width, dimension, 24);
+                    assert!(errors.iter().all(|&error| error == 0.0), "{case}");
+
+                    let errors = measure_errors(set, width, dimension, 1);
+                    let (count, max_variance) = (
+                        errors.len() as f32,
+                        variance_per_dimension * dimension as f32,
+                    );
+                    let mean = errors.iter().sum::<f32>() / count;
+                    let variance = errors.iter().map(|error| error * error).sum::<f32>() / count;
+                    assert!(variance <= max_variance, "{case}: variance {variance}");
+                    assert!(
+                        mean.abs() <= 0.2 * max_variance.sqrt(),
+                        "{case}: mean {mean}"
+                    );
+                }
+            }
+        }
+    }
+}
