@@ -109,6 +109,11 @@ pub trait Reranker {
     /// A row that is not nearer than this cannot change the result.
     fn get_distance_bound(&self) -> f32;
 
+    /// Returns that bound without rounding it to zero where float32 underflows.
+    fn get_precise_distance_bound(&self) -> f64 {
+        self.get_distance_bound().into()
+    }
+
     /// Announces that the search expects its last hit at `rank` among all rows. If
     /// this returns `false`, the caller has a cheaper method and the search should end.
     fn accept_rank(&mut self, _rank: f32) -> bool {

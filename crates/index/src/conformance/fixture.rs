@@ -35,14 +35,19 @@ struct BestHits<'a> {
     query: ExactQuery,
     vectors: &'a Vectors,
     visible: &'a SlotSet,
-    hits: Vec<(f32, u32)>,
+    hits: Vec<(f64, u32)>,
+    scored_count: usize,
 }
 
 impl Reranker for BestHits<'_> {
     fn rerank(&mut self, slots: &[u32]) {
         for &slot in slots {
             let is_new = self.hits.iter().all(|hit| hit.1 != slot);
-            if let Some(distance) = self.compute_distance(slot).filter(|_| is_new) {
+            if is_new && self.visible.contains(slot) {
+                self.scored_count += 1;
+                let distance = self
+                    .query
+                    .compute_precise_distance(self.vectors.get_vector(slot));
                 let rank = self.hits.partition_point(|hit| hit.0 <= distance);
                 self.hits.insert(rank, (distance, slot));
                 self.hits.truncate(K);
@@ -51,7 +56,11 @@ impl Reranker for BestHits<'_> {
     }
 
     fn get_distance_bound(&self) -> f32 {
-        self.hits.get(K - 1).map_or(f32::INFINITY, |hit| hit.0)
+        self.get_precise_distance_bound() as f32
+    }
+
+    fn get_precise_distance_bound(&self) -> f64 {
+        self.hits.get(K - 1).map_or(f64::INFINITY, |hit| hit.0)
     }
 
     fn compute_distance(&self, slot: u32) -> Option<f32> {
@@ -123,6 +132,7 @@ impl<I: TestedIndex> Fixture<I> {
             vectors: &self.vectors,
             visible: &self.visible,
             hits: Vec::new(),
+            scored_count: 0,
         }
     }
 
@@ -132,6 +142,24 @@ impl<I: TestedIndex> Fixture<I> {
         effort: f32,
         allowed_slots: Option<&dyn SlotFilter>,
     ) -> Vec<(f32, u32)> {
+        let hits = self.run_search(vector, effort, allowed_slots).hits;
+        Vec::from_iter(hits.into_iter().map(|hit| (hit.0 as f32, hit.1)))
+    }
+
+    /// Returns the mean number of rows that a search scores exactly.
+    pub fn count_scored_rows(&self, queries: &[Vec<f32>]) -> usize {
+        let counts = queries
+            .iter()
+            .map(|query| self.run_search(query, 1.0, None).scored_count);
+        counts.sum::<usize>() / queries.len()
+    }
+
+    fn run_search(
+        &self,
+        vector: &[f32],
+        effort: f32,
+        allowed_slots: Option<&dyn SlotFilter>,
+    ) -> BestHits<'_> {
         let mut reranker = self.create_reranker(vector);
         let vector = reranker.query.get_vector().to_vec();
         let query = IndexQuery {
@@ -142,7 +170,7 @@ impl<I: TestedIndex> Fixture<I> {
             match_fraction: 1.0,
         };
         self.index.search(&query, &mut reranker);
-        reranker.hits
+        reranker
     }
 
     /// Returns the visible slots, nearest to `vector` first.
@@ -164,9 +192,9 @@ impl<I: TestedIndex> Fixture<I> {
         let count_correct_hits = |query: &Vec<f32>| {
             let mut exact = self.create_reranker(query);
             exact.rerank(&slots);
-            let hits = self.search(query, 1.0, None);
+            let hits = self.run_search(query, 1.0, None).hits;
             hits.iter()
-                .filter(|hit| hit.0 <= exact.get_distance_bound())
+                .filter(|hit| hit.0 <= exact.get_precise_distance_bound())
                 .count()
         };
         queries.iter().map(count_correct_hits).sum::<usize>() as f64 / (queries.len() * K) as f64

@@ -44,8 +44,11 @@ impl CopySets {
         reranker: &mut dyn Reranker,
     ) {
         // A removal moves the last member to a lower index, so a descending pass misses no member.
-        let (mut end, mut distance, mut slots) = (usize::MAX, None, Vec::new());
-        while end > 0 && distance.is_none_or(|distance| distance < reranker.get_distance_bound()) {
+        let (mut end, mut distance, mut slots) = (usize::MAX, None::<f32>, Vec::new());
+        while end > 0
+            && distance
+                .is_none_or(|distance| f64::from(distance) < reranker.get_precise_distance_bound())
+        {
             let sets = self.0.read();
             let members = &sets[(item - COPY_SET_FLAG) as usize];
             let members = &members[..end.min(members.len())];

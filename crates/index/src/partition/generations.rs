@@ -43,6 +43,9 @@ impl Generations {
     }
 
     pub fn insert_rows(&mut self, slots: &[u32], context: UpdateContext<'_>) {
+        if let Some(scale) = self.current.create_writer(context).find_lower_scale(slots) {
+            self.change_scale(scale, context);
+        }
         self.current.create_writer(context).insert_rows(slots);
         if let Some(next) = self
             .training
@@ -81,6 +84,12 @@ impl Generations {
             || self.advance_training(context).is_some()
     }
 
+    /// Replaces the current generation in one step. Ordinary magnitudes never need this.
+    fn change_scale(&mut self, scale: f32, context: UpdateContext<'_>) {
+        self.training = None;
+        self.current = (self.current.create_writer(context)).create_scaled_generation(scale);
+    }
+
     fn is_resized(&self) -> bool {
         let state = &self.current.state;
         // Powers of two make the sizes at which an index is trained independent of its batches.
@@ -92,8 +101,13 @@ impl Generations {
 
     /// Does one step of training if any is due, and returns the rows that it visited.
     fn advance_training(&mut self, context: UpdateContext<'_>) -> Option<usize> {
-        if self.training.is_none() && !self.is_resized() {
-            return None;
+        if self.training.is_none() {
+            if !self.is_resized() {
+                return None;
+            }
+            if let Some(scale) = self.current.create_writer(context).find_higher_scale() {
+                self.change_scale(scale, context);
+            }
         }
         let current = self.current.create_writer(context);
         let training = self

@@ -61,6 +61,11 @@ impl Band {
         Self(((compute_dot(vector, vector) * SQRT_2).to_bits() >> Self::EXPONENT_SHIFT) as u8)
     }
 
+    /// Returns the highest norm in the band.
+    pub fn get_max_norm(self) -> f32 {
+        self.get_norm() * SQRT_2.sqrt()
+    }
+
     /// Returns the norm in the middle of the band.
     #[inline]
     pub fn get_norm(self) -> f32 {

@@ -26,6 +26,7 @@ mod placement;
 mod position_set;
 mod rebuild;
 mod reclamation;
+mod scaling;
 mod scanner;
 mod search;
 #[cfg(test)]

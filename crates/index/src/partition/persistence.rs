@@ -8,7 +8,7 @@
 //! 1. The version and the rotated dimension.
 //! 2. For each list of rows its size, its centroid and its slots; then a size of zero.
 //! 3. From version 3: the numbers of vectors at the last training, of rows in copy sets and of groups;
-//!    the slots of those rows; and the band and the centroid of each group.
+//!    the scale; the slots of those rows; and the band and the centroid of each group.
 
 use std::sync::mpsc;
 use std::{io, thread};
@@ -87,6 +87,7 @@ pub(super) fn save_tree(tree: &Tree, writer: &mut dyn io::Write) -> io::Result<(
         tree.get_trained_vector_count() as u32,
         copies.len() as u32,
         group_count,
+        tree.get_scale().to_bits(),
     ];
     write_words(writer, counts.into_iter().chain(copies).chain(group_words))
 }
@@ -140,7 +141,14 @@ fn read_tree(tree: &Tree, reader: &mut dyn io::Read) -> io::Result<SavedTree> {
         ..SavedTree::default()
     };
     if header == expected {
-        let counts = read_words(reader, 3)?;
+        let counts = read_words(reader, 4)?;
+        let scale = f32::from_bits(counts[3]);
+        if !(1.0..f32::MAX).contains(&scale) {
+            return Err(create_format_error(format!(
+                "scale is {scale}, expected at least 1"
+            )));
+        }
+        tree.set_scale(scale);
         saved.trained_vector_count = counts[0] as usize;
         // A damaged count must not decide the size of an allocation.
         while let remaining_count @ 1.. = counts[1] as usize - saved.copies.len() {

@@ -2,13 +2,15 @@
 
 use std::cell::RefCell;
 
+use smallvec::SmallVec;
 use tidegate_core::Metric;
 use tidegate_kernels::{Candidates, LANE_COUNT, compute_dot};
 
 use super::descent::Descent;
 use super::exact_matches::VectorHash;
 use super::filtering::{estimate_local_fraction, read_slots};
-use super::layer::Entry;
+use super::layer::{Band, Entry};
+use super::scaling::QueryScale;
 use super::scanner::{LIST_BAND_WEIGHT, Scan, Scanner, Scoring};
 use super::tree::{TOP_LEVEL, Tree};
 use crate::stopping::StoppingRule;
@@ -17,10 +19,6 @@ use crate::vector_index::{IndexQuery, Reranker};
 /// The groups that are scanned for each list, and besides those.
 const GROUPS_PER_LIST: f32 = 0.45;
 const BASE_GROUP_COUNT: f32 = 14.0;
-
-/// Under `dot`, the groups of the longest rows rank first whatever their direction, so a search needs
-/// this many times as many to reach the other bands.
-const DOT_GROUP_FACTOR: usize = 4;
 
 /// More groups are scanned until they have this many lists for each one to scan.
 const MIN_CHOICES_PER_LIST: usize = 4;
@@ -67,11 +65,18 @@ struct Scratch {
     vector: Vec<f32>,
     routing_vector: Vec<f32>,
     descent: Descent,
+    band_descent: Descent,
     row_scanner: Scanner,
     /// The entries that a round found, and those of them that are being reranked.
     rows: Candidates,
     batch: Candidates,
     slots: Vec<u32>,
+}
+
+impl Scratch {
+    fn swap_lists(&mut self) {
+        std::mem::swap(&mut self.descent.lists, &mut self.band_descent.lists);
+    }
 }
 
 thread_local! {
@@ -82,7 +87,8 @@ pub(super) fn search_tree(tree: &Tree, query: &IndexQuery<'_>, reranker: &mut dy
     let _epoch = tree.epochs.pin();
     SCRATCH.with_borrow_mut(|scratch| {
         scratch.vector.resize(tree.get_dimension(), 0.0);
-        tree.rotation.rotate(query.vector, &mut scratch.vector);
+        let scale = QueryScale::new(tree, query.vector);
+        tree.rotate_scaled(query.vector, scale.vector_factor, &mut scratch.vector);
         let (exact_matches, hash) = (tree.exact_matches.load(), VectorHash::new(&scratch.vector));
         exact_matches.prefetch_bucket(hash);
         let mut search = Search {
@@ -91,6 +97,7 @@ pub(super) fn search_tree(tree: &Tree, query: &IndexQuery<'_>, reranker: &mut dy
             reranker,
             scratch,
             hit_rank: query.k as f32 / query.match_fraction,
+            distance_factor: scale.distance_factor,
             requested_group_count: 0,
             recent_slots: [u32::MAX; RECENT_SLOT_COUNT],
         };
@@ -149,6 +156,8 @@ struct Search<'a> {
     scratch: &'a mut Scratch,
     /// The expected rank of the last hit among all rows.
     hit_rank: f32,
+    /// Converts an exact distance to the units of the tree.
+    distance_factor: f64,
     requested_group_count: usize,
     /// A direct-mapped cache of the slots that were submitted.
     recent_slots: [u32; RECENT_SLOT_COUNT],
@@ -173,6 +182,9 @@ impl Search<'_> {
             }
         }
         let distances = self.create_routing_distances(is_scaled);
+        if tree.metric == Metric::Dot {
+            self.scan_bands(first_length);
+        }
         let mut scanned_count = 0;
         loop {
             let mut is_first_scan = scanned_count == 0;
@@ -188,6 +200,53 @@ impl Search<'_> {
                 length => self.scratch.descent.take_lists(tree, 0, length),
             }
         }
+    }
+
+    /// Scans `list_count` lists in the query's direction, in each band whose rows are long enough to be hits.
+    ///
+    /// The descent ranks bands for hits with a typical cosine. A shorter row that is nearly parallel to
+    /// the query would come after every list of longer rows, so it is looked up as it was placed.
+    fn scan_bands(&mut self, list_count: usize) {
+        let (tree, top_layer) = (self.tree, &self.tree.layers[TOP_LEVEL]);
+        let summaries = (0..top_layer.get_list_count()).map(|list| top_layer.get_summary(list));
+        let mut bands = SmallVec::<[Band; 64]>::from_iter(
+            summaries.filter_map(|summary| summary.is_visible().then_some(summary.band)),
+        );
+        bands.sort_unstable();
+        bands.dedup();
+        let query_norm = self.compute_query_norm();
+        for band in bands.into_iter().rev() {
+            if query_norm == 0.0 || -query_norm * band.get_max_norm() >= self.get_score_bound() {
+                return;
+            }
+            let Scratch {
+                vector,
+                routing_vector,
+                band_descent,
+                ..
+            } = self.scratch;
+            routing_vector.clear();
+            routing_vector.extend(
+                vector
+                    .iter()
+                    .map(|value| value / query_norm * band.get_norm()),
+            );
+            (band_descent.scanner).set_query(tree, routing_vector, Scoring::SquaredDistance);
+            band_descent.start(tree, Some(band));
+            Descent::find_lists(
+                std::slice::from_mut(band_descent),
+                tree,
+                0,
+                [list_count, 2 * self.requested_group_count],
+            );
+            self.scratch.swap_lists();
+            self.scan_lists(false);
+            self.scratch.swap_lists();
+        }
+    }
+
+    fn compute_query_norm(&self) -> f32 {
+        compute_dot(&self.scratch.vector, &self.scratch.vector).sqrt()
     }
 
     /// Prepares both scanners and scores the top layer. Returns whether the routing scale applies.
@@ -222,9 +281,6 @@ impl Search<'_> {
         let descent = &mut self.scratch.descent;
         let scanned_count = descent.get_scanned_list_count(1);
         let mut group_count = (list_count as f32 * GROUPS_PER_LIST + BASE_GROUP_COUNT) as usize;
-        if self.tree.metric == Metric::Dot {
-            group_count *= DOT_GROUP_FACTOR;
-        }
         if descent.get_scored_list_count() < MIN_CHOICES_PER_LIST * list_count {
             group_count = group_count.max(2 * self.requested_group_count);
         }
@@ -266,7 +322,7 @@ impl Search<'_> {
             _ if is_scaled => RoutingDistances::Cosine,
             (Metric::Cosine | Metric::L2, _) | (_, None) => RoutingDistances::L2,
             (Metric::Dot, Some(&list)) => {
-                let query_norm = compute_dot(self.query.vector, self.query.vector).sqrt();
+                let query_norm = self.compute_query_norm();
                 let row_norm = layer.get_band(list).get_norm();
                 let (sum, count) = (layer.get_summary(list).iter_entries().take(LANE_COUNT))
                     .map(|entry| layer.get_residual_norm(entry) / row_norm)
@@ -334,7 +390,7 @@ impl Search<'_> {
 
     /// Returns the score that a row must beat to enter the result.
     fn get_score_bound(&self) -> f32 {
-        let distance = self.reranker.get_distance_bound();
+        let distance = (self.reranker.get_precise_distance_bound() * self.distance_factor) as f32;
         // Unit vectors at a squared distance `s` have a negated cosine of `s / 2 - 1`.
         if self.tree.metric == Metric::Cosine {
             2.0 + 2.0 * distance

@@ -1,10 +1,12 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use rand::prelude::*;
+
 use super::layer::{Location, MAX_LIST_LENGTH};
 use super::tree::LEVEL_COUNT;
 use super::*;
 use crate::conformance::define_conformance_tests;
-use crate::conformance::fixture::{Fixture, TestedIndex, generate_data};
+use crate::conformance::fixture::{Fixture, TestedIndex, generate_data, scale_vector};
 use crate::vector_index::VectorSource;
 
 impl TestedIndex for PartitionIndex {
@@ -356,12 +358,12 @@ fn a_file_of_the_released_version_loads_and_is_then_trained() {
     let mut fixture = build_fixture(5_000, 5_000);
     let mut saved = Vec::new();
     fixture.index.save(&mut saved).unwrap();
-    // Version 2 lacks three counts and the groups.
+    // Version 2 lacks three counts, the scale and the groups.
     let group_count = fixture.index.generations.lock().current.state.layers[1]
         .live_lists
         .count_slots();
     saved[0] = 2;
-    saved.truncate(saved.len() - 4 * (3 + 33 * group_count));
+    saved.truncate(saved.len() - 4 * (4 + 33 * group_count));
     fixture.index = PartitionIndex::new(32, Metric::Cosine);
     let slot_map = Vec::from_iter(0..5_000);
     fixture
@@ -402,4 +404,76 @@ fn a_loaded_index_has_the_saved_groups() {
     });
     assert!(expected.len() > 1);
     assert_eq!(actual, expected);
+}
+
+#[test]
+fn vectors_whose_squares_underflow_cost_no_more_than_others() {
+    for (metric, query_factor) in [
+        (Metric::L2, 1e-30),
+        (Metric::Dot, 1e-30),
+        (Metric::Dot, 1.0),
+    ] {
+        let (mut rows, mut queries) = generate_data(64, 5_001, |_, _| {});
+        let expected_count =
+            Fixture::<PartitionIndex>::build(metric, rows.clone()).count_scored_rows(&queries);
+        (rows[..5_000].iter_mut()).for_each(|row| scale_vector(row, 1e-30));
+        (queries.iter_mut()).for_each(|query| scale_vector(query, query_factor));
+        let mut fixture = Fixture::<PartitionIndex>::new(metric, rows);
+        let slots = Vec::from_iter(0..5_000);
+        fixture.insert(&slots);
+        for _ in 0..2 {
+            fixture.assert_recall(&queries);
+            let count = fixture.count_scored_rows(&queries);
+            assert!(
+                count < 2 * expected_count,
+                "{metric:?}: {count} rows, expected {expected_count}"
+            );
+            let mut saved = Vec::new();
+            fixture.index.save(&mut saved).unwrap();
+            fixture.index = PartitionIndex::new(64, metric);
+            (fixture.index)
+                .load(&mut &saved[..], &slots, fixture.get_context())
+                .unwrap();
+        }
+        // With the present scale, the squares of this unit vector would overflow.
+        fixture.insert(&[5_000]);
+        fixture.assert_structure();
+        let mut query = fixture.vectors.0[5_000].clone();
+        query[0] += 0.01;
+        assert_eq!(fixture.search(&query, 1.0, None)[0].1, 5_000);
+    }
+}
+
+#[test]
+fn short_rows_in_the_direction_of_the_query_are_found_under_dot() {
+    const CLUSTER_COUNT: usize = 6_000;
+    let rng = &mut StdRng::seed_from_u64(1);
+    let mut draw_vector = |center: &[f32], spread: f32| {
+        Vec::from_iter(
+            center
+                .iter()
+                .map(|value| value + rng.random_range(-spread..spread)),
+        )
+    };
+    // The clusters lie in three bands. Each is still nearest to its own queries.
+    let centers = Vec::from_iter(
+        (0..CLUSTER_COUNT)
+            .map(|index| draw_vector(&[0.0; 128], [0.87, 1.03, 1.22, 1.7][index % 4])),
+    );
+    let rows = Vec::from_iter(
+        (0..12 * CLUSTER_COUNT).map(|index| draw_vector(&centers[index % CLUSTER_COUNT], 0.2)),
+    );
+    let fixture = Fixture::<PartitionIndex>::build(Metric::Dot, rows);
+    let failures = (0..2_000).filter(|&cluster| {
+        let hits = fixture.search(&draw_vector(&centers[cluster], 0.2), 1.0, None);
+        let own_hits = hits
+            .iter()
+            .filter(|hit| hit.1 as usize % CLUSTER_COUNT == cluster);
+        own_hits.count() < 5
+    });
+    let failure_count = failures.count();
+    assert!(
+        failure_count <= 4,
+        "{failure_count} of 2,000 searches failed"
+    );
 }

@@ -1,6 +1,6 @@
 //! The layers of lists.
 
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 
 use arc_swap::ArcSwap;
 use tidegate_core::Metric;
@@ -33,12 +33,16 @@ pub(super) struct Tree {
     pub copy_sets: CopySets,
     /// The number of vectors when the centroids were trained, or zero if they were not.
     pub trained_vector_count: AtomicUsize,
+    /// The bits of the factor by which rows are multiplied.
+    scale_bits: AtomicU32,
 }
 
 impl Tree {
     /// Returns an empty tree for the same vectors.
     pub fn create_empty(&self) -> Self {
-        Self::new(self.rotation.clone(), self.metric)
+        let tree = Self::new(self.rotation.clone(), self.metric);
+        tree.set_scale(self.get_scale());
+        tree
     }
 
     pub fn new(rotation: Rotation, metric: Metric) -> Self {
@@ -67,12 +71,33 @@ impl Tree {
             epochs: Epochs::default(),
             copy_sets: CopySets::default(),
             trained_vector_count: AtomicUsize::new(0),
+            scale_bits: AtomicU32::new(1.0f32.to_bits()),
         }
     }
 
     /// Returns the length of a rotated vector. Everything in the tree is rotated.
     pub fn get_dimension(&self) -> usize {
         self.rotation.get_padded_dimension()
+    }
+
+    #[inline]
+    pub fn get_scale(&self) -> f32 {
+        f32::from_bits(self.scale_bits.load(Ordering::Relaxed))
+    }
+
+    /// Sets the factor by which rows are multiplied. The tree must be empty.
+    pub fn set_scale(&self, scale: f32) {
+        self.scale_bits.store(scale.to_bits(), Ordering::Relaxed);
+    }
+
+    /// Writes the rotation of `vector * factor` to `rotated`.
+    #[inline]
+    pub fn rotate_scaled(&self, vector: &[f32], factor: f32, rotated: &mut [f32]) {
+        if factor == 1.0 {
+            return self.rotation.rotate(vector, rotated);
+        }
+        let scaled = Vec::from_iter(vector.iter().map(|value| value * factor));
+        self.rotation.rotate(&scaled, rotated);
     }
 
     pub fn get_trained_vector_count(&self) -> usize {

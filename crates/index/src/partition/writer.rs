@@ -335,7 +335,8 @@ impl Writer<'_> {
                 normalize(&mut normalized);
                 vector = &normalized;
             }
-            self.tree.rotation.rotate(vector, output);
+            self.tree
+                .rotate_scaled(vector, self.tree.get_scale(), output);
         }
         vectors
     }

@@ -200,6 +200,10 @@ impl Reranker for TopHits<'_> {
         rank <= self.max_rank
     }
 
+    fn get_precise_distance_bound(&self) -> f64 {
+        self.distance_bound
+    }
+
     fn get_distance_bound(&self) -> f32 {
         self.distance_bound as f32
     }
