@@ -26,7 +26,9 @@ use tonic::Streaming;
 use tonic::metadata::AsciiMetadataValue;
 use tonic::transport::Endpoint;
 
-use crate::endpoint::{CONNECT_TIMEOUT, ConnectionOptions, build_endpoint, describe_root_cause};
+use crate::endpoint::{
+    CONNECT_TIMEOUT, ConnectionOptions, build_endpoint, connect_endpoint, describe_root_cause,
+};
 use crate::pacer::Pacer;
 use crate::queue::{Queue, QueuedRequest, Responder};
 
@@ -207,7 +209,7 @@ impl Driver {
     async fn open_stream(
         &mut self,
     ) -> Result<(mpsc::Sender<RequestFrame>, Streaming<ResponseFrame>)> {
-        let channel = (self.endpoint.connect().await)
+        let channel = (connect_endpoint(&self.endpoint).await)
             .map_err(|error| self.create_connect_error(&describe_root_cause(&error)))?;
         let (outbound, receiver) = mpsc::channel(1);
         let _ = outbound.try_send(RequestFrame::default());

@@ -4,10 +4,14 @@ use std::fmt;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::rt::TokioIo;
 use tidegate_core::validation::quote;
 use tidegate_core::{Error, Result};
+use tokio::net::TcpStream;
 use tonic::metadata::AsciiMetadataValue;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
+use tower::ServiceExt;
 
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A peer that answers no HTTP/2 ping is disconnected after twice this time.
@@ -114,7 +118,7 @@ pub fn open_channel(url: &str, options: &ConnectionOptions) -> Result<Channel> {
 pub async fn connect_channel(url: &str, options: &ConnectionOptions) -> Result<Channel> {
     let endpoint = build_endpoint(url, options)?;
     // Unlike `Endpoint::connect_timeout`, this covers the TLS handshake.
-    let cause = match tokio::time::timeout(CONNECT_TIMEOUT, endpoint.connect()).await {
+    let cause = match tokio::time::timeout(CONNECT_TIMEOUT, connect_endpoint(&endpoint)).await {
         Ok(Ok(channel)) => return Ok(channel),
         Ok(Err(error)) => describe_root_cause(&error),
         Err(_) => format!("timeout of {CONNECT_TIMEOUT:?}"),
@@ -122,6 +126,19 @@ pub async fn connect_channel(url: &str, options: &ConnectionOptions) -> Result<C
     Err(Error::unavailable(format!(
         "cannot connect to {url}: {cause}"
     )))
+}
+
+pub(crate) async fn connect_endpoint(
+    endpoint: &Endpoint,
+) -> Result<Channel, tonic::transport::Error> {
+    let mut connector = HttpConnector::new();
+    connector.enforce_http(false);
+    connector.set_nodelay(true);
+    let connector = connector.map_response(|stream: TokioIo<TcpStream>| {
+        tidegate_core::congestion::select_cubic(stream.inner());
+        stream
+    });
+    endpoint.connect_with_connector(connector).await
 }
 
 pub(crate) fn build_endpoint(url: &str, options: &ConnectionOptions) -> Result<Endpoint> {

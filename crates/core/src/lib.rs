@@ -4,6 +4,7 @@
 
 mod collection;
 pub mod command;
+pub mod congestion;
 mod error;
 pub mod limits;
 pub mod preemption;

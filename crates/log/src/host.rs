@@ -92,6 +92,7 @@ pub(crate) fn adopt_stream(stream: std::net::TcpStream) -> io::Result<Box<dyn So
 
 fn configure_socket(stream: TcpStream) -> io::Result<Box<dyn Socket>> {
     stream.set_nodelay(true)?;
+    tidegate_core::congestion::select_cubic(&stream);
     rustix::net::sockopt::set_socket_keepalive(&stream, true)?;
     Ok(Box::new(MovableStream::new(stream)))
 }

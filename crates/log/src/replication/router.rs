@@ -22,6 +22,10 @@ const MAX_FRAGMENT_BYTES: usize = 128 << 10;
 const MAX_RECIPIENT_ENTRY_LAG: u64 = 8;
 /// A follower pulls from other zones only if it is this many entries behind them.
 const MIN_CATCH_UP_ENTRY_LAG: u64 = 32;
+/// A follower that is behind gets one relay for each such rate of what it has to receive: the log's
+/// growth, and its backlog within [`CATCH_UP_TIME`].
+const PULL_BYTES_PER_SECOND: f64 = 15e6;
+const CATCH_UP_TIME: Duration = Duration::from_secs(5);
 /// A follower that has owed a response for this long is no relay.
 const RESPONSE_TIMEOUT: Duration = Duration::from_millis(100);
 /// How long a relay is avoided after it has failed a follower.
@@ -42,6 +46,8 @@ struct Follower {
     /// The relays that have failed it, and when.
     failed_relays: BTreeMap<ReplicaId, Instant>,
     pull_failed_at: Option<Instant>,
+    /// Rotates the relays from which it pulls.
+    pull_count: usize,
 }
 
 impl Follower {
@@ -62,8 +68,6 @@ impl Follower {
 #[derive(Default)]
 struct State {
     followers: BTreeMap<ReplicaId, Follower>,
-    /// Rotates the relays from which followers pull.
-    pull_count: usize,
 }
 
 #[derive(Default)]
@@ -113,7 +117,11 @@ impl ReplicationRouter {
             return Request::Append(request);
         }
         let neighbors = state.list_neighbors(context, target);
-        if let Some(relay) = state.select_pull_relay(target, &neighbors)
+        let newest_index = state.followers.values().map(|other| other.sent_index).max();
+        let lag_bytes = (newest_index.unwrap_or(0) - first_index) as usize * entry_bytes
+            / request.entries.len();
+        let link_count = count_pull_links(context.pacer.get_bytes_per_second(), lag_bytes);
+        if let Some(relay) = state.select_pull_relay(target, &neighbors, link_count)
             && let Some(last_entry) = std::mem::take(&mut request.entries).pop()
         {
             let last_log_id = last_entry.log_id;
@@ -160,10 +168,12 @@ impl State {
 
     /// Returns a neighbor that has acknowledged all that is being sent to `target`. If the whole zone
     /// is far behind, one follower pulls from other zones and the rest from it, which spares the leader.
+    /// Other zones also make up for too few neighbors, or a follower could stay behind for good.
     fn select_pull_relay(
         &mut self,
         target: ReplicaId,
         neighbors: &[ReplicaId],
+        link_count: usize,
     ) -> Option<ReplicaId> {
         let follower = &self.followers[&target];
         let end_index = follower.sent_index;
@@ -176,23 +186,30 @@ impl State {
             Vec::from_iter(relays.map(|(&replica, _)| replica))
         };
         let mut relays = list_relays(false, &|relay| relay.acknowledged_index >= end_index);
-        if relays.is_empty() {
-            relays = list_relays(true, &|relay| {
-                relay.acknowledged_index >= end_index + MIN_CATCH_UP_ENTRY_LAG
-            });
-            let receiving = list_relays(false, &|relay| relay.sent_index >= end_index);
-            if !relays.is_empty() && !receiving.is_empty() {
-                relays = receiving;
-            }
+        let mut others = list_relays(true, &|relay| {
+            relay.acknowledged_index >= end_index + MIN_CATCH_UP_ENTRY_LAG
+        });
+        if relays.is_empty() && !others.is_empty() {
+            relays = list_relays(false, &|relay| relay.sent_index >= end_index);
         }
+        others.retain(|replica| !relays.contains(replica));
+        let missing_count = link_count.saturating_sub(relays.len()).min(others.len());
+        relays.extend(
+            others
+                .iter()
+                .cycle()
+                .skip(target as usize % (others.len() + 1))
+                .take(missing_count),
+        );
         if relays.is_empty()
             || (follower.pushed_layouts.keys()).any(|log_id| log_id.index < follower.sent_index)
             || (follower.pull_failed_at).is_some_and(|time| time.elapsed() < AVOIDANCE_PERIOD)
         {
             return None;
         }
-        self.pull_count += 1;
-        Some(relays[self.pull_count % relays.len()])
+        let follower = self.get_follower(target);
+        follower.pull_count += 1;
+        Some(relays[follower.pull_count % relays.len()])
     }
 
     /// Pushes `entry` to `target`, whose append starts at `first_index`, and to the neighbors that
@@ -256,6 +273,11 @@ impl State {
     }
 }
 
+fn count_pull_links(log_bytes_per_second: f64, lag_bytes: usize) -> usize {
+    let bytes_per_second = log_bytes_per_second + lag_bytes as f64 / CATCH_UP_TIME.as_secs_f64();
+    (bytes_per_second / PULL_BYTES_PER_SECOND).ceil() as usize
+}
+
 /// Divides an entry evenly among as many of `relays` as its size justifies, starting with another
 /// one for each `entry_index`.
 fn plan_layout(entry_index: u64, size_bytes: usize, relays: &[ReplicaId]) -> Layout {
@@ -267,5 +289,36 @@ fn plan_layout(entry_index: u64, size_bytes: usize, relays: &[ReplicaId]) -> Lay
     Layout {
         size_bytes,
         relays: (0..fragment_count).map(get_relay).collect(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    /// Of the zone of followers 0 to 3, only 3 is current.
+    #[test]
+    fn a_follower_pulls_from_other_zones_only_if_its_own_has_too_few_links() {
+        let mut state = State::default();
+        for replica in 0..11 {
+            let index = if replica < 3 { 10 } else { 100 };
+            *state.get_follower(replica) = Follower {
+                is_streaming: true,
+                sent_index: index + 1,
+                acknowledged_index: index,
+                ..Follower::default()
+            };
+        }
+        for (log_bytes_per_second, expected_count) in [(8e6, 1), (70e6, 5)] {
+            let link_count = count_pull_links(log_bytes_per_second, 10 << 20);
+            let relays = (0..20).flat_map(|_| state.select_pull_relay(0, &[1, 2, 3], link_count));
+            let relays = BTreeSet::from_iter(relays);
+            assert!(
+                relays.contains(&3) && relays.len() == expected_count,
+                "{relays:?}"
+            );
+        }
     }
 }

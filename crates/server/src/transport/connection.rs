@@ -101,6 +101,7 @@ impl Acceptor {
         limit: usize,
     ) -> io::Result<()> {
         stream.set_nodelay(true)?;
+        tidegate_core::congestion::select_cubic(&stream);
         let mut first_byte = [0];
         if timeout(IDLE_TIMEOUT, stream.peek(&mut first_byte)).await?? == 0 {
             return Ok(());
