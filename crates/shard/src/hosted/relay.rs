@@ -61,7 +61,8 @@ impl Relay {
             {
                 total_bytes -= oldest.size_bytes;
             }
-            let buffers = response.changes.iter().chain(&response.sketches);
+            let buffers =
+                (response.changes.iter().chain(&response.sketches)).chain(&response.guest_changes);
             queue.extend(response.snapshot.is_none().then(|| Received {
                 after_timestamp,
                 response: response.clone(),

@@ -130,9 +130,17 @@ pub(super) fn train_neighborhoods(
                 .map(list_neighbor_shards)
                 .collect();
             let shares = measure_row_shares(&neighborhoods, rows, shard_count);
+            // The training rows are nearer to their cells than others, and less often guests.
+            let query_copy_count: u32 = (queries.values.par_chunks_exact(dimension))
+                .map(|vector| {
+                    neighborhoods
+                        .assign_row("", vector, shard_count)
+                        .get_count()
+                })
+                .sum();
             let profile = SearchProfile {
                 shard_count,
-                overlap_factor: shares.iter().sum(),
+                overlap_factor: query_copy_count as f32 / query_count as f32,
                 probe_count: calibrate_probing(
                     &mut neighborhoods,
                     &queries,
