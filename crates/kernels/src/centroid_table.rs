@@ -46,22 +46,51 @@ impl CentroidCode {
         Self { step, bytes }
     }
 
-    fn iter_codes(&self, dimension: usize) -> impl Iterator<Item = u8> {
-        let codes = self.bytes.iter().flat_map(|byte| [byte & 15, byte >> BITS]);
-        codes.take(dimension)
+    fn decode(&self, dimension: usize) -> Vec<f32> {
+        let decode = |code: u8| (f32::from(code) - CODE_OFFSET) * self.step;
+        let pairs = (self.bytes.iter()).map(|byte| [decode(byte & 15), decode(byte >> BITS)]);
+        let mut vector = Vec::from_iter(pairs).into_flattened();
+        vector.truncate(dimension);
+        vector
+    }
+}
+
+/// A vector rounded to eight bits a dimension, for any number of scans.
+#[derive(Default)]
+pub struct TableQuery {
+    groups: Vec<QueryGroup>,
+    step: f32,
+    sum: i32,
+    square_sum: i32,
+}
+
+impl TableQuery {
+    /// Rounds `vector`.
+    pub fn new(vector: &[f32]) -> Self {
+        let mut query = Self::default();
+        query.set(vector);
+        query
     }
 
-    fn decode(&self, dimension: usize) -> Vec<f32> {
-        (self.iter_codes(dimension))
-            .map(|code| (f32::from(code) - CODE_OFFSET) * self.step)
-            .collect()
+    fn set(&mut self, vector: &[f32]) {
+        self.groups.clear();
+        (self.groups).resize(vector.len().div_ceil(GROUP_DIMENSION), [[0; 4]; 8]);
+        crate::run_vectorized(
+            #[inline(always)]
+            || {
+                let integers: &mut [i8] = bytemuck::cast_slice_mut(&mut self.groups);
+                self.step = quantize_symmetric(vector, i8::MAX.into(), integers);
+                self.sum = integers.iter().map(|&value| i32::from(value)).sum();
+                self.square_sum = integers.iter().map(|&value| i32::from(value).pow(2)).sum();
+            },
+        );
     }
 }
 
 /// The buffers and the result of [`CentroidTable::scan`]. Reuse it to avoid allocation.
 #[derive(Default)]
 pub struct CentroidScan {
-    query: Vec<QueryGroup>,
+    query: TableQuery,
     query_buffer: QueryBuffer,
     distances: Vec<[f32; LANE_COUNT]>,
     min_distance: f32,
@@ -126,10 +155,19 @@ impl CentroidTable {
         let mut factors = vec![[[0.0; LANE_COUNT], [f32::INFINITY; LANE_COUNT]]; block_count];
         for (index, code) in codes.enumerate() {
             let (block, lane) = (index / LANE_COUNT, index % LANE_COUNT);
-            for (position, value) in code.iter_codes(dimension).enumerate() {
-                let line = &lines[block * block_length + position / 8];
-                let shift = position % 4 * 8 + position / 4 % 2 * BITS;
-                line.set_word(lane, line.get_word(lane) | u32::from(value) << shift);
+            for (line, bytes) in lines[block * block_length..][..block_length]
+                .iter()
+                .zip(code.bytes.chunks(4))
+            {
+                // Byte `j` of a word has the codes `j` and `j + 4`. A query is zero beyond the dimension.
+                let codes =
+                    (bytes.iter().rev()).fold(0, |codes, &byte| codes << 8 | u32::from(byte));
+                let spread = |codes: u32| {
+                    (0..4).fold(0, |word, index| {
+                        word | (codes >> (4 * index) & 15) << (8 * index)
+                    })
+                };
+                line.set_word(lane, spread(codes) | spread(codes >> 16) << BITS);
             }
             let vector = code.decode(dimension);
             factors[block][0][lane] = code.step;
@@ -150,25 +188,33 @@ impl CentroidTable {
             self.dimension,
             "vector has the wrong dimension"
         );
-        vectorize!(InstructionSet::get_active(), scan_table(self, vector, scan));
+        let mut query = std::mem::take(&mut scan.query);
+        query.set(vector);
+        self.scan_query(&query, scan);
+        scan.query = query;
+    }
+
+    /// Like [`Self::scan`], for a vector of the table's dimension that is rounded already.
+    pub fn scan_query(&self, query: &TableQuery, scan: &mut CentroidScan) {
+        vectorize!(InstructionSet::get_active(), scan_table(self, query, scan));
     }
 }
 
 /// The dot products are exact integers, and no operation on them is fused.
 #[inline(always)]
-fn scan_table<L: Lanes>(table: &CentroidTable, vector: &[f32], scan: &mut CentroidScan) {
-    scan.query.clear();
-    (scan.query).resize(vector.len().div_ceil(GROUP_DIMENSION), [[0; 4]; 8]);
-    let integers: &mut [i8] = bytemuck::cast_slice_mut(&mut scan.query);
-    let step = quantize_symmetric(vector, i8::MAX.into(), integers);
-    let sum: i32 = integers.iter().map(|&value| i32::from(value)).sum();
-    let square_sum: i32 = integers.iter().map(|&value| i32::from(value).pow(2)).sum();
+fn scan_table<L: Lanes>(table: &CentroidTable, query: &TableQuery, scan: &mut CentroidScan) {
+    let &TableQuery {
+        step,
+        sum,
+        square_sum,
+        ..
+    } = query;
     let offset = L::splat(CODE_OFFSET * sum as f32);
     let (dot_factor, query_norm) = (
         L::splat(2.0 * step),
         L::splat(square_sum as f32 * step * step),
     );
-    let query = L::Sums::prepare_query(&scan.query, &mut scan.query_buffer);
+    let query = L::Sums::prepare_query(&query.groups, &mut scan.query_buffer);
     scan.distances
         .resize(table.factors.len(), [0.0; LANE_COUNT]);
     let blocks = table.lines.as_chunks::<BITS>().0.chunks_exact(query.len());
@@ -248,7 +294,7 @@ mod tests {
             prop_assert_eq!(expected.get_distances()[nearest[0] as usize], expected.min_distance);
             for set in InstructionSet::list_supported() {
                 let mut scan = CentroidScan::default();
-                vectorize!(set, scan_table(&table, query, &mut scan));
+                vectorize!(set, scan_table(&table, &TableQuery::new(query), &mut scan));
                 prop_assert_eq!(&scan.distances, &expected.distances, "{:?}", set);
             }
         }

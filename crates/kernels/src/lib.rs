@@ -31,7 +31,7 @@ pub use arch::lanes::LANE_COUNT;
 pub use arch::{INSTRUCTION_SET_VARIABLE, InstructionSet, run_vectorized};
 pub use candidates::Candidates;
 pub use centroid::Centroid;
-pub use centroid_table::{CentroidCode, CentroidScan, CentroidTable};
+pub use centroid_table::{CentroidCode, CentroidScan, CentroidTable, TableQuery};
 pub use code_format::{CodeFormat, CodeWidth};
 pub use entry_layout::EntryLayout;
 pub use float::{ExactQuery, compute_dot, compute_dot_matrix, compute_squared_l2, normalize};

@@ -1,6 +1,6 @@
 //! Lloyd's algorithm on vectors in memory, in steps of any length.
 
-use tidegate_kernels::{CentroidCode, CentroidScan, CentroidTable, run_vectorized};
+use tidegate_kernels::{CentroidCode, CentroidScan, CentroidTable, TableQuery, run_vectorized};
 
 use super::clustering::Vectors;
 
@@ -30,12 +30,13 @@ pub(super) struct KMeans {
     /// The vectors minus `origin`, their mean, which keeps quantization errors small.
     values: Vec<f32>,
     origin: Vec<f32>,
+    queries: Vec<TableQuery>,
     assignments: Vec<usize>,
     /// The centroids of the last iteration, and the sizes of their clusters.
     table: CentroidTable,
     centroids: Vec<CentroidCode>,
     sizes: Vec<usize>,
-    /// The sums and sizes of the clusters of this iteration so far.
+    /// The sums and sizes of the clusters that `assignments` gives.
     sums: Vec<f32>,
     next_sizes: Vec<usize>,
     next_index: usize,
@@ -68,6 +69,10 @@ impl KMeans {
         let centroids: Vec<_> = seeds.iter().map(quantize_seed).collect();
         Self {
             dimension,
+            queries: values
+                .chunks_exact(dimension)
+                .map(TableQuery::new)
+                .collect(),
             values,
             origin,
             assignments: vec![UNASSIGNED; vector_count],
@@ -92,36 +97,41 @@ impl KMeans {
                 self.start_iteration();
             }
             let vector = &self.values[self.next_index * dimension..][..dimension];
-            self.table.scan(vector, &mut scan);
+            self.table
+                .scan_query(&self.queries[self.next_index], &mut scan);
             let assignment = &mut self.assignments[self.next_index];
             let own_factor = self
                 .sizes
                 .get(*assignment)
                 .map(|&size| (*assignment, compute_exclusion_factor(size)));
-            *assignment = scan.find_nearest(own_factor);
-            add_scaled(
-                &mut self.sums[*assignment * dimension..][..dimension],
-                1.0,
-                vector,
-            );
-            self.next_sizes[*assignment] += 1;
+            let previous = std::mem::replace(assignment, scan.find_nearest(own_factor));
+            if previous != *assignment {
+                for (cluster, change) in [(previous, -1), (*assignment, 1)] {
+                    if let Some(size) = self.next_sizes.get_mut(cluster) {
+                        *size = size.wrapping_add_signed(change);
+                        add_scaled(
+                            &mut self.sums[cluster * dimension..][..dimension],
+                            change as f32,
+                            vector,
+                        );
+                    }
+                }
+            }
             self.next_index += 1;
         }
         false
     }
 
     fn start_iteration(&mut self) {
-        let sums = self.sums.chunks_exact_mut(self.dimension);
+        let sums = self.sums.chunks_exact(self.dimension);
         for ((centroid, sum), &size) in self.centroids.iter_mut().zip(sums).zip(&self.next_sizes) {
             if size > 0 {
                 *centroid = CentroidCode::quantize_unclipped(sum);
                 centroid.step /= size as f32;
-                sum.fill(0.0);
             }
         }
         self.table = CentroidTable::new(self.dimension, self.centroids.iter());
-        std::mem::swap(&mut self.sizes, &mut self.next_sizes);
-        self.next_sizes.fill(0);
+        self.sizes.clone_from(&self.next_sizes);
         self.next_index = 0;
         self.remaining_iteration_count -= 1;
     }
