@@ -22,6 +22,7 @@ const ROW_GROUP_COUNT: usize = 10;
 
 /// Long vectors are harder to route, and a poor list costs their searches more.
 pub(super) const MIN_LONG_DIMENSION: usize = 256;
+const LONG_LIST_BEAM: usize = 20;
 const LONG_ROW_GROUP_COUNT: usize = 18;
 
 /// Each stage of planning runs for this many items, and prefetches for the next stage.
@@ -39,7 +40,8 @@ const NEIGHBOR_BEAM: usize = 24;
 /// The penalty on the squared component that the two residuals of a row share, per square root of
 /// the dimension. Longer vectors offer more orthogonal directions, so they can afford more.
 const ORTHOGONALITY_WEIGHT: f32 = 0.0625;
-const MAX_ORTHOGONALITY_WEIGHT: f32 = 1.5;
+/// The whole penalty for long vectors.
+const LONG_ORTHOGONALITY_WEIGHT: f32 = 3.0;
 
 /// An entry to add.
 #[derive(Clone, Copy)]
@@ -106,7 +108,13 @@ impl Writer<'_> {
                 }
                 descent.start(self.tree, Some(self.get_band(level, item, descent)));
             }
-            let beam = [LIST_BEAM, self.get_parent_count(level)];
+            let is_long_row = level == 0 && self.tree.get_dimension() >= MIN_LONG_DIMENSION;
+            let list_count = if is_long_row {
+                LONG_LIST_BEAM
+            } else {
+                LIST_BEAM
+            };
+            let beam = [list_count, self.get_parent_count(level)];
             Descent::find_lists(descents, self.tree, level, beam);
             for (&item, descent) in items.iter().zip(descents) {
                 if !self.retain_live_lists(level, item, beam, descent) {
@@ -303,8 +311,10 @@ impl Writer<'_> {
                 .quantized_centroids
                 .estimate_distances(quantized_centroid, lists, separations);
         }
-        let weight =
-            (ORTHOGONALITY_WEIGHT * (dimension as f32).sqrt()).min(MAX_ORTHOGONALITY_WEIGHT);
+        let weight = match dimension {
+            ..MIN_LONG_DIMENSION => ORTHOGONALITY_WEIGHT * (dimension as f32).sqrt(),
+            _ => LONG_ORTHOGONALITY_WEIGHT,
+        };
         let inverse_norm = primary_distance.max(f32::MIN_POSITIVE).sqrt().recip();
         let losses = choices
             .zip(separations)
