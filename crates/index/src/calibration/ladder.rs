@@ -27,7 +27,7 @@ const MAX_FAILURE_SHARE: f64 = 0.0013;
 const FAILURE_RATIO_PER_DOUBLING: f64 = 4.5;
 /// The direct count has the larger sampling error, and decides only if it is this much higher.
 const DIRECT_FAILURE_MARGIN: f64 = 1.3;
-const MIN_FAILURE_WEIGHT: f64 = 2_400.0;
+const MIN_FAILURE_WEIGHT: f64 = 800.0;
 
 /// The weighted sums of the curves of one kind of query.
 #[derive(Clone, Copy, Default)]
@@ -64,7 +64,7 @@ impl RecallSamples {
     }
 
     /// Returns how far the share of failures is below its limit. A small sample may have as many
-    /// failures as a converged one, since its wide margin on the mean already raises the effort.
+    /// failures as one of [`MIN_FAILURE_WEIGHT`], since its wide margin on the mean already raises the effort.
     fn get_failure_surplus(&self, effort: f32) -> f64 {
         let direct_count = self.failure_counts.interpolate(effort);
         // Where failures end abruptly, the extrapolation must not require twice the effort.
