@@ -4,6 +4,7 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use rayon::ThreadPool;
@@ -19,6 +20,7 @@ use crate::graph::GraphIndex;
 use crate::partial::PartialIndexes;
 use crate::partition::PartitionIndex;
 use crate::pipeline::tracked_index::{DerivedIndex, TrackedIndex};
+use crate::pipeline::training_schedule::TrainingSchedule;
 use crate::slot_set::SlotSet;
 use crate::vector_index::{UpdateContext, VectorIndex, VectorSource};
 
@@ -47,6 +49,7 @@ pub(crate) struct ManagedVectorIndex {
     pub calibration: IndexCalibration,
     pub partial_indexes: PartialIndexes,
     pub checkpoint_schedule: Mutex<CheckpointSchedule>,
+    training_schedule: Mutex<TrainingSchedule>,
 }
 
 impl ManagedVectorIndex {
@@ -62,6 +65,7 @@ impl ManagedVectorIndex {
             calibration: IndexCalibration::default(),
             partial_indexes: PartialIndexes::default(),
             checkpoint_schedule: Mutex::default(),
+            training_schedule: Mutex::default(),
         }
     }
 
@@ -167,11 +171,19 @@ impl DerivedIndex for ManagedVectorIndex {
     }
 
     fn maintain(&self, table: TableView<'_>, indexed_slots: &SlotSet) -> bool {
-        let is_more_due = self.get_index().maintain(UpdateContext {
+        let context = UpdateContext {
             vectors: &table,
             thread_pool: None,
-        });
+        };
+        let is_more_due = self.get_index().maintain(context);
+        let train = || self.get_index().train(context);
+        let is_more_due =
+            self.training_schedule.lock().run_step(Instant::now, train) || is_more_due;
         self.partial_indexes.maintain(table, indexed_slots) || is_more_due
+    }
+
+    fn is_training(&self) -> bool {
+        self.training_schedule.lock().is_training()
     }
 
     fn is_maintenance_requested(&self) -> bool {
@@ -197,7 +209,7 @@ impl VectorSource for TableView<'_> {
     }
 
     #[inline]
-    fn prefetch_vector_pages(&self, slot: u32) {
-        TableView::prefetch_vector_pages(*self, slot);
+    fn prefetch_vector_pages(&self, slots: &[u32]) {
+        TableView::prefetch_vector_pages(*self, slots);
     }
 }

@@ -11,8 +11,9 @@
 //!
 //! # Concurrency
 //!
-//! The engine makes one call to [`insert`](VectorIndex::insert), [`remove`](VectorIndex::remove) or
-//! [`maintain`](VectorIndex::maintain) at a time. Every other method runs concurrently with those,
+//! The engine makes one call to [`insert`](VectorIndex::insert), [`remove`](VectorIndex::remove),
+//! [`maintain`](VectorIndex::maintain) or [`train`](VectorIndex::train) at a time.
+//! Every other method runs concurrently with those,
 //! on any number of threads, and must not wait for a lock that they hold for long.
 
 use std::io;
@@ -32,9 +33,9 @@ pub trait VectorSource: Sync {
     /// Hints that the vector in `slot` is about to be read.
     fn prefetch_vector(&self, _slot: u32) {}
 
-    /// Hints at the same earlier, by touching one line of each page of the vector. Only this
+    /// Hints at the same earlier, by touching one line of each page of some vectors. Only this
     /// starts reading a vector that is in a file.
-    fn prefetch_vector_pages(&self, _slot: u32) {}
+    fn prefetch_vector_pages(&self, _slots: &[u32]) {}
 }
 
 /// Returns `slots`, and prefetches the vectors of `dimension` values in those that follow.
@@ -52,8 +53,7 @@ pub fn prefetch_ahead<'a>(
     let prefetch = move |index: usize| {
         let upcoming = slots.get(index..).unwrap_or_default();
         if distance < BATCH_LENGTH && index.is_multiple_of(BATCH_LENGTH) {
-            let batch = upcoming.iter().take(BATCH_LENGTH);
-            batch.for_each(|&slot| source.prefetch_vector_pages(slot));
+            source.prefetch_vector_pages(&upcoming[..upcoming.len().min(BATCH_LENGTH)]);
         }
         upcoming
             .first()
@@ -146,6 +146,13 @@ pub trait VectorIndex: Send + Sync {
     /// The engine calls it after every batch, and until it returns `false` when there is no
     /// backlog. Work that search quality cannot do without belongs in `insert` and `remove`.
     fn maintain(&self, context: UpdateContext<'_>) -> bool;
+
+    /// Does one step of a rebuild that only makes searches cheaper, and returns whether more is due.
+    ///
+    /// The engine gives these steps a small share of a core.
+    fn train(&self, _context: UpdateContext<'_>) -> bool {
+        false
+    }
 
     /// Submits the candidates for `query` to `reranker`, roughly nearest first.
     ///

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidegate_core::{CollectionId, RowKey, Timestamp};
-use tidegate_kernels::{prefetch_address, prefetch_pages};
+use tidegate_kernels::prefetch_address;
 use xxhash_rust::xxh3::{xxh3_128, xxh3_128_with_seed};
 
 use crate::catalog::CatalogEntry;
@@ -243,11 +243,10 @@ impl<'a> TableView<'a> {
         self.slots.prefetch_vector_start(slot);
     }
 
-    /// Starts loading the timestamps of `slot`, and one line of each page of its vector.
+    /// Starts loading the timestamps of `slots`, and one line of each page of their vectors.
     #[inline]
-    pub fn prefetch_vector_pages(self, slot: u32) {
-        self.slots.prefetch_version(slot);
-        self.slots.prefetch_vector(slot, true, prefetch_pages);
+    pub fn prefetch_vector_pages(self, slots: &[u32]) {
+        self.slots.prefetch_vector_pages(slots);
     }
 
     /// Starts loading the timestamps and all lines of the vector of `slot`, but not from a file.

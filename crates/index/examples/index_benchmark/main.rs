@@ -101,7 +101,7 @@ fn build_index(arguments: &Arguments, rows: &Rows) -> Box<dyn VectorIndex> {
     let (start_time, start_cpu_time) = (Instant::now(), ProcessTime::now());
     for slots in slots.chunks(BULK_BATCH_LENGTH) {
         index.insert(slots, context);
-        while index.maintain(context) {}
+        while index.maintain(context) || index.train(context) {}
     }
     eprintln!(
         "Built with {} kernels on {} threads: {:.0} rows/s, {:.1} CPU µs a row",
@@ -146,7 +146,7 @@ fn replace_rows(
         };
         let start_time = ThreadTime::now();
         index.insert(&slots, context);
-        while index.maintain(context) {}
+        while index.maintain(context) || index.train(context) {}
         insert_seconds += start_time.elapsed().as_secs_f64();
     }
     let scale = 1e6 / (batch_count * batch_length as f64);

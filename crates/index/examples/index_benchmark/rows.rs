@@ -105,8 +105,9 @@ impl VectorSource for Rows {
         prefetch(self.get_vector(slot));
     }
 
-    fn prefetch_vector_pages(&self, slot: u32) {
-        let vector = self.get_vector(slot);
-        prefetch_pages(vector.as_ptr().cast(), size_of_val(vector));
+    fn prefetch_vector_pages(&self, slots: &[u32]) {
+        for vector in slots.iter().map(|&slot| self.get_vector(slot)) {
+            prefetch_pages(vector.as_ptr().cast(), size_of_val(vector));
+        }
     }
 }

@@ -116,7 +116,7 @@ impl<I: TestedIndex> Fixture<I> {
     }
 
     fn maintain(&self) {
-        while self.index.maintain(self.get_context()) {}
+        while self.index.maintain(self.get_context()) || self.index.train(self.get_context()) {}
     }
 
     pub fn hide(&mut self, slots: &[u32]) {

@@ -81,7 +81,9 @@ impl SubsetIndex {
     }
 
     pub fn maintain(&self, vectors: &dyn VectorSource) -> bool {
-        self.update(vectors, |context| self.index.maintain(context))
+        self.update(vectors, |context| {
+            self.index.maintain(context) || self.index.train(context)
+        })
     }
 
     /// Searches without a slot filter, and submits table slots.
@@ -133,9 +135,10 @@ impl VectorSource for Renumbered<'_, &dyn VectorSource> {
         self.inner.prefetch_vector(self.subset.get_table_slot(slot));
     }
 
-    fn prefetch_vector_pages(&self, slot: u32) {
+    fn prefetch_vector_pages(&self, slots: &[u32]) {
+        let slots = slots.iter().map(|&slot| self.subset.get_table_slot(slot));
         self.inner
-            .prefetch_vector_pages(self.subset.get_table_slot(slot));
+            .prefetch_vector_pages(&smallvec::SmallVec::<[u32; 32]>::from_iter(slots));
     }
 }
 

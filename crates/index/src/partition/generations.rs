@@ -10,8 +10,9 @@ const MIN_TRAINED_VECTOR_COUNT: usize = 4096;
 /// An index that has shrunk by this factor is rebuilt, which frees its memory.
 const MAX_SHRINKAGE: usize = 3;
 
-/// During a bulk load, training visits this many rows for each new one. It then ends before the index
-/// has grown by another eighth.
+/// Training visits this many rows for each one by which the index grows, besides the steps that the
+/// engine asks for. It then ends before the index has grown by a third, or by an eighth in a bulk load.
+const VISITS_PER_ROW: isize = 12;
 const BULK_VISITS_PER_ROW: isize = 40;
 
 /// The generation that searches use, and its successor if one is being trained.
@@ -54,9 +55,15 @@ impl Generations {
         {
             next.create_writer(context).insert_rows(slots);
         }
-        if context.thread_pool.is_some() {
-            self.visit_budget += BULK_VISITS_PER_ROW * slots.len() as isize;
-        }
+        let vector_count = self.current.state.get_vector_count();
+        let growth = vector_count
+            .saturating_sub(self.peak_vector_count)
+            .min(slots.len());
+        self.peak_vector_count = self.peak_vector_count.max(vector_count);
+        self.visit_budget += growth as isize
+            * context
+                .thread_pool
+                .map_or(VISITS_PER_ROW, |_| BULK_VISITS_PER_ROW);
         while self.visit_budget > 0 {
             self.visit_budget -= self
                 .advance_training(context)
@@ -78,12 +85,6 @@ impl Generations {
         }
     }
 
-    /// Does one step of deferred work, and returns whether more is due.
-    pub fn maintain(&mut self, context: UpdateContext<'_>) -> bool {
-        self.current.create_writer(context).rebuild_due_lists()
-            || self.advance_training(context).is_some()
-    }
-
     /// Replaces the current generation in one step. Ordinary magnitudes never need this.
     fn change_scale(&mut self, scale: f32, context: UpdateContext<'_>) {
         self.training = None;
@@ -100,7 +101,7 @@ impl Generations {
     }
 
     /// Does one step of training if any is due, and returns the rows that it visited.
-    fn advance_training(&mut self, context: UpdateContext<'_>) -> Option<usize> {
+    pub fn advance_training(&mut self, context: UpdateContext<'_>) -> Option<usize> {
         if self.training.is_none() {
             if !self.is_resized() {
                 return None;

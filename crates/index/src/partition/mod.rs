@@ -93,7 +93,16 @@ impl VectorIndex for PartitionIndex {
     }
 
     fn maintain(&self, context: UpdateContext<'_>) -> bool {
-        self.update(|generations| generations.maintain(context))
+        self.update(|generations| {
+            generations
+                .current
+                .create_writer(context)
+                .rebuild_due_lists()
+        })
+    }
+
+    fn train(&self, context: UpdateContext<'_>) -> bool {
+        self.update(|generations| generations.advance_training(context).is_some())
     }
 
     fn search(&self, query: &IndexQuery<'_>, reranker: &mut dyn Reranker) {

@@ -291,7 +291,7 @@ fn rows_that_change_in_any_step_of_training_are_right_in_the_next_generation() {
         .index
         .insert(&Vec::from_iter(0..6_000), fixture.get_context());
     let mut slot = 0;
-    while fixture.index.maintain(fixture.get_context()) {
+    while fixture.index.train(fixture.get_context()) {
         fixture.hide(&[slot + 1]);
         fixture
             .index

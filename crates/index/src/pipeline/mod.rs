@@ -14,6 +14,7 @@ mod history;
 pub(crate) mod indexer;
 mod reclaimer;
 pub(crate) mod tracked_index;
+pub(crate) mod training_schedule;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};

@@ -59,6 +59,11 @@ pub(crate) trait DerivedIndex: Send + Sync {
         false
     }
 
+    /// Returns whether `maintain` has work that becomes due with time.
+    fn is_training(&self) -> bool {
+        false
+    }
+
     fn get_memory_bytes(&self) -> usize;
 }
 
@@ -190,14 +195,17 @@ impl<I: DerivedIndex + ?Sized> TrackedIndex<I> {
         } else {
             self.index_backlog(progress, step)
         };
-        if progress.is_maintenance_due || self.structure.is_maintenance_requested() {
+        if progress.is_maintenance_due
+            || self.structure.is_maintenance_requested()
+            || self.structure.is_training()
+        {
             progress.is_maintenance_due =
                 self.structure.maintain(step.table, &progress.indexed_slots);
         }
         let is_building = !matches!(progress.phase, Phase::Streaming);
         let workload = match self.backlog.get_row_count() {
             _ if is_building || progress.is_maintenance_due => Workload::Due,
-            0 => Workload::Idle,
+            0 if !self.structure.is_training() => Workload::Idle,
             count if count >= self.structure.get_min_batch_rows() && row_count > 0 => Workload::Due,
             _ => Workload::Deferred,
         };

@@ -35,7 +35,7 @@ use parking_lot::Mutex;
 use text::{TextPool, read_checksum, read_text, take_text};
 use tidegate_core::Timestamp;
 use tidegate_core::command::Upsert;
-use tidegate_kernels::{SegmentedArray, prefetch, prefetch_address};
+use tidegate_kernels::{SegmentedArray, prefetch, prefetch_address, prefetch_pages};
 
 use super::stored_vector::compute_checksum;
 use super::{Lifetime, Row, StoredVector};
@@ -353,6 +353,31 @@ impl Slots {
                 prefetch(address.cast(), size_bytes);
             }
         }
+    }
+
+    /// Each kind of cache miss has its own short loop, in which the misses overlap.
+    pub fn prefetch_vector_pages(&self, slots: &[u32]) {
+        let (slot_count, size_bytes) = (
+            self.get_slot_count(),
+            self.memory.dimension * size_of::<f32>(),
+        );
+        let rows = (slots.iter().filter(|&&slot| slot < slot_count)).map(|&slot| slot as usize);
+        match &self.memory.vectors {
+            Vectors::Inline(vectors) => {
+                (rows.clone())
+                    .for_each(|row| prefetch_pages(vectors.get_row_pointer(row), size_bytes));
+            }
+            Vectors::External(vectors) => {
+                rows.clone().for_each(|row| vectors.prefetch_row_start(row));
+                let addresses = (rows.clone())
+                    .map(|row| vectors.get_row(row)[0].address.load(Ordering::Relaxed));
+                (addresses.clone()).for_each(|address| prefetch_pages(address.cast(), size_bytes));
+                for address in addresses.filter(|address| address.addr() & MAPPED_FLAG != 0) {
+                    read_ahead::request_pages(address.cast(), size_bytes);
+                }
+            }
+        }
+        rows.for_each(|row| self.memory.versions.prefetch_row_start(row));
     }
 
     #[inline]
