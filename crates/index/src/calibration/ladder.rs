@@ -27,7 +27,9 @@ const MAX_FAILURE_SHARE: f64 = 0.0013;
 const FAILURE_RATIO_PER_DOUBLING: f64 = 4.5;
 /// The direct count has the larger sampling error, and decides only if it is this much higher.
 const DIRECT_FAILURE_MARGIN: f64 = 1.3;
-const MIN_FAILURE_WEIGHT: f64 = 800.0;
+/// A smaller sample may have as many failures as one of these weights, because fewer would be noise.
+const MIN_DIRECT_FAILURE_WEIGHT: f64 = 2_400.0;
+const MIN_EXTRAPOLATED_FAILURE_WEIGHT: f64 = 800.0;
 
 /// The weighted sums of the curves of one kind of query.
 #[derive(Clone, Copy, Default)]
@@ -63,16 +65,17 @@ impl RecallSamples {
         self.sums.interpolate(effort) / self.weight
     }
 
-    /// Returns how far the share of failures is below its limit. A small sample may have as many
-    /// failures as one of [`MIN_FAILURE_WEIGHT`], since its wide margin on the mean already raises the effort.
+    /// Returns how far the share of failures is below its limit.
     fn get_failure_surplus(&self, effort: f32) -> f64 {
         let direct_count = self.failure_counts.interpolate(effort);
+        let direct_weight = self.weight.max(MIN_DIRECT_FAILURE_WEIGHT);
         // Where failures end abruptly, the extrapolation must not require twice the effort.
-        let extrapolated_count = (self.failure_counts.interpolate(effort / 2.0)
-            / FAILURE_RATIO_PER_DOUBLING)
-            .min(2.0 * (direct_count + 1.0));
-        let count = extrapolated_count.max(direct_count / DIRECT_FAILURE_MARGIN);
-        MAX_FAILURE_SHARE - count / self.weight.max(MIN_FAILURE_WEIGHT)
+        let extrapolated_share = (self.failure_counts.interpolate(effort / 2.0)
+            / FAILURE_RATIO_PER_DOUBLING
+            / self.weight.max(MIN_EXTRAPOLATED_FAILURE_WEIGHT))
+        .min(2.0 * (direct_count + 1.0) / direct_weight);
+        MAX_FAILURE_SHARE
+            - extrapolated_share.max(direct_count / DIRECT_FAILURE_MARGIN / direct_weight)
     }
 
     /// Returns the variance of one query's recall. Misses cluster in a few queries, which a small
@@ -277,6 +280,22 @@ pub(super) mod tests {
         });
         shares.sort_by(f32::total_cmp);
         assert!(shares[0] > 0.0005 && shares[19] < 0.002, "{shares:?}");
+    }
+
+    #[test]
+    fn a_sample_of_a_thousand_queries_may_not_have_three_failures() {
+        let mut ladder = EffortLadder::default();
+        for rank in 1..=1_000 {
+            // Ten queries fail at effort 1, and a quarter as many at twice the effort.
+            let get_recall =
+                |level| f64::from(rank as f32 > 10.0 / get_effort(level as f32).powi(2));
+            ladder.add_curve(true, &Curve(std::array::from_fn(get_recall)), 1_000);
+        }
+        let effort = ladder.choose_effort(MissRate::default(), 0.0).effort;
+        assert!(
+            (0.001..0.002).contains(&(0.01 / effort.powi(2))),
+            "{effort}"
+        );
     }
 
     #[test]
