@@ -5,8 +5,8 @@
 
 use prost::bytes::Bytes;
 use prost::encoding::{
-    DecodeContext, WireType, decode_key, decode_varint, encode_key, encode_varint,
-    encoded_len_varint, fixed64, float, skip_field, uint64,
+    DecodeContext, WireType, decode_key, decode_varint, encode_varint, encoded_len_varint,
+    skip_field, uint64,
 };
 use prost::{DecodeError, Message};
 
@@ -52,13 +52,20 @@ fn visit_fields<'a>(
     while !bytes.is_empty() {
         let (number, wire_type) = decode_key(&mut bytes)?;
         let value = bytes;
-        skip_field(wire_type, number, &mut bytes, DecodeContext::default())?;
+        if let (WireType::LengthDelimited, [length @ ..0x80, content @ ..]) = (wire_type, value)
+            && let Some(rest) = content.get(usize::from(*length)..)
+        {
+            bytes = rest;
+        } else {
+            skip_field(wire_type, number, &mut bytes, DecodeContext::default())?;
+        }
         visit(number, wire_type, &value[..value.len() - bytes.len()])?;
     }
     Ok(())
 }
 
 /// Returns a length-delimited `value` without its length.
+#[inline]
 fn strip_length(wire_type: WireType, mut value: &[u8]) -> Result<&[u8], DecodeError> {
     prost::encoding::check_wire_type(WireType::LengthDelimited, wire_type)?;
     decode_varint(&mut value).map(|_| value)
@@ -273,8 +280,11 @@ fn encode_hits(hits: &[HitRef<'_>], buffer: &mut Vec<u8>) {
     for hit in hits {
         encode_nested(1, buffer, |buffer| {
             encode_text(1, hit.id, buffer);
-            float::encode(2, &hit.score, buffer);
-            fixed64::encode(3, &hit.commit_timestamp, buffer);
+            let mut fields = [create_key(2, WireType::ThirtyTwoBit); 14];
+            fields[1..5].copy_from_slice(&hit.score.to_le_bytes());
+            fields[5] = create_key(3, WireType::SixtyFourBit);
+            fields[6..].copy_from_slice(&hit.commit_timestamp.to_le_bytes());
+            buffer.extend_from_slice(&fields);
             encode_text(4, hit.attributes, buffer);
         });
     }
@@ -282,8 +292,18 @@ fn encode_hits(hits: &[HitRef<'_>], buffer: &mut Vec<u8>) {
 
 #[inline]
 fn encode_header(number: u32, length: usize, buffer: &mut Vec<u8>) {
-    encode_key(number, WireType::LengthDelimited, buffer);
-    encode_varint(length as u64, buffer);
+    let key = create_key(number, WireType::LengthDelimited);
+    if length < 0x80 {
+        buffer.extend_from_slice(&[key, length as u8]);
+    } else {
+        buffer.push(key);
+        encode_varint(length as u64, buffer);
+    }
+}
+
+/// Every field that this module writes has a `number` below 16, and therefore a key of one byte.
+const fn create_key(number: u32, wire_type: WireType) -> u8 {
+    (number as u8) << 3 | wire_type as u8
 }
 
 #[inline]

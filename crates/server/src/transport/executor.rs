@@ -6,7 +6,6 @@
 use std::future::{Future, poll_fn};
 use std::pin::pin;
 use std::sync::Arc;
-use std::task::Poll;
 
 use futures::StreamExt;
 use futures::future::BoxFuture;
@@ -33,7 +32,7 @@ impl InlineExecutor {
         poll_fn(|context| {
             let result = connection.as_mut().poll(context);
             streams.extend(self.new_streams.lock().drain(..));
-            while let Poll::Ready(Some(())) = streams.poll_next_unpin(context) {}
+            while !streams.is_empty() && streams.poll_next_unpin(context).is_ready() {}
             result
         })
         .await
