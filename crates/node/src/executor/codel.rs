@@ -8,7 +8,7 @@ const TARGET_DELAY: Duration = Duration::from_millis(10);
 const DETECTION_INTERVAL: Duration = Duration::from_millis(100);
 /// An overload continues while an interval has at most this many jobs for each refused arrival.
 /// Otherwise it would end as soon as refusals keep the queue short, and the queue would grow again.
-const MAX_JOBS_PER_REFUSAL: u32 = 2;
+const MAX_JOBS_PER_REFUSAL: u32 = 16;
 
 /// How a search reached the node.
 #[derive(Clone, Copy, Debug)]
@@ -158,6 +158,6 @@ mod tests {
                 codel.should_refuse(now, TARGET_DELAY, Framed)
             })
         };
-        assert_eq!([0, 1, 3, 50].map(is_extended), [true, true, false, false]);
+        assert_eq!([0, 15, 17, 50].map(is_extended), [true, true, false, false]);
     }
 }

@@ -184,8 +184,11 @@ impl Acceptor {
             // An HTTP/2 connection may carry ordinary requests beside a bulk one.
             let is_sequential = request.version() < Version::HTTP_2;
             let select_thread = move |size: SizeHint| {
-                set_bulk_connection(is_sequential && size.lower() > BULK_PAYLOAD_BYTES as u64);
+                if is_sequential && size.lower() > BULK_PAYLOAD_BYTES as u64 {
+                    set_bulk_connection(true);
+                }
             };
+            set_bulk_connection(false);
             select_thread(request.size_hint());
             let is_grpc = is_grpc_request(&request);
             let request = if is_grpc {

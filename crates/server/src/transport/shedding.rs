@@ -15,6 +15,7 @@ use bytes::Bytes;
 use httpdate::HttpDate;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
+use super::pool::set_bulk_connection;
 use crate::http::is_search_path;
 
 const MAX_HEADER_COUNT: usize = 48;
@@ -180,6 +181,10 @@ impl<S: AsyncWrite + Unpin, F: Unpin> AsyncWrite for SheddingStream<S, F> {
         ready!(Pin::new(&mut self.stream).poll_flush(context))?;
         if self.flushed_count < self.request_count {
             self.flushed_count = self.response_count.load(Ordering::Relaxed);
+        }
+        // Until then, the connection may still discard the body of a refused upload.
+        if (self.flushed_count, self.remaining_bytes) == (self.request_count, Some(0)) {
+            set_bulk_connection(false);
         }
         Poll::Ready(Ok(()))
     }
