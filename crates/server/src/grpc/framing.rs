@@ -17,9 +17,10 @@ use tidegate_core::{Error, Result};
 use tokio::time::Sleep;
 
 use crate::payload::{
-    LARGE_PAYLOAD_BYTES, MemoryBudget, PAYLOAD_TIMEOUT, Payload, create_size_error,
-    create_timeout_error,
+    BULK_PAYLOAD_BYTES, LARGE_PAYLOAD_BYTES, MemoryBudget, PAYLOAD_TIMEOUT, Payload,
+    create_size_error, create_timeout_error,
 };
+use crate::transport::set_bulk_connection;
 
 /// A compression flag and a big-endian 32-bit length.
 pub(super) const PREFIX_BYTES: usize = 5;
@@ -50,6 +51,8 @@ pub(super) struct MessageReader {
     payload: Payload,
     /// Whether a message waits for the budget. Otherwise it is refused.
     waits_for_budget: bool,
+    /// Whether a bulk message moves the connection off its I/O thread while it arrives.
+    pub may_move_connection: bool,
     reserving: Option<BoxFuture<'static, Payload>>,
     /// Runs while a message has arrived in part.
     timeout: Option<Pin<Box<Sleep>>>,
@@ -65,6 +68,7 @@ impl MessageReader {
             prefix: Vec::with_capacity(PREFIX_BYTES),
             payload: Payload::default(),
             waits_for_budget: false,
+            may_move_connection: true,
             reserving: None,
             timeout: None,
         }
@@ -130,6 +134,10 @@ impl MessageReader {
         let length = u32::from_be_bytes(length) as usize;
         if length > self.max_message_bytes {
             return Err(create_size_error(length, self.max_message_bytes));
+        }
+        if length > BULK_PAYLOAD_BYTES {
+            let is_incomplete = self.payload.as_slice().len() + self.unread_chunk.len() < length;
+            set_bulk_connection(self.may_move_connection && is_incomplete);
         }
         // Streams that waited while each held a part of the budget would deadlock.
         if self.waits_for_budget && length > LARGE_PAYLOAD_BYTES && !self.payload.is_large() {

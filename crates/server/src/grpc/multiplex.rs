@@ -132,6 +132,8 @@ impl MultiplexStream {
             };
             self.is_state_requested |= groups.is_empty();
             for group in groups {
+                // A stream that also carries ordinary requests stays on its thread.
+                self.reader.may_move_connection = group.size_bytes > BULK_PAYLOAD_BYTES;
                 self.in_flight.count += group.requests.len();
                 self.in_flight.size_bytes += group.size_bytes;
                 self.queued.push_group(group);

@@ -10,4 +10,5 @@ mod socket;
 mod unsent;
 
 pub(crate) use connection::Acceptor;
+pub(crate) use pool::set_bulk_connection;
 pub(crate) use pool::{ThreadPool, ThreadPoolGuard};

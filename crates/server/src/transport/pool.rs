@@ -4,7 +4,7 @@
 //! threads as the load needs. Each I/O thread runs a single-threaded runtime. Connections are spread
 //! evenly over the active threads, and move when that assignment changes. Large payloads
 //! would occupy an I/O thread for long, so they are handled on a work-stealing runtime, the compute pool.
-//! Bulk payloads, which take up to a second, have another at a lower priority. An HTTP/1.1
+//! Bulk payloads, which take up to a second, have another at a lower priority. A
 //! connection moves to a thread of that priority while it carries one.
 //!
 //! TLS handshakes have one thread of their own. Clients open connections when answers are slow, so
@@ -46,7 +46,7 @@ pub(super) fn get_current_thread_index() -> Option<usize> {
 }
 
 /// Moves the connection that is being polled to the thread for bulk payloads, or back.
-pub(super) fn set_bulk_connection(is_bulk: bool) {
+pub(crate) fn set_bulk_connection(is_bulk: bool) {
     IS_BULK_CONNECTION.set(is_bulk);
 }
 
