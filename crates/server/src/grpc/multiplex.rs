@@ -30,6 +30,7 @@ use super::pending::{Completion, PendingRequests};
 use crate::payload::BULK_PAYLOAD_BYTES;
 use crate::security::Role;
 use crate::service::Service;
+use crate::transport::set_bulk_connection;
 
 /// Leaves room for other requests beside one of the largest size.
 const MAX_FRAME_BYTES: usize = MAX_REQUEST_BYTES + (4 << 20);
@@ -38,6 +39,8 @@ const MAX_IN_FLIGHT_COUNT: usize = 4096;
 const MAX_IN_FLIGHT_BYTES: usize = MAX_REQUEST_BYTES;
 /// A response frame takes no further response once it has this size.
 const RESPONSE_FRAME_BYTES: usize = 1 << 20;
+/// A larger response is sent from the bulk thread if no other is due. Change streams stay below it.
+const MOVED_RESPONSE_BYTES: usize = 8 << 20;
 const TIME_SLICE: Duration = Duration::from_millis(1);
 
 /// The requests that have been read, until a frame takes their responses.
@@ -213,8 +216,10 @@ impl http_body::Body for MultiplexStream {
             return Poll::Ready(None);
         }
         if let Some((tail, _charges)) = self.frame_tail.take() {
+            set_bulk_connection(tail.len() > MOVED_RESPONSE_BYTES && self.in_flight.count == 0);
             return Poll::Ready(Some(Ok(Frame::data(tail))));
         }
+        set_bulk_connection(false);
         if self.in_flight.responses.is_empty() && !self.must_yield {
             if self.outcome.is_none()
                 && let Err(error) = self.read_requests(context)
