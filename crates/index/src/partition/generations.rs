@@ -61,9 +61,11 @@ impl Generations {
             .min(slots.len());
         self.peak_vector_count = self.peak_vector_count.max(vector_count);
         self.visit_budget += growth as isize
-            * context
-                .thread_pool
-                .map_or(VISITS_PER_ROW, |_| BULK_VISITS_PER_ROW);
+            * match context.thread_pool {
+                Some(_) => BULK_VISITS_PER_ROW,
+                None if self.training.is_some() => VISITS_PER_ROW,
+                None => 0,
+            };
         while self.visit_budget > 0 {
             self.visit_budget -= self
                 .advance_training(context)
