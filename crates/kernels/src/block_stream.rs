@@ -43,7 +43,7 @@ impl<'a> BlockStream<'a> {
     /// Starts reading `lists`, each a rank and blocks of `block_length` lines.
     #[inline(always)]
     pub fn new(
-        lists: impl Iterator<Item = (usize, &'a [AtomicLine])>,
+        lists: impl Iterator<Item = (usize, &'a [AtomicLine])> + Clone,
         block_length: usize,
         buffer: &'a mut BlockBuffer,
     ) -> Self {
@@ -53,11 +53,14 @@ impl<'a> BlockStream<'a> {
         } = buffer;
         let offsets: [[usize; 2]; MAX_LIST_BLOCK_COUNT] =
             from_fn(|index| [index * block_length * CACHE_LINE_BYTES, index]);
+        // Only adjacent prefetches overlap their page walks. These reach all pages of most lists.
+        for (_, lines) in lists.clone() {
+            for index in [0, lines.len() / 2, lines.len().saturating_sub(1)] {
+                prefetch_line(lines.as_ptr().wrapping_add(index).cast());
+            }
+        }
         let mut count = 0;
         for (rank, lines) in lists {
-            // Adjacent prefetches overlap their page walks.
-            prefetch_line(lines.as_ptr().cast());
-            prefetch_line(lines.as_ptr_range().end.wrapping_sub(1).cast());
             if blocks.len() < count + MAX_LIST_BLOCK_COUNT {
                 blocks.resize(2 * count + MAX_LIST_BLOCK_COUNT, [0; 2]);
             }

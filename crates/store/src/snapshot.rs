@@ -267,6 +267,11 @@ impl<'a> TableView<'a> {
         self.table.prefetch_ids(keys);
     }
 
+    /// Does the same, and starts loading the vectors of those rows.
+    pub fn prefetch_rows(self, keys: &[RowKey]) {
+        self.table.prefetch_rows(keys);
+    }
+
     /// Starts loading the hash bucket that [`find_by_key`](Self::find_by_key) reads first.
     pub fn prefetch_key(self, key: RowKey) {
         self.table.prefetch_key(key);

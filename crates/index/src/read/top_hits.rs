@@ -118,7 +118,7 @@ impl<'a> TopHits<'a> {
     /// Scores the visible rows that have `keys`.
     pub fn submit_rows(&mut self, keys: &[RowKey]) {
         let table = self.criteria.table;
-        keys.iter().for_each(|&key| table.prefetch_key(key));
+        table.prefetch_rows(keys);
         let mut slots = SmallVec::<[u32; MAX_OWN_ROWS]>::new();
         for &key in keys {
             table.visit_by_key(key, |slot| slots.push(slot));
