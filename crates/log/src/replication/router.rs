@@ -282,7 +282,7 @@ fn count_pull_links(log_bytes_per_second: f64, lag_bytes: usize) -> usize {
 /// Divides an entry evenly among as many of `relays` as its size justifies, starting with another
 /// one for each `entry_index`.
 fn plan_layout(entry_index: u64, size_bytes: usize, relays: &[ReplicaId]) -> Layout {
-    let relay_count = 1;
+    let relay_count = (size_bytes / MIN_FRAGMENT_BYTES).min(relays.len());
     let fragment_count = size_bytes
         .div_ceil(MAX_FRAGMENT_BYTES)
         .next_multiple_of(relay_count);
