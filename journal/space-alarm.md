@@ -54,3 +54,12 @@ After another program had filled that disk, searches, deletes and a restart work
 The alarm covered only a majority of a shard's copies, so one small index node grew until it was killed, and injected space
 faults did not reach index nodes at all. Pausing its change stream would keep it alive, but it would then never see the deletes
 that make its shard fit again. A copy is only a cache, so the node discards it and retries with a backoff.
+A new copy also could not open on a full disk, which stalled a change of layout. It now opens in memory.
+
+## A real cgroup
+
+One node in a version 1 cgroup of 600 MiB took 168,500 rows of 2.3 KB and refused the next at 481 MiB, naming the cgroup. After SIGKILL it
+restarted within the limit, counted all rows and answered a search. It took writes again 0.1 s after half of the rows were deleted.
+
+At 70 MB/s of overwrites, 1M × 768 rows outgrew a disk of 8 GiB. The alarm rose at 1 GiB, but a checkpoint and an index file that were being written then met
+a full disk and failed. No process stopped on the two nodes whose logs we read.

@@ -23,7 +23,7 @@ Twelve 8-core VMs at 30,000 writes/s, alternating; each entry is a write's media
 | 1M, 30,000 | 23, 89 | 26, 330 |
 
 Rotation saves the leader 0.03 to 0.07 cores. Striping has the lower median in every pair, and the tails are mostly noise. Rotation is
-`relay_count = 1` in `plan_layout`, so it has no commit of its own. We expected more from striping: at 40 MB/s, two hops of a whole entry take 14 ms against 3.5.
+one line, recorded afterwards as commit 752a966. We expected more from striping: at 40 MB/s, two hops of a whole entry take 14 ms against 3.5.
 
 ## Slow followers
 
@@ -59,4 +59,41 @@ design the log took 60 to 190 MB/s, with a full window and a commit time of 51 m
 Clients also count a write's bytes as load on the leader, whose I/O threads fell from 1.9 to 0.5 cores, together with a change of the index.
 
 At a replica share of 64 dimensions the log's threads still take about 0.2 cores. A profile has no function above a tenth of that; the largest are context switches, the disk's
-notification and apply itself. We did not try a longer batch interval.
+notification and apply itself.
+
+## The tail at 768 dimensions
+
+The following runs have 300,000 rows, the full load and 20 to 30 s each. Sets of VMs differ more than the settings do: two runs of
+one build on one set had median commits of 18 and 29 ms. Commit times are the leader's median and p99.
+
+| Change | Before | After | Kept |
+|---|---|---|---|
+| No BBR. `ss` showed a fragment lane paced at 41 MB/s, with 156 KB unacknowledged. One pair of runs, with Reno. | Commit 17, 41 ms | 14, 27 ms | CUBIC |
+| Close a batch at 160 KiB instead of after 4 ms, with fragments from 40 KiB and a relay timeout of 40 ms. Two alternating pairs. | Queue 5 ms; commit 23, 61 and 25, 50 | Queue 2 ms; commit 18, 33 and 29, 54 | The sizes. The timeout stays at 20 ms, for lack of evidence. |
+| `O_DIRECT` for the log, tried with `dd` | 0.27 s of CPU for 4,000 overwrites of 48 KiB | 0.26 s | No |
+
+On an idle pair of VMs, BBR and CUBIC deliver bursts equally fast, so that first test misled us.
+
+**A zone could stay behind for good.** After a burst, three followers pulled from their zone's one current member at 30 MB/s each, and a
+fourth from its neighbor at 60. The log grows by 70. A bulk load that had committed after 19 s took 51 s to reach them. A follower now gets one
+source for each 15 MB/s that it needs, from other zones if its own has too few. In the seven loads since, that tail was 2 to 5 s, indexing included.
+At 64 dimensions one source suffices, so a short backlog still enters a zone once.
+
+## The roofline of a bulk load
+
+With plain sockets and nothing else running, one VM sent 652 MB/s to eleven. The leader receives each byte once and sends it three times, so if
+both directions share that rate, it allows 163 MB/s of log, or 52,000 rows/s. The log sustains 100 to 130 MB/s, while every node also writes it to disk twice.
+
+| Tried | Result |
+|---|---|
+| 16 or 24 MiB in flight instead of 6, and 96 batches instead of 32 | 80 to 150 MB/s, with up to twice the commit time |
+| The data directory on the VM's disk instead of a loop device | 22,600 rows/s against 20,200 |
+| All replicas in one zone, so that the leader sends each byte once | 28,900 against 19,500 to 20,200 |
+
+The last row bounds what a chain through the zones could gain. We did not build that: every commit would then depend on the relays of the first zone.
+
+## The batch interval at 64 dimensions
+
+An entry costs each replica a flush and several wake-ups, whatever its size. With 8 ms instead of 4, a replica of three used 0.07 cores less at 30,000
+writes/s (0.92 against 0.99, one pair of runs), and the write p99 rose from 14 to 21 ms. On twelve VMs with 7 ms, p99 was 30 ms against 31, and a failover made as many writes late.
+The interval is now 7 ms, which keeps such entries below the size at which they are striped, now 80 KiB.
