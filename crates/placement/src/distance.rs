@@ -2,9 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-/// The share of hits that may lie in shards that are not asked. Each shard's own index aims that
-/// much above the promised recall.
-pub const MAX_MISSED_SHARE: f32 = 0.01;
+/// The share of hits that may lie in shards that are not asked.
+pub(crate) const MAX_MISSED_SHARE: f32 = 0.01;
 const STEPS_PER_HALVING: u32 = 4;
 const REMOTENESS_COUNT: usize = 256;
 

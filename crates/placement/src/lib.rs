@@ -7,7 +7,7 @@ mod row_shards;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-pub use self::distance::{Histogram, MAX_MISSED_SHARE, ShardDistance};
+pub use self::distance::{Histogram, ShardDistance};
 pub use self::neighborhoods::{
     Cell, CellSearch, Neighborhoods, Projection, ShardRanking, Tables, compute_norm,
 };

@@ -15,7 +15,8 @@ use tidegate_kernels::{
     CentroidCode, CentroidScan, CentroidTable, LANE_COUNT, compute_dot, normalize, run_vectorized,
 };
 
-use crate::{Histogram, MAX_MISSED_SHARE, RowShards, ShardDistance, hash_id};
+use crate::distance::MAX_MISSED_SHARE;
+use crate::{Histogram, RowShards, ShardDistance, hash_id};
 
 /// Keeps every distance finite.
 const MAX_PROJECTED_MAGNITUDE: f32 = 1e6;

@@ -36,6 +36,10 @@ use crate::{ShardKey, SketchTable};
 /// Coordinators pick a watermark that the slowest of their shards has reached.
 const DEFAULT_HISTORY_DURATION: Duration = Duration::from_secs(1);
 
+/// A copy's index aims this far above the promised recall. Half of it covers the shards that are not
+/// asked, and half the hits at the edge of further shards, which are found less often.
+const EXTRA_RECALL: f64 = 0.02;
+
 /// The connections from an index node to the log nodes.
 pub trait ChangeSource: Send + Sync + 'static {
     /// Sends `request` once, to the source at `source_index` modulo their number. Index 0 is the
@@ -119,7 +123,7 @@ pub struct HostedShard {
 impl HostedShard {
     /// Starts loading the copy's files and pulling changes, on the current tokio runtime.
     pub fn start(mut config: HostedShardConfig, source: Arc<dyn ChangeSource>) -> Self {
-        config.engine_options.extra_recall = tidegate_placement::MAX_MISSED_SHARE.into();
+        config.engine_options.extra_recall = EXTRA_RECALL;
         let history_duration = &mut config.engine_options.history_duration;
         if history_duration.is_zero() {
             *history_duration = DEFAULT_HISTORY_DURATION;
