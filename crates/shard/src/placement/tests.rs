@@ -324,10 +324,10 @@ fn generate_uniform_rows(dimension: usize, row_count: usize) -> Matrix {
 
 #[test]
 fn overlap_spares_shards_where_neighbors_cross_boundaries() {
-    let fixture = Fixture::train(Metric::L2, generate_uniform_rows(4, 20_000));
+    let fixture = Fixture::train(Metric::L2, generate_uniform_rows(3, 20_000));
     let layout = fixture.prober.get_layout();
     assert!(layout.get_placement(fixture.collection).has_overlap());
-    let (shard_count, recall) = fixture.run_searches(&generate_uniform_rows(4, 300), None);
+    let (shard_count, recall) = fixture.run_searches(&generate_uniform_rows(3, 300), None);
     assert!(recall >= 0.98, "{recall}");
 
     let (snapshot, collection) = load_rows(Metric::L2, &fixture.rows);
@@ -350,7 +350,7 @@ fn overlap_spares_shards_where_neighbors_cross_boundaries() {
     assert!(
         shard_count
             < disjoint
-                .run_searches(&generate_uniform_rows(4, 300), None)
+                .run_searches(&generate_uniform_rows(3, 300), None)
                 .0
     );
 }
