@@ -65,6 +65,9 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Searching several shards at one watermark](shard-search.md)
 - [Packets between log nodes, index nodes and clients](log-node-packets.md)
 - [Scaling out to 1,000 machines](scaling.md)
+- [One hop: the client routes, and one node answers](one-hop.md)
+- [Own rows without a log node](own-row-sketches.md)
+- [Boundary rows in several shards, and the number of shards](shard-overlap.md)
 - [Lagging replicas: waiting, rerouting, or both](lag-handling.md)
 - [Search latency while the leader changes](failover-latency.md)
 - [Overload: keeping the queue where it can be seen](overload.md)

@@ -1,5 +1,7 @@
 # Packets between log nodes, index nodes and clients
 
+[One hop](one-hop.md) supersedes the frame interval, the early hedges and the avoidance of slow log nodes.
+
 This entry is reconstructed from the commits. They record each change and its reason, but no measurement, so the gain of each is unknown.
 
 ## Problem

@@ -1,5 +1,7 @@
 # Scaling out to 1,000 machines
 
+This entry describes the design before [one hop](one-hop.md). Its segment counts include the tunnel's own, so they show no packet limit.
+
 The target was 1.5M searches/s with 300,000 writes/s on 1,000 machines. **It was missed by a factor of
 more than ten.** No run at 200 or at 980 machines passed, and the fault case at 980 was not measured. Only
 two 10 s measurements were made at 980. Every figure here is one run of 10 s on 3M × 64

@@ -1,5 +1,8 @@
 # Placing rows in shards, and choosing the shards to ask
 
+Since this entry, every shard count has [4,096 cells](one-hop.md) and rows can [overlap](shard-overlap.md). Shards now calibrate to 0.97: with 0.96
+and a bound for all further shards, whole searches measured 0.952 on MiniLM, and 0.950 to 0.958 on 500,000 synthetic rows.
+
 ## Problem
 
 By hash of the id, every search asks every shard, so adding shards adds no search capacity. By neighborhood a search

@@ -1,5 +1,7 @@
 # Searching several shards at one watermark
 
+[One hop](one-hop.md) supersedes the tick and the rules for busy coordinators, and [sketches](own-row-sketches.md) most requests for own rows.
+
 ## Problem
 
 A search must be a snapshot at one watermark W (P7), although its shards are on different machines
