@@ -48,7 +48,34 @@ ae43746, which also has the trained index, against release 0.1.0, alternating on
 | Two shards at 10,000 searches/s: p99, ms | 23, 38, 96, 71; 251 in an earlier run | 381, 101, 52, 46 |
 | Two shards at 50,000: on time | 30,400 | 22,400 |
 
-We did not find out why the lone HTTP search was slower in each pair.
+The lone HTTP search was not slower: those runs were seconds apart, and the machine's speed changes faster. With both builds running on the same
+cores and one client sending each search to both, medians in µs of 600 searches near stored rows were:
+
+| | 61010e2 | 0.1.0 |
+|---|---|---|
+| Back to back | 353, 362, 308 | 365, 358, 307 |
+| 3 ms apart | 882, 705, 781 | 859, 687, 795 |
+| Gaussian query vectors, back to back; 3 ms apart | 448; 979 | 406; 987 |
+
+## Why batching gained little
+
+The serving layer is a small part of a replica share. Shares of all samples of three replicas with 3,000,000 rows, at 61010e2 and 1.56 cores each:
+
+| Work | Share |
+|---|---|
+| Searches, inside the index and the store | 50% |
+| Indexer, calibration, compaction and index files | 18% |
+| Log and checkpoints | 17% |
+| For each frame: kernel 4.3%; HTTP/2, tokio and futures 2.6% | 7% |
+| For each request: gate, executor and metrics 2.7%; protobuf 1.9%; copies 1.5%; allocator 0.8%; tokens 0.7%; validation 0.4% | 8% |
+
+A follower makes about 1,050 reads, 1,170 writes and 740 `epoll_wait` calls a second on its I/O threads, and under 20 futex calls. So a frame
+has about 16 searches and costs one read and one write, which is the minimum. A request costs under 4 µs outside the index.
+The roofline of this layer is the kernel's 4.3% and about 2% for copies and tokens; reaching it would save 0.13 core. Equal runs on a
+shared machine differ by more: the next one took 1.30 cores.
+
+Decoding without the one copy of a vector would save a part of the 1.5%, most of which is the cache misses on attributes, and was not built.
+Hits and short fields now bypass prost's varint calls, which were 0.7%. That is below what a run can resolve.
 
 ## The allocator's thread cache
 

@@ -1,5 +1,7 @@
 # Coalescing requests into frames
 
+The linger is now 4 ms; see [frame-batching.md](frame-batching.md).
+
 ## Problem
 
 In the library trials a request cost the server 31 µs when it woke a thread and 2 µs when it shared a

@@ -22,7 +22,7 @@ Considered and not built:
 
 | Option | Why not |
 |---|---|
-| `SCHED_IDLE` for long reads | They would starve on a busy machine, also while they hold a lock |
+| `SCHED_IDLE` for long reads | They would starve on a busy machine, also while they hold a lock. Adopted later; see below. |
 | Resumable scans instead of suspended threads | Every filter strategy would become a state machine |
 | One queue of long reads | Beside 32 reads of one collection, another's would get 1/33 of the turns |
 | Turns of 2 ms within a collection | Under overload all of its reads would finish late, instead of some |
@@ -56,10 +56,44 @@ The third also has the trained index.
 - The first yields were only in exact scans. A profile showed the search with 500 alternatives inside the reranker, where four workers ran
   on after their clients had left.
 
+## Low priority is not enough
+
+Three cases still exceeded 50 ms. Scheduler statistics showed threads at nice 16 using 1.6 cores while each I/O thread waited 0.15 s for
+every 0.2 s that it ran. We infer that Linux looks for an idle core when a thread wakes, finds none, and leaves the ordinary threads together on one.
+Each setting below was applied to a running node; cells give the search p99 in ms.
+
+| Bulk threads | 1,000 hits of 60 KB | 24 MB of upserts | 10,000 upserts |
+|---|---|---|---|
+| Nice 16, index pool at 0; three runs | 218, 373, 135 | 89, 145, 69 | 586, 631, 139 |
+| Nice 19 and `SCHED_BATCH`, with the index pool | 214 | | 95 |
+| The same with a longer time slice, which lets others preempt | 104 | 147 | 162 |
+| Confined to two of the four cores | 61 | 70 | 154 |
+| `SCHED_IDLE`, with the index pool | 38 | 20 | 24 |
+
+So the idle class, which we had rejected, is what works, and the costly requests finish about as often. Its starvation is limited in three ways:
+
+- Work enters it only while the node has 1,000 reads a second. An unprivileged thread cannot leave the class, so parsing has one pool for each priority.
+- A bulk write runs there only until it is validated and encoded, before it takes a lock of the log or a permit.
+- The index pool stays out of it, at nice 8, because every watermark waits for the indexer.
+
+Further causes, each found in a profile or in the threads' CPU times:
+
+| Cause | Change | Search p99 before and after, ms |
+|---|---|---|
+| 400,000 upserts a second took two cores in apply, indexing and checkpoints, which outrank reads. Moving the index pool to one core or raising the read workers did not help. | On a busy node, a collection's writes over 64 KiB are paced to a quarter of the cores. That halves such an import. | 449 to 541; 40 |
+| Copying hits never yielded | It yields | 81; 31 |
+| Planning a filter of 3.4 MB never yielded | A request over 64 KiB starts as a long read | 317 to 385; 63 |
+| A refused upload was discarded on an I/O thread | The connection stays on the bulk thread | 55; 30 |
+| HTTP/2 payloads stayed on the I/O threads | They move, unless their stream carries ordinary requests | 226 to 549; 19 |
+
+A read's first time slice is now CPU time. Before, a filtered search whose thread lost its core for 2 ms started again as an expensive read.
+
+RESULTS
+
 ## What remains
 
-- Three cases exceed 50 ms, without failures. During the 10,000 upserts, the indexer's pool uses all cores at a higher priority than the
-  I/O threads. The other two were not profiled.
-- Bulk payloads over HTTP/2 stay on the I/O threads, and were not measured. Neither was a sharded cluster.
+- Large responses of unary gRPC and of JSON over HTTP/2 are sent from the I/O threads, and were not measured.
+- Writes are paced for each collection on each node, so bulk writes to many collections or through many nodes add up.
+- The commit of a delete is [linear in its rows](staged-writes.md).
 - A shard's part of a search continues if the coordinator's caller leaves, unless `timeout_ms` was set.
 - In the three slowest cases (exact batches, and searches and deletes with 500 alternatives), none of the 32 costly requests finished in time.

@@ -67,8 +67,7 @@ which tables were freed on their own thread. That count is now 256.
 
 ## What remains
 
-- The goal of 50 ms is missed while large bodies arrive. Thread CPU times show all four I/O threads busy
-  receiving the upserts, and then the parsers on all cores, before the apply thread has any of the work.
+- Large bodies missed the goal of 50 ms in these runs, until [their threads changed](read-isolation.md#low-priority-is-not-enough).
 - The commit of a delete is linear in its rows: 42 to 96 ms for 2M. A constant time needs readers to resolve
   expiries through the table, on the path of every search.
 - Single entries of a plain bulk load took up to 38 ms, presumably where the table grows.
