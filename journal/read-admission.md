@@ -54,7 +54,7 @@ The 30% against 103% was no regression. In the next pair of runs the release kep
 **The cost of a refusal.** With a cost R for a refusal, A for an answer and W for a write, a node that is saturated at its passing rate keeps
 1 − (R + 0.2 W) / (A − R) of it at twice the load. On 300,000 rows R is about 30 µs, W 50 and A 85, which gives 27%. Anything above that is the
 CPU that the passing rate left idle, so a run that happens to find a low passing rate scores high. The kernel takes 21 µs of R, a third of it to wake
-the client's threads, so even a server without a cost of its own would keep about 40%. More rows raise A, and with it the ratio.
+the client's threads, so even a refusal with no other cost would give 52%. More rows raise A, and with it the ratio.
 
 **Oscillation.** Counters in the queue showed that it left the overload state whenever under a third of its arrivals were refused, and then grew for 100 ms again.
 

@@ -209,7 +209,8 @@ class Cluster:
     def wait_until_healthy(self) -> None:
         def is_healthy(node: Node) -> bool:
             status = node.get_status()
-            return bool(status.get("is_ready") and status.get("is_voter"))
+            is_index_node = "--index-node" in node.command
+            return bool(status.get("is_ready") and (is_index_node or status.get("is_voter")))
 
         wait_until("every node to be a ready voter", lambda: all(map(is_healthy, self.nodes)))
 
