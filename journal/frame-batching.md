@@ -41,3 +41,8 @@ shards with hash placement and 400,000 rows, alternating:
 | One core for each shard, 25,000 offered | 14,200; 13,300; 13,600 | 9,300; 11,300; 9,600 |
 | The same, 50,000 offered | 13,300; 10,700; 7,600 | 13,500; 10,400; 9,400 |
 | One core for all shards, 16,000 offered through the log node | 6,700; 6,300; 6,300 | 800; 1,100; 1,200 |
+
+## Fault benchmarks
+
+After these changes, on 8 cores, one run each: `lag.py` with 4 replicas at 8,000 searches/s had no failure and a search p99 of at most 10.4 ms.
+`minority_loss.py` with 3 had none and 6.7 ms. `overload.py` with the Rust client kept 101% of 40,900 searches/s on 2 cores.

@@ -88,10 +88,32 @@ Further causes, each found in a profile or in the threads' CPU times:
 
 A read's first time slice is now CPU time. Before, a filtered search whose thread lost its core for 2 ms started again as an expensive read.
 
-RESULTS
+The command above then gave these p99s of searches and of writes in ms, in one run for each `--protocol`. No request failed.
+
+| Request | HTTP/1.1 | `Multiplex` |
+|---|---|---|
+| None | 10, 9 | 10, 9 |
+| 256 exact searches | 10, 9 | 14, 11 |
+| 256 searches for 1,000 hits | 14, 13 | 14, 12 |
+| 500 alternatives that match nothing | 13, 11 | 15, 11 |
+| A count with 10,000 excluded values | 18, 16 | 17, 15 |
+| A search with a filter of 3.4 MB | 13, 12 | 11, 10 |
+| A filter on 60 KB attributes | 12, 10 | 10, 9 |
+| 1,000 hits of 60 KB | 38, 28 | **54**, 26; once such responses moved too, 19, 18 and 22, 20 |
+| 10,000 vectors of 4,096 dimensions | 14, 12 | 38, 21 |
+| 24 MB of upserts | 20, 23 | 19, 23 |
+| 10,000 upserts | 16, 17 | 15, 16 |
+| 10,000 updates of long vectors | 14, 18 | 17, 20 |
+| A delete by 500 alternatives | 10, 32 | 10, 40 |
+
+`heavy_writes.py`, with the flags in [staged-writes.md](staged-writes.md), had no failure and a search p99 of at most 21 ms. Writes had at most 35 ms,
+except **56** during the delete of 2M rows.
+
+With `--shards 2 --search-rate 10000`, three processes share the four cores. Only the first four cases were run: 8, 8; 37, 14; **174**, **93**; and 15, 30.
 
 ## What remains
 
+- Over shards, batches for 1,000 hits delay other requests. That was not profiled; their subqueries share a stream with ordinary ones.
 - Large responses of unary gRPC and of JSON over HTTP/2 are sent from the I/O threads, and were not measured.
 - Writes are paced for each collection on each node, so bulk writes to many collections or through many nodes add up.
 - The commit of a delete is [linear in its rows](staged-writes.md).
