@@ -50,6 +50,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [One stopping rule for every k and filter](stopping-rule.md)
 - [Trained lists, and a scan with no work for each list](trained-lists.md)
 - [Short rows under `dot`, tiny vectors, and exact kernel tests](index-edge-cases.md)
+- [What a replica share still costs in the index](index-share.md)
 - [Filters](filters.md)
 - [Filters that no search has used before](filter-codes.md)
 - [Broad filters and conjunctions](filter-columns.md)

@@ -2,6 +2,8 @@
 
 This replaces the list storage, the centroid format and the periodic centroids of [partitioned-index.md](partitioned-index.md),
 and the yield of [partitioned-search.md](partitioned-search.md). The [stopping rule](stopping-rule.md) stays.
+[index-share.md](index-share.md) has later figures and the budget of training. [index-edge-cases.md](index-edge-cases.md) replaces
+what this entry says of `dot`, tiny vectors and NEON.
 
 ## Problem
 
