@@ -88,3 +88,6 @@ a replica's CPU. We expected that it would no longer pay. Three alternating pair
 | mimalloc alone | 1.23, 1.23, 1.13 | 3.6%, 3.7% |
 
 The profile explains only part of that difference, but every pair favors the cache, so it stays.
+
+On a dedicated machine, alternating, a share took 1.68, 1.65 and 1.54 cores at 6233a16, against 2.30, 2.27 and 2.19 for release 0.1.0. That is 0.73,
+and the target of 0.6 needs 0.3 core less, over twice this layer's headroom.

@@ -12,9 +12,9 @@ from tidegate import _messages_pb2 as messages
 from tidegate._connection import Connection
 from tidegate._token import COUNTER_BITS
 
-_READ_SILENCE_LIMIT_SECONDS = 0.05
+_READ_RESPONSE_TIMEOUT_SECONDS = 0.05
 """Longer than in the Rust client, because a response can wait 5 ms for the interpreter lock."""
-_WRITE_SILENCE_LIMIT_SECONDS = 1.0
+_WRITE_RESPONSE_TIMEOUT_SECONDS = 1.0
 _CURRENT_LAG_MS = 20
 _MAX_LAG_MS = 1000
 _STALL_LIMIT_SECONDS = 0.02
@@ -56,13 +56,13 @@ class Member:
 
     def is_reachable(self, now: float) -> bool:
         """Return whether the node has answered recently enough to get writes."""
-        return self.get_state(now, _WRITE_SILENCE_LIMIT_SECONDS) is not None
+        return self.get_state(now, _WRITE_RESPONSE_TIMEOUT_SECONDS) is not None
 
 
 def is_leader_silent(members: Sequence[Member], now: float) -> bool:
     """Return whether the leader is slow to answer, so that another node may replace it."""
     leader = find_leader(members, now)
-    return leader is not None and leader.get_state(now, _READ_SILENCE_LIMIT_SECONDS) is None
+    return leader is not None and leader.get_state(now, _READ_RESPONSE_TIMEOUT_SECONDS) is None
 
 
 def find_leader(members: Sequence[Member], now: float) -> Member | None:
@@ -78,7 +78,7 @@ def select_fallback(members: Sequence[Member], now: float) -> Member:
     """Return a random one of the members that are most likely to answer."""
 
     def rank_member(member: Member) -> tuple[bool, bool, bool, float]:
-        state = member.get_state(now, _READ_SILENCE_LIMIT_SECONDS)
+        state = member.get_state(now, _READ_RESPONSE_TIMEOUT_SECONDS)
         is_ready = state is not None and state.is_ready
         return member.is_reachable(now), state is not None, is_ready, random.random()
 
@@ -129,7 +129,7 @@ def _get_serving_states(members: Sequence[Member], now: float) -> dict[Member, m
     return {
         member: state
         for member in members
-        if (state := member.get_state(now, _READ_SILENCE_LIMIT_SECONDS)) and state.is_ready
+        if (state := member.get_state(now, _READ_RESPONSE_TIMEOUT_SECONDS)) and state.is_ready
     }
 
 
