@@ -62,6 +62,22 @@ machines had under half the capacity of the fastest, and the last two rows ran o
 
 The gain of each of these by itself was not measured.
 
+## On 96: no run passed
+
+| Log nodes, load machines, threads | Shards | Searches/s | Seconds | Search p50, p99, ms | Write p99 | Failed |
+|---|--:|--:|--:|---|--:|---|
+| 3, 3, 9 | 4 | 150,000 | 200 | 18, 99 | 171 | 0.04% of searches, 8% of writes |
+| 12, 9, 9 | 2 | 150,000 | 200 | 17, 360 | 377 | 0 |
+| 12, 9, 18 | 2 | 150,000 | 60 | 10, 75 | 43 | 0.15% of searches |
+| 12, 9, 18 | 2 | 120,000 | 60 | 9, 56 | 44 | 0 |
+
+We suspect the tunnels of the few load and log machines in the first run, but did not measure them. In the second, each load generator used
+0.8 core for its single thread, and its searches and writes had the same p99, from 90 to 540 ms by machine. `bench` starts too few threads for such machines.
+
+In the last two, the p99 alternates by second, between about 40 ms and 90 or 60. [Earlier runs](scaling.md#a-stall-every-2-s) had that
+pattern when the hosts paused the VMs; this time the cause was not confirmed. Index nodes were about 73% busy, against 68% with 24.
+Each shard aimed at a recall of 0.97 in the last three runs, instead of 0.96, and whole searches reached 0.98, which wastes some CPU with overlap.
+
 ## Changing the layout
 
 All 24 nodes once built a new layout together, and 43,000 searches failed in 14 s. A sixth of each busy shard's nodes now builds at a

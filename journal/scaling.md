@@ -11,6 +11,8 @@ Log nodes had 8 cores, index nodes one, and load machines 6 or 8. Traffic passes
 on each machine, with a round trip of about 3 ms. The servers ran at nice 15 so that the overlay is not starved.
 `benchmarks/scaling` is the driver.
 
+The best passing run had 36 index nodes, 14,000 searches/s and 30,000 writes/s, at a search p99 of 46 ms.
+
 ## Bottleneck 1: packets on an index node
 
 The first run, 36 index nodes in 3 shards at 1,100 searches/s each, answered 55% of them. A node spent 0.28
