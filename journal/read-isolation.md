@@ -110,10 +110,13 @@ The command above then gave these p99s of searches and of writes in ms, in one r
 except **56** during the delete of 2M rows.
 
 With `--shards 2 --search-rate 10000`, three processes share the four cores. Only the first four cases were run: 8, 8; 37, 14; **174**, **93**; and 15, 30.
+Three more ran while other work overloaded the machine, so that searches took 86 ms without any costly request. Large hits, 24 MB of upserts and
+10,000 upserts then gave 500, 856 and 1,024 ms, with 2%, 10% and 30% failures. They need a quiet run.
 
 ## What remains
 
 - Over shards, batches for 1,000 hits delay other requests. That was not profiled; their subqueries share a stream with ordinary ones.
+- A sharded cluster's log nodes get few reads, so they do not count as busy and pace no bulk write.
 - Large responses of unary gRPC and of JSON over HTTP/2 are sent from the I/O threads, and were not measured.
 - Writes are paced for each collection on each node, so bulk writes to many collections or through many nodes add up.
 - The commit of a delete is [linear in its rows](staged-writes.md).
