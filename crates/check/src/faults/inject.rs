@@ -100,6 +100,15 @@ impl Fault {
         matches!(self, Fault::Reshard | Fault::IndexNodeChange)
     }
 
+    /// Returns whether release 0.1 cannot inject the fault, or does not recover from it unaided.
+    pub(super) fn needs_cluster_version_2(self) -> bool {
+        use Fault::*;
+        matches!(
+            self,
+            DiskLimit | MemoryLimit | LargeClockJump | RestartWithZoneDown
+        )
+    }
+
     /// Returns whether the fault can start only while every node is healthy.
     pub(super) fn needs_healthy_cluster(self) -> bool {
         // A disk that was damaged counts toward the minority until its node has recovered.

@@ -45,7 +45,7 @@ pub(super) struct Runner {
     pub rng: StdRng,
     /// Each returns a description of its outcome.
     pub heavy_clients: JoinSet<Result<String>>,
-    schedule: Schedule,
+    pub schedule: Schedule,
     start: Instant,
     events: Vec<String>,
     fault_counts: BTreeMap<Fault, u64>,

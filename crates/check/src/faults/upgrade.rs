@@ -15,6 +15,9 @@ impl Runner {
     /// Restarts the nodes with `binary` in random order. A round with one of `faults` follows each
     /// restart, so the last one can coincide with the change of the cluster version.
     pub(super) async fn upgrade_nodes(&mut self, binary: &Path, faults: &[Fault]) -> Result<()> {
+        self.schedule
+            .faults
+            .retain(|fault| !fault.needs_cluster_version_2());
         let mut indexes = Vec::from_iter(0..self.cluster.nodes.len());
         indexes.shuffle(&mut self.rng);
         for index in indexes {
@@ -25,12 +28,13 @@ impl Runner {
                 self.cluster.nodes[index].kill().await?;
             }
             self.cluster.restart_with_binary(index, binary).await?;
-            if let Some(&fault) = faults.choose(&mut self.rng) {
+            if let Some(&fault) = self.schedule.faults.choose(&mut self.rng) {
                 self.run_round(fault).await?;
             }
         }
         let version = self.cluster.wait_until_upgraded().await?;
         self.note_event(format!("the cluster is at version {version}"));
+        self.schedule.faults = faults.to_vec();
         Ok(())
     }
 }
