@@ -140,11 +140,11 @@ struct PacerState {
 }
 
 impl Pacer {
-    const MAX_INTERVAL: Duration = Duration::from_millis(7);
+    const MAX_INTERVAL: Duration = Duration::from_millis(4);
     /// Shorter waits are below the timer's resolution.
     const MIN_INTERVAL: Duration = Duration::from_millis(1);
     /// The rate, in commands a second, at which the interval reaches its maximum.
-    const SATURATING_RATE: f64 = 14_000.0;
+    const SATURATING_RATE: f64 = 8_000.0;
     const SAMPLE_PERIOD: Duration = Duration::from_millis(50);
 
     /// Records that `batch` was applied at `now`, on the boot clock.

@@ -13,9 +13,7 @@ use super::{Pending, RETRY_AFTER_MS};
 use crate::batch::BatchPart;
 
 /// A batch of this size is sent without waiting for more commands.
-pub(super) const FULL_BATCH_BYTES: usize = 160 << 10;
-/// A batch takes no further command of a class once it has this much of it.
-const MAX_BATCH_BYTES: usize = 1 << 20;
+pub(super) const FULL_BATCH_BYTES: usize = 1 << 20;
 /// The cost of a command is its size in bytes plus this.
 const COMMAND_COST: usize = 512;
 /// A class sends nothing while it has this cost in flight.
@@ -100,7 +98,7 @@ impl QueueState {
         self.classes[classify_part(&item.part)].insert(0, item);
     }
 
-    /// Takes up to [`MAX_BATCH_BYTES`] from each class that may send. Its cost is in flight until
+    /// Takes up to a full batch from each class that may send. Its cost is in flight until
     /// [`Self::release_cost`].
     pub(super) fn take_batch(
         &mut self,
@@ -111,7 +109,7 @@ impl QueueState {
         let cost = self.classes.each_mut().map(|class| {
             let (initial_bytes, initial_cost) = (class.queued_bytes, class.get_queued_cost());
             while class.can_send()
-                && initial_bytes - class.queued_bytes < MAX_BATCH_BYTES
+                && initial_bytes - class.queued_bytes < FULL_BATCH_BYTES
                 && let Some(item) = class.pop_oldest()
             {
                 items.push(item);
@@ -175,7 +173,7 @@ mod tests {
     use super::*;
 
     fn create_item(size_bytes: usize, queued_at: Duration) -> Pending {
-        static ZEROS: [u8; MAX_BATCH_BYTES] = [0; MAX_BATCH_BYTES];
+        static ZEROS: [u8; FULL_BATCH_BYTES] = [0; FULL_BATCH_BYTES];
         Pending {
             part: BatchPart::Command(Bytes::from_static(&ZEROS[..size_bytes])),
             deadline: Instant::now(),
@@ -240,7 +238,7 @@ mod tests {
     fn small_commands_pass_queued_bulk_commands() {
         let (mut state, now) = (QueueState::default(), Duration::ZERO);
         for _ in 0..20 {
-            state.admit(create_item(MAX_BATCH_BYTES, now)).unwrap();
+            state.admit(create_item(FULL_BATCH_BYTES, now)).unwrap();
         }
         while state.count_sendable_bytes() > 0 {
             state.take_batch(now, true);

@@ -16,8 +16,7 @@ use crate::raft_types::{AppendRequest, Entry, LogId, get_batch, get_batch_mut};
 use crate::transport::{Lane, Request};
 
 /// Smaller entries travel inside their appends: the extra messages would cost more than the copies.
-const MIN_STRIPED_BYTES: usize = 2 * MIN_FRAGMENT_BYTES;
-const MIN_FRAGMENT_BYTES: usize = 40 << 10;
+const MIN_STRIPED_BYTES: usize = 64 << 10;
 const MAX_FRAGMENT_BYTES: usize = 128 << 10;
 /// Fragments also go to the followers whose appends are at most this many entries behind.
 const MAX_RECIPIENT_ENTRY_LAG: u64 = 8;
@@ -282,7 +281,7 @@ fn count_pull_links(log_bytes_per_second: f64, lag_bytes: usize) -> usize {
 /// Divides an entry evenly among as many of `relays` as its size justifies, starting with another
 /// one for each `entry_index`.
 fn plan_layout(entry_index: u64, size_bytes: usize, relays: &[ReplicaId]) -> Layout {
-    let relay_count = (size_bytes / MIN_FRAGMENT_BYTES).min(relays.len());
+    let relay_count = (size_bytes / MIN_STRIPED_BYTES).min(relays.len());
     let fragment_count = size_bytes
         .div_ceil(MAX_FRAGMENT_BYTES)
         .next_multiple_of(relay_count);
