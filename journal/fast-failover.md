@@ -44,6 +44,9 @@ An election ends about 60 ms after the fault. Sending and committing the writes 
 In the log's own benchmark, an idle cluster that loses 5 of 12 replicas resumes writes after 0.32 to 0.52 s, against 0.73 to 0.92 s. We expected 0.32 s in
 every round, and 28 of 30 took 0.5 s. Late answers from the previous round may lengthen the timeout; we did not check.
 
+With [CUBIC](striped-replication.md#the-tail-at-768-dimensions), traces at 1M rows show 33 to 55 ms of silence, 8 to 15 ms of election, and 45 to 65 ms until the waiting writes have
+committed. All thirteen such windows stayed under 3,000 late writes. At 3M rows, seven kills made 1,811 to 3,009 late, and once 11,065; three pauses made 2,392, 2,465 and 7,289. The two outliers were not traced.
+
 ## Wrong guesses
 
 - **That SIGKILL is detected at once.** Campaigns began after 41 to 57 ms of silence, presumably because the kernel frees a process's

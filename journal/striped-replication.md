@@ -69,7 +69,7 @@ one build on one set had median commits of 18 and 29 ms. Commit times are the le
 | Change | Before | After | Kept |
 |---|---|---|---|
 | No BBR. `ss` showed a fragment lane paced at 41 MB/s, with 156 KB unacknowledged. One pair of runs, with Reno. | Commit 17, 41 ms | 14, 27 ms | CUBIC |
-| Close a batch at 160 KiB instead of after 4 ms, with fragments from 40 KiB and a relay timeout of 40 ms. Two alternating pairs. | Queue 5 ms; commit 23, 61 and 25, 50 | Queue 2 ms; commit 18, 33 and 29, 54 | The sizes. The timeout stays at 20 ms, for lack of evidence. |
+| Close a batch at 160 KiB instead of after 4 ms, with fragments from 40 KiB and a relay timeout of 40 ms. Two alternating pairs. | Queue 5 ms; commit 23, 61 and 25, 50 | Queue 2 ms; commit 18, 33 and 29, 54 | No; see the last section |
 | `O_DIRECT` for the log, tried with `dd` | 0.27 s of CPU for 4,000 overwrites of 48 KiB | 0.26 s | No |
 
 On an idle pair of VMs, BBR and CUBIC deliver bursts equally fast, so that first test misled us.
@@ -96,4 +96,18 @@ The last row bounds what a chain through the zones could gain. We did not build 
 
 An entry costs each replica a flush and several wake-ups, whatever its size. With 8 ms instead of 4, a replica of three used 0.07 cores less at 30,000
 writes/s (0.92 against 0.99, one pair of runs), and the write p99 rose from 14 to 21 ms. On twelve VMs with 7 ms, p99 was 30 ms against 31, and a failover made as many writes late.
-The interval is now 7 ms, which keeps such entries below the size at which they are striped, now 80 KiB.
+
+## Both batch changes were wrong
+
+Commit dd625ed closed a batch after 7 ms or at 160 KiB, on the evidence above, which came from 300,000 and 1M rows. At the full sizes it lost, and 422d545 removed it.
+Two runs of 200 s at 1M × 768 failed 16% and 13% of their requests; the first also filled its disks. Then, on one set of VMs, one run each:
+
+| | e332a71 | With dd625ed | Without it |
+|---|---|---|---|
+| 1M × 768 for 30 s: write p99 of each load machine | 102 to 108 ms | 287 to 412 ms, with 0.2% to 1.6% failed | 78 to 85 ms |
+| Its median commit | 16 ms | 25 ms | 22 ms |
+| Its bulk load, rows/s | 24,600 | 31,500 | 28,800 |
+| 3M × 64: late writes after a pause, a kill, a pause and a kill | | 2,695, 3,344, 2,342, 2,374 | 2,392, 1,966, 2,465, 1,839 |
+
+The likely cause is that several windows count entries, not bytes: 16 batches of 160 KiB are 37 ms of this log, less than a slow commit. We did not confirm that,
+and did not repeat the run of 200 s.
