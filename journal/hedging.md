@@ -28,3 +28,9 @@ no further hedges, which 6c57c8a removed, passes again.
 
 We expected hedges to stop for good once every copy had been slow. At 1,000 searches a second they did not: the slow state expires before the median has
 raised the delay, so a second round follows, for 38 hedges in all. The test checks both periods without hedges. None of this was measured on separate machines.
+
+## Without the busy coordinator
+
+Removing the frame interval also removed the early hedge, so a coordinator hedged after 20 ms, and its test's bound was raised from 20 to 25 ms.
+The bound is 20 ms again, because a copy now waits 13 ms for the watermark instead of 15, and the hedge leaves after 18. A hedge after 19 ms still failed the test. That was not measured on separate machines. Two behaviors went with their tests: leaving
+a slow log node for 3 s, and using at most two live copies for a subquery, which may now use eight.

@@ -54,7 +54,7 @@ use crate::{LayoutId, ProbeQuery, SketchTable};
 
 /// How long a copy may wait for the watermark before the next copy is asked. It doubles with each
 /// attempt, so a stalled cluster is not polled.
-const INITIAL_WAIT: Duration = Duration::from_millis(15);
+const INITIAL_WAIT: Duration = Duration::from_millis(13);
 const MAX_WAIT: Duration = Duration::from_millis(240);
 /// Attempts that may follow each other without a delay if each has a new watermark or new routes.
 const MAX_IMMEDIATE_ATTEMPTS: u32 = 3;

@@ -271,7 +271,7 @@ async fn a_coordinator_hedges_around_one_slow_copy_but_seldom_if_all_are_slow() 
     cluster.set_behavior("replica0-shard0", slow);
     let started_at = Instant::now();
     search_and_check(&cluster, &request).await;
-    assert!(started_at.elapsed() < Duration::from_millis(25));
+    assert!(started_at.elapsed() < Duration::from_millis(20));
 
     cluster.set_shard_behavior(0, slow);
     let hedge_count =
