@@ -19,11 +19,13 @@ pub enum ClusterVersion {
     V1 = 1,
     /// Release 0.2.
     V2 = 2,
+    /// Release 0.3.
+    V3 = 3,
 }
 
 impl ClusterVersion {
     /// The highest version that this build supports.
-    pub const CURRENT: Self = Self::V2;
+    pub const CURRENT: Self = Self::V3;
 
     /// The metadata key whose value is the version's number, as a little-endian `u32`.
     pub const METADATA_KEY: &str = "cluster_version";
@@ -38,6 +40,7 @@ impl ClusterVersion {
         match number {
             0 | 1 => Ok(Self::V1),
             2 => Ok(Self::V2),
+            3 => Ok(Self::V3),
             _ => Err(UnsupportedVersion(number)),
         }
     }

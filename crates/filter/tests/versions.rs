@@ -41,7 +41,7 @@ fn list_accepted_operators(version: ClusterVersion) -> String {
 fn each_cluster_version_keeps_its_operators() {
     for version in (1..).map_while(|number| ClusterVersion::from_number(number).ok()) {
         let expected = match version {
-            ClusterVersion::V1 | ClusterVersion::V2 => {
+            ClusterVersion::V1 | ClusterVersion::V2 | ClusterVersion::V3 => {
                 "$and $eq $exists $gt $gte $in $lt $lte $ne $nin $not $or"
             }
         };

@@ -111,7 +111,7 @@ fn write_requests(
     let id = FileId::generate();
     let format = match cluster_version {
         ClusterVersion::V1 => REQUESTS_FORMAT_V1,
-        ClusterVersion::V2 => REQUESTS_FORMAT,
+        ClusterVersion::V2 | ClusterVersion::V3 => REQUESTS_FORMAT,
     };
     let mut writer = FileWriter::create(&id.get_path(FileKind::Requests, directory), format)?;
     for records in chunks {
