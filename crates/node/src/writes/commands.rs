@@ -143,11 +143,9 @@ impl LogWrite for WriteRequest {
     }
 
     fn get_own_rows(&self) -> SmallVec<[RowKey; 2]> {
-        let updated = self.updates.iter().map(|update| &update.id);
-        let ids = updated.chain(self.upserts.iter().map(|upsert| &upsert.id));
-        ids.rev()
+        (self.upserts.iter().rev())
             .take(MAX_OWN_ROWS)
-            .map(|id| RowKey::from_id(id))
+            .map(|upsert| RowKey::from_id(&upsert.id))
             .collect()
     }
 }

@@ -7,6 +7,7 @@ mod framing;
 mod health;
 mod multiplex;
 mod pending;
+mod standard_services;
 
 use std::convert::Infallible;
 use std::future::poll_fn;
@@ -16,24 +17,21 @@ use axum::body::Body;
 use axum::extract::Request;
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{HeaderMap, HeaderValue};
-use axum::response::{IntoResponse, Response};
-use futures::FutureExt;
+use axum::response::Response;
 use futures::future::{BoxFuture, ready};
+use futures::{FutureExt, TryFutureExt};
 use http_body::Frame;
 use http_body_util::StreamBody;
 use tidegate_core::limits::MAX_REQUEST_BYTES;
 use tidegate_core::{Error, Result};
-use tidegate_proto::{FILE_DESCRIPTOR_SET, convert_error_to_status};
+use tidegate_proto::convert_error_to_status;
 use tonic::Status;
-use tonic::service::Routes;
-use tonic_health::pb::health_server::HealthServer;
-use tonic_reflection::server::Builder as ReflectionBuilder;
-use tower::ServiceExt;
 
 use self::decode::decode_message;
 use self::framing::{MessageReader, encode_message};
-use self::health::HealthService;
 use self::multiplex::MultiplexStream;
+pub(crate) use self::standard_services::KeylessCalls;
+use self::standard_services::StandardServices;
 use crate::endpoint::{Endpoint, start_unary};
 use crate::payload::{PAYLOAD_TIMEOUT, Payload, create_timeout_error};
 use crate::security::Role;
@@ -44,34 +42,27 @@ const SERVICE_NAME: &str = tidegate_proto::tidegate_server::SERVICE_NAME;
 /// Dispatches gRPC calls by their path.
 pub(crate) struct GrpcRouter {
     service: Arc<Service>,
-    /// Health and reflection, which need no API key. Any other path gets `UNIMPLEMENTED`.
-    standard_services: axum::Router,
+    standard_services: StandardServices,
 }
 
 impl GrpcRouter {
     pub(crate) fn new(service: Arc<Service>) -> anyhow::Result<Self> {
-        let configure_reflection = || {
-            ReflectionBuilder::configure()
-                .register_encoded_file_descriptor_set(FILE_DESCRIPTOR_SET)
-                .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
-        };
-        let standard_services = Routes::new(HealthServer::new(HealthService(service.clone())))
-            .add_service(configure_reflection().build_v1()?)
-            .add_service(configure_reflection().build_v1alpha()?)
-            .prepare()
-            .into_axum_router();
         Ok(Self {
+            standard_services: StandardServices::new(service.clone())?,
             service,
-            standard_services,
         })
     }
 
-    pub(crate) fn route(&self, request: Request) -> BoxFuture<'static, Response> {
+    pub(crate) fn route(
+        &self,
+        request: Request,
+        keyless_calls: &KeylessCalls,
+    ) -> BoxFuture<'static, Response> {
         let uri = request.uri().clone();
         let Some((SERVICE_NAME, method)) = uri.path().trim_start_matches('/').split_once('/')
         else {
-            let response = self.standard_services.clone().oneshot(request);
-            return response.map(IntoResponse::into_response).boxed();
+            let response = self.standard_services.serve_call(request, keyless_calls);
+            return response.unwrap_or_else(create_error_response).boxed();
         };
         let role = match self.service.authenticate(request.headers()) {
             Ok(role) => role,
@@ -120,6 +111,10 @@ pub(crate) async fn serve_unary<E: Endpoint>(
 
 async fn read_unary_payload(service: &Service, body: Body) -> Result<Payload> {
     let mut reader = MessageReader::new(body, service.budget.clone(), MAX_REQUEST_BYTES);
+    read_first_message(&mut reader).await
+}
+
+async fn read_first_message(reader: &mut MessageReader) -> Result<Payload> {
     let message = poll_fn(|context| reader.poll_message(context));
     tokio::time::timeout(PAYLOAD_TIMEOUT, message)
         .await

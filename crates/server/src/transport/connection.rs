@@ -35,6 +35,7 @@ use super::shedding::SheddingStream;
 use super::socket::MigratingSocket;
 use super::unsent::{ChargedBody, UnsentFrames};
 use crate::endpoint::OperationKind;
+use crate::grpc::KeylessCalls;
 use crate::http::encode_error;
 use crate::payload::BULK_PAYLOAD_BYTES;
 use crate::router::{Router, is_grpc_request};
@@ -168,6 +169,7 @@ impl Acceptor {
     where
         S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
     {
+        let keyless_calls = KeylessCalls::for_connection();
         let has_request = AtomicBool::new(false);
         let unsent_frames = Arc::<UnsentFrames>::default();
         let service = self.service.clone();
@@ -196,7 +198,7 @@ impl Acceptor {
             } else {
                 request.map(|body| Body::new(LingeringBody::new(body)))
             };
-            let response = self.router.route(request, refusal.clone());
+            let response = self.router.route(request, refusal.clone(), &keyless_calls);
             let frames = unsent_frames.clone();
             let charge_body = move |body: Body| {
                 select_thread(body.size_hint());

@@ -9,6 +9,8 @@ mod http_errors;
 mod http_operations;
 mod limits;
 mod overload;
+mod own_rows;
 mod proxy;
 mod security;
 mod sharding;
+mod standard_services;
