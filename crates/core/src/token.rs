@@ -14,7 +14,6 @@
 use std::cmp::Reverse;
 use std::fmt;
 use std::str::FromStr;
-use std::time::Duration;
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
@@ -32,12 +31,6 @@ const OWN_ROW_BYTES: usize = 16;
 const CHECKSUM_BYTES: usize = 4;
 const MAX_BINARY_BYTES: usize = HEADER_BYTES + MAX_OWN_ROWS * OWN_ROW_BYTES + CHECKSUM_BYTES;
 const _: () = assert!(MAX_BINARY_BYTES.div_ceil(3) * 4 <= MAX_TOKEN_BYTES);
-
-/// A token keeps the rows that were written this long before its newest row.
-const OWN_ROW_WINDOW: Duration = Duration::from_secs(2);
-/// It also keeps this many rows from before its newest write, within [`EARLIER_ROW_WINDOW`].
-const MIN_EARLIER_ROWS: usize = 8;
-const EARLIER_ROW_WINDOW: Duration = Duration::from_secs(60);
 
 /// Identifies the history to which a timestamp belongs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -132,22 +125,20 @@ impl SessionToken {
 
     /// Makes this token cover `other` as well. The operation is commutative and idempotent.
     ///
-    /// Of tokens from different epochs, the one from the newer epoch is kept: the server that
-    /// issued it has already refused or accepted the older history.
+    /// The later timestamp keeps its epoch, by which a node decides whether a forced recovery lost
+    /// it. A token of a newer epoch can have the earlier timestamp, if a lagging index issued it.
     ///
     /// # Errors
     ///
     /// `INVALID_TOKEN` if the tokens belong to different clusters.
     pub fn merge(&mut self, other: &Self) -> Result<()> {
         other.validate_cluster(self.identity.cluster_id)?;
-        if other.identity.epoch > self.identity.epoch {
-            self.clone_from(other);
-        } else if other.identity.epoch == self.identity.epoch {
-            self.timestamp = self.timestamp.max(other.timestamp);
-            if self.own_rows != other.own_rows {
-                self.own_rows.extend_from_slice(&other.own_rows);
-                self.trim_own_rows();
-            }
+        if (other.timestamp, other.identity.epoch) > (self.timestamp, self.identity.epoch) {
+            self.advance(other.identity, other.timestamp);
+        }
+        if self.own_rows != other.own_rows {
+            self.own_rows.extend_from_slice(&other.own_rows);
+            self.trim_own_rows();
         }
         Ok(())
     }
@@ -214,26 +205,13 @@ impl SessionToken {
         Some(token)
     }
 
-    /// Keeps the newest version of each key, within the windows and the count limit.
+    /// Keeps the newest rows. Their age does not count, because timestamps include clock jumps.
     fn trim_own_rows(&mut self) {
         let rows = &mut self.own_rows;
         rows.sort_unstable_by_key(|row| (row.key, Reverse(row.commit_timestamp)));
         rows.dedup_by_key(|row| row.key);
         rows.sort_unstable_by_key(|row| (Reverse(row.commit_timestamp), row.key));
         rows.truncate(MAX_OWN_ROWS);
-        if let Some(newest) = rows.first().map(|row| row.commit_timestamp) {
-            let count_rows_within = |window| {
-                rows.partition_point(|row| {
-                    newest.saturating_duration_since(row.commit_timestamp) <= window
-                })
-            };
-            let newest_count = rows.partition_point(|row| row.commit_timestamp == newest);
-            let kept_count = (newest_count + MIN_EARLIER_ROWS).clamp(
-                count_rows_within(OWN_ROW_WINDOW),
-                count_rows_within(EARLIER_ROW_WINDOW),
-            );
-            rows.truncate(kept_count);
-        }
     }
 }
 
@@ -348,30 +326,36 @@ mod tests {
     }
 
     #[test]
-    fn own_rows_expire_relative_to_the_latest_upsert_only() {
-        let mut token = SessionToken::new(IDENTITY, Timestamp::ZERO);
-        token.record_write(Timestamp::from_unix_millis(1000), [RowKey(1)]);
-        token.record_write(Timestamp::from_unix_millis(3000), [RowKey(2)]);
-        token.advance(IDENTITY, Timestamp::from_unix_millis(60_000));
-        token.record_write(Timestamp::from_unix_millis(61_000), []);
-        assert!(token.iter_own_rows().eq([RowKey(2), RowKey(1)]));
-        token.record_write(Timestamp::from_unix_millis(62_000), [RowKey(3)]);
-        assert!(token.iter_own_rows().eq([RowKey(3), RowKey(2)]));
+    fn merge_across_epochs_keeps_the_later_timestamp_with_its_epoch_and_all_rows() {
+        let create_token = |epoch, timestamp| {
+            let identity = ClusterIdentity { epoch, ..IDENTITY };
+            let mut token = SessionToken::new(identity, Timestamp::ZERO);
+            token.record_write(Timestamp(timestamp), [RowKey(epoch.into())]);
+            token
+        };
+        for (new_timestamp, expected) in [(5, (0, 10)), (10, (1, 10)), (15, (1, 15))] {
+            let (old, new) = (create_token(0, 10), create_token(1, new_timestamp));
+            let merged = merge(&old, &new);
+            assert_eq!(merged, merge(&new, &old));
+            assert_eq!((merged.identity.epoch, merged.timestamp.0), expected);
+            assert_eq!(merged.iter_own_rows().len(), 2);
+        }
     }
 
     #[test]
-    fn eight_rows_of_the_minute_before_the_latest_write_are_kept() {
-        let mut token = SessionToken::new(IDENTITY, Timestamp::ZERO);
-        for index in 0..12 {
-            token.record_write(Timestamp::from_unix_millis(3000 * index), [RowKey(index)]);
+    fn the_newest_rows_are_kept_whatever_the_time_between_writes() {
+        for interval_ms in [1, 3000, 90_000] {
+            let mut token = SessionToken::new(IDENTITY, Timestamp::ZERO);
+            let get_timestamp = |index| Timestamp::from_unix_millis(interval_ms * index);
+            for index in 0..20 {
+                token.record_write(get_timestamp(index), [RowKey(index)]);
+            }
+            token.advance(IDENTITY, get_timestamp(100_000));
+            token.record_write(get_timestamp(100_001), []);
+            assert!(token.iter_own_rows().eq((4..20).rev().map(RowKey)));
+            token.record_write(get_timestamp(100_002), (20..23).map(RowKey));
+            let expected = (20..23).chain((7..20).rev());
+            assert!(token.iter_own_rows().eq(expected.map(RowKey)));
         }
-        assert!(token.iter_own_rows().eq((3..12).rev().map(RowKey)));
-        token.record_write(Timestamp::from_unix_millis(40_000), (20..23).map(RowKey));
-        let expected = (20..23).chain((4..12).rev());
-        assert!(token.iter_own_rows().eq(expected.map(RowKey)));
-        for index in 100..120 {
-            token.record_write(Timestamp::from_unix_millis(50_000 + index), [RowKey(index)]);
-        }
-        assert!(token.iter_own_rows().eq((104..120).rev().map(RowKey)));
     }
 }

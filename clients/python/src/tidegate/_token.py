@@ -17,9 +17,6 @@ _HEADER = struct.Struct("<BQIQ")
 _OWN_ROW = struct.Struct("<QQ")
 _CHECKSUM_BYTES = 4
 _MAX_OWN_ROWS = 16
-_OWN_ROW_WINDOW_MS = 2000
-_MIN_EARLIER_ROWS = 8
-_EARLIER_ROW_WINDOW_MS = 60_000
 
 
 class _Token(NamedTuple):
@@ -60,19 +57,11 @@ def _merge_pair(first: _Token, second: _Token) -> _Token:
             f"token belongs to cluster {second.cluster_id:016x}, "
             f"not to cluster {first.cluster_id:016x}",
         )
-    if first.epoch != second.epoch:
-        return max(first, second, key=lambda token: token.epoch)
     newest_by_key = {key: timestamp for timestamp, key in sorted(first.own_rows + second.own_rows)}
     rows = [(timestamp, key) for key, timestamp in newest_by_key.items()]
     rows.sort(key=lambda row: (-row[0], row[1]))
-    min_count = sum(timestamp == rows[0][0] for timestamp, _ in rows) + _MIN_EARLIER_ROWS
-    own_rows = [
-        row
-        for index, row in enumerate(rows[:_MAX_OWN_ROWS])
-        if (rows[0][0] >> COUNTER_BITS) - (row[0] >> COUNTER_BITS)
-        <= (_EARLIER_ROW_WINDOW_MS if index < min_count else _OWN_ROW_WINDOW_MS)
-    ]
-    return first._replace(timestamp=max(first.timestamp, second.timestamp), own_rows=own_rows)
+    latest = max(first, second, key=lambda token: (token.timestamp, token.epoch))
+    return latest._replace(own_rows=rows[:_MAX_OWN_ROWS])
 
 
 def merge_tokens(*tokens: str | None) -> str:
