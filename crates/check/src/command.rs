@@ -146,7 +146,6 @@ async fn run_local_faults(mut args: FaultsArgs) -> Result<Outcome> {
     }
     let binary = std::env::current_exe()?;
     let new_binary = args.upgrade_from.is_some().then_some(&*binary);
-    args.workload.has_version_1_nodes |= new_binary.is_some();
     let mut cluster = ClusterOptions::new(
         args.upgrade_from.as_ref().unwrap_or(&binary),
         args.replicas.into(),

@@ -15,9 +15,10 @@ impl Runner {
     /// Restarts the nodes with `binary` in random order. A round with one of `faults` follows each
     /// restart, so the last one can coincide with the change of the cluster version.
     pub(super) async fn upgrade_nodes(&mut self, binary: &Path, faults: &[Fault]) -> Result<()> {
-        self.schedule
-            .faults
-            .retain(|fault| !fault.needs_cluster_version_2());
+        let status = self.cluster.nodes[0].endpoint.get_status().await?;
+        if status["build"].is_null() {
+            (self.schedule.faults).retain(|fault| !fault.needs_cluster_version_2());
+        }
         let mut indexes = Vec::from_iter(0..self.cluster.nodes.len());
         indexes.shuffle(&mut self.rng);
         for index in indexes {
@@ -34,6 +35,7 @@ impl Runner {
         }
         let version = self.cluster.wait_until_upgraded().await?;
         self.note_event(format!("the cluster is at version {version}"));
+        self.workload.finish_upgrade().await;
         self.schedule.faults = faults.to_vec();
         Ok(())
     }

@@ -167,7 +167,8 @@ impl Step {
         let (generator, collection) = (&context.generator, self.caller.collection);
         let keys = generator.draw_keys(collection, &mut self.rng);
         let previous_version = generator.get_latest_version(collection, keys[0]);
-        let mut changes = generator.draw_changes(collection, &keys, &mut self.rng);
+        let cluster_version = *self.context.recorder.version.read();
+        let mut changes = generator.draw_changes(collection, &keys, cluster_version, &mut self.rng);
         let new_version = changes
             .upserts
             .choose(&mut self.rng)

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::Mutex;
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
+use tidegate_core::ClusterVersion;
 
 use super::WorkloadOptions;
 use crate::history::{OnLag, Query, ReadOptions, RowChanges, Search, SearchTarget};
@@ -27,7 +28,6 @@ const VERSION_BITS: u32 = 40;
 pub(super) struct Generator {
     rows_per_collection: u64,
     dimension: usize,
-    has_version_1_nodes: bool,
     next_version: AtomicU64,
     /// The version last sent for each key of each stable collection.
     latest_versions: Vec<Vec<AtomicU64>>,
@@ -45,7 +45,6 @@ impl Generator {
         Self {
             rows_per_collection: options.rows,
             dimension: options.dimension,
-            has_version_1_nodes: options.has_version_1_nodes,
             next_version: AtomicU64::new((u64::from(options.recorder) + 1) << VERSION_BITS),
             latest_versions: collections.clone().map(create_row).collect(),
             receipt_keys: collections.map(|_| Mutex::default()).collect(),
@@ -143,6 +142,7 @@ impl Generator {
         &self,
         collection: u8,
         keys: &[Key],
+        cluster_version: ClusterVersion,
         rng: &mut impl Rng,
     ) -> RowChanges {
         let mut changes = RowChanges::default();
@@ -166,7 +166,7 @@ impl Generator {
                 end: start + width,
             });
         }
-        if self.has_version_1_nodes {
+        if cluster_version == ClusterVersion::V1 {
             // At cluster version 1, an update restores a row that the filter deletes.
             changes
                 .delete_filter

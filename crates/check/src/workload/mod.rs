@@ -22,6 +22,7 @@ use anyhow::{Context as _, Result, anyhow, ensure};
 use clap::value_parser;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use tidegate_core::ClusterVersion;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{MissedTickBehavior, timeout};
 use uuid::Uuid;
@@ -85,6 +86,9 @@ impl Workload {
         ensure!(!endpoints.is_empty(), "the workload needs at least one URL");
         let context = Arc::new(Context::new(options)?);
         context.recorder.set_endpoints(endpoints).await;
+        if !context.options.has_version_1_nodes {
+            detect_version(&context).await;
+        }
         for collection in 0..STABLE_COLLECTION_COUNT {
             load_collection(&context, collection).await?;
         }
@@ -97,6 +101,11 @@ impl Workload {
     /// Replaces the nodes that receive requests, after a membership change.
     pub async fn set_endpoints(&self, endpoints: Vec<Arc<Endpoint>>) {
         self.context.recorder.set_endpoints(endpoints).await;
+    }
+
+    /// Checks the promises of the release that the nodes now run, after an upgrade.
+    pub async fn finish_upgrade(&self) {
+        detect_version(&self.context).await;
     }
 
     /// Describes how many requests have succeeded so far.
@@ -160,6 +169,18 @@ impl Drop for Workload {
     fn drop(&mut self) {
         self.driver.abort();
     }
+}
+
+/// Selects the promises of the oldest release among the nodes that answer.
+async fn detect_version(context: &Context) {
+    let mut version = ClusterVersion::CURRENT;
+    for target in context.recorder.list_targets() {
+        if let Ok(status) = target.endpoint.get_status().await {
+            let number = status["build"]["max_cluster_version"].as_u64().unwrap_or(1);
+            version = version.min(ClusterVersion::from_number(number as u32).unwrap_or(version));
+        }
+    }
+    *context.recorder.version.write() = version;
 }
 
 async fn load_collection(context: &Arc<Context>, collection: u8) -> Result<()> {

@@ -8,7 +8,7 @@ use anyhow::Result;
 use parking_lot::{Mutex, RwLock};
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use tidegate_core::SessionToken;
+use tidegate_core::{ClusterVersion, SessionToken};
 use tokio::sync::Semaphore;
 use uuid::Uuid;
 
@@ -63,6 +63,8 @@ struct Attempt {
 pub(super) struct Recorder {
     options: WorkloadOptions,
     targets: RwLock<Vec<Arc<Target>>>,
+    /// The cluster version of the oldest release among the nodes, whose promises are checked.
+    pub version: RwLock<ClusterVersion>,
     sessions: Vec<Mutex<SessionState>>,
     operations: Mutex<Vec<Operation>>,
     /// Times are read from the monotonic clock and offset to Unix time once.
@@ -75,9 +77,8 @@ pub(super) struct Recorder {
 impl Recorder {
     pub(super) fn new(options: WorkloadOptions) -> Result<Self> {
         Ok(Self {
-            sessions: (0..options.sessions)
-                .map(|_| Mutex::new(SessionState::new(options.has_version_1_nodes)))
-                .collect(),
+            sessions: (0..options.sessions).map(|_| Mutex::default()).collect(),
+            version: RwLock::new(ClusterVersion::V1),
             options,
             targets: RwLock::default(),
             operations: Mutex::default(),
@@ -164,6 +165,7 @@ impl Recorder {
         let unanswered =
             self.create_operation(caller, route, create_exchange(Err(Failure::NoResponse)));
         let index = self.append_operation(unanswered);
+        let version = *self.version.read();
         let mut attempt = self
             .send_request(caller, route, body, WRITE_TIMEOUT_MS)
             .await;
@@ -171,8 +173,7 @@ impl Recorder {
             Ok(Reply::Success(body)) => body["deleted_count"].as_u64(),
             _ => None,
         };
-        let requires_count =
-            matches!(mutation, Mutation::Rows(_)) && !self.options.has_version_1_nodes;
+        let requires_count = matches!(mutation, Mutation::Rows(_)) && version >= ClusterVersion::V2;
         let result = attempt.reply.clone().and_then(|reply| match reply {
             Reply::Success(body) if requires_count && deleted_count.is_none() => {
                 Err(Failure::Malformed(body.to_string()))
@@ -182,8 +183,7 @@ impl Recorder {
         if let (Ok(commit), Some(state), Mutation::Rows(changes)) =
             (&result, &mut attempt.returned, mutation)
         {
-            let keys = changes.iterate_versions().map(|(key, _)| key).collect();
-            state.record_upsert(*commit, caller.collection, keys);
+            state.record_upsert(*commit, caller.collection, changes, version);
         }
         let operation =
             self.complete_operation(caller, route, &attempt, create_exchange(result.clone()));

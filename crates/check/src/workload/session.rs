@@ -3,15 +3,15 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use tidegate_core::{RowKey, SessionToken};
+use tidegate_core::{ClusterVersion, RowKey, SessionToken};
 
-use crate::history::Timestamp;
+use crate::history::{RowChanges, Timestamp};
 use crate::rows::{Key, format_id};
 
 const MAX_OWN_ROWS: usize = 16;
-/// Just inside the promised 2 s, so that rounding at the boundary is not judged.
+/// Releases before 0.3.0 name the rows of 2 s. This is just less, so that rounding is not judged.
 const OWN_ROW_WINDOW: Duration = Duration::from_millis(1998);
-/// This many rows from before the latest write are named for [`EARLIER_ROW_WINDOW`].
+/// Release 0.2.0 also names this many rows from before the latest write, for [`EARLIER_ROW_WINDOW`].
 const MIN_EARLIER_ROWS: usize = 8;
 const EARLIER_ROW_WINDOW: Duration = Duration::from_millis(59_998);
 
@@ -21,8 +21,6 @@ pub(super) struct SessionState {
     pub token: Option<SessionToken>,
     /// The upserting writes that may still be named, newest first.
     upserts: Vec<OwnUpsert>,
-    /// Whether a node of release 0.1.0, which names no earlier rows, may handle the token.
-    has_version_1_nodes: bool,
 }
 
 #[derive(Clone)]
@@ -30,32 +28,41 @@ struct OwnUpsert {
     commit: Timestamp,
     collection: u8,
     keys: Vec<Key>,
+    /// The positions that the write can take in a token.
+    row_count: usize,
+    /// The version of the oldest release that can have handled the token since.
+    version: ClusterVersion,
 }
 
 impl SessionState {
-    pub(super) fn new(has_version_1_nodes: bool) -> Self {
-        Self {
-            has_version_1_nodes,
-            ..Self::default()
-        }
-    }
-
     /// Replaces the token with one that a response returned for it.
     pub(super) fn with_token(&self, token: SessionToken) -> Self {
         Self {
             token: Some(token),
             upserts: self.upserts.clone(),
-            ..*self
         }
     }
 
-    /// Notes an acknowledged write that upserted or updated `keys`.
-    pub(super) fn record_upsert(&mut self, commit: Timestamp, collection: u8, keys: Vec<Key>) {
-        if !keys.is_empty() {
+    /// Notes an acknowledged write, which was sent while the oldest release had `version`.
+    pub(super) fn record_upsert(
+        &mut self,
+        commit: Timestamp,
+        collection: u8,
+        changes: &RowChanges,
+        version: ClusterVersion,
+    ) {
+        let row_count = if version < ClusterVersion::V3 {
+            changes.iterate_versions().count()
+        } else {
+            changes.upserts.len()
+        };
+        if row_count > 0 {
             self.upserts.push(OwnUpsert {
                 commit,
                 collection,
-                keys,
+                keys: changes.upserts.iter().map(|&(key, _)| key).collect(),
+                row_count,
+                version,
             });
             self.trim_upserts();
         }
@@ -81,7 +88,7 @@ impl SessionState {
         let mut newer_row_count = 0;
         self.upserts.retain(|upsert| {
             let has_room = newer_row_count <= MAX_OWN_ROWS;
-            newer_row_count += upsert.keys.len();
+            newer_row_count += upsert.row_count;
             has_room
         });
     }
@@ -92,14 +99,15 @@ impl SessionState {
     fn iterate_named_upserts(&self) -> impl Iterator<Item = &OwnUpsert> {
         let mut row_count = 0;
         self.upserts.iter().take_while(move |upsert| {
-            row_count += upsert.keys.len();
+            row_count += upsert.row_count;
             let newest = &self.upserts[0];
             let age = tidegate_core::Timestamp(newest.commit)
                 .saturating_duration_since(tidegate_core::Timestamp(upsert.commit));
-            let is_earlier_row = row_count <= newest.keys.len() + MIN_EARLIER_ROWS
+            let is_earlier_row = row_count <= newest.row_count + MIN_EARLIER_ROWS
                 && age <= EARLIER_ROW_WINDOW
-                && !self.has_version_1_nodes;
-            row_count <= MAX_OWN_ROWS && (age <= OWN_ROW_WINDOW || is_earlier_row)
+                && upsert.version >= ClusterVersion::V2;
+            row_count <= MAX_OWN_ROWS
+                && (upsert.version >= ClusterVersion::V3 || age <= OWN_ROW_WINDOW || is_earlier_row)
         })
     }
 
@@ -127,31 +135,44 @@ impl SessionState {
 
 #[cfg(test)]
 mod tests {
+    use tidegate_core::ClusterVersion::{V2, V3};
+
     use super::*;
 
-    fn at_millis(unix_millis: u64) -> Timestamp {
-        tidegate_core::Timestamp::from_unix_millis(unix_millis).0
+    fn record_upsert(
+        state: &mut SessionState,
+        version: ClusterVersion,
+        unix_millis: u64,
+        collection: u8,
+        keys: impl IntoIterator<Item = Key>,
+    ) {
+        let changes = RowChanges {
+            upserts: keys.into_iter().map(|key| (key, 1)).collect(),
+            ..RowChanges::default()
+        };
+        let commit = tidegate_core::Timestamp::from_unix_millis(unix_millis).0;
+        state.record_upsert(commit, collection, &changes, version);
     }
 
     #[test]
     fn requires_only_whole_recent_writes_that_fit() {
-        let mut state = SessionState::default();
-        state.record_upsert(at_millis(1000), 0, vec![1]);
-        state.record_upsert(at_millis(2500), 0, vec![2]);
-        state.record_upsert(at_millis(2600), 1, vec![3]);
+        let state = &mut SessionState::default();
+        record_upsert(state, V3, 1000, 0, [1]);
+        record_upsert(state, V3, 2500, 0, [2]);
+        record_upsert(state, V3, 2600, 1, [3]);
         assert_eq!(state.list_own_keys(0), [2, 1]);
-        state.record_upsert(at_millis(3500), 0, vec![4]);
+        record_upsert(state, V3, 350_000, 0, [4]);
         assert_eq!(state.list_own_keys(0), [4, 2, 1]);
-        state.record_upsert(at_millis(3000), 0, (10..30).collect());
+        record_upsert(state, V3, 3000, 0, 10..30);
         assert_eq!(state.list_own_keys(0), [4]);
     }
 
     #[test]
-    fn requires_eight_rows_of_the_minute_before_the_latest_write() {
-        let mut state = SessionState::default();
-        (0..12).for_each(|key| state.record_upsert(at_millis(3000 * key), 0, vec![key]));
+    fn version_2_requires_eight_rows_of_the_minute_before_the_latest_write() {
+        let state = &mut SessionState::default();
+        (0..12).for_each(|key| record_upsert(state, V2, 3000 * key, 0, [key]));
         assert_eq!(state.list_own_keys(0), [11, 10, 9, 8, 7, 6, 5, 4, 3]);
-        state.record_upsert(at_millis(89_000), 0, vec![12]);
+        record_upsert(state, V2, 89_000, 0, [12]);
         assert_eq!(state.list_own_keys(0), [12, 11, 10]);
     }
 }

@@ -13,7 +13,7 @@ async fn check_upgrade(cluster: ClusterOptions, seed: u64) -> Result<()> {
     let directory = tempfile::tempdir()?;
     let workload = WorkloadOptions {
         seed,
-        has_version_1_nodes: true,
+        has_version_1_nodes: false,
         rate: 300,
         sessions: 30,
         rows: 5000,

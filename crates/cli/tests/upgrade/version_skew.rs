@@ -18,6 +18,14 @@ const OBSERVATION_TIME: Duration = Duration::from_secs(3);
 /// With three replicas of one shard: a log node and an index node, and their entries in a status.
 const NODES: [(usize, &str); 2] = [(2, "/members/2"), (5, "/index_nodes/2")];
 
+/// Returns the version at which a cluster of the released build runs.
+async fn wait_for_released_version(cluster: &LocalCluster) -> Result<u64> {
+    if cluster.nodes[0].endpoint.get_status().await?["build"].is_null() {
+        return Ok(1);
+    }
+    cluster.wait_until_upgraded().await
+}
+
 #[tokio::test]
 #[ignore = "needs the released binary"]
 async fn one_released_or_stopped_node_holds_the_version_back() -> Result<()> {
@@ -25,6 +33,7 @@ async fn one_released_or_stopped_node_holds_the_version_back() -> Result<()> {
         let directory = tempfile::tempdir()?;
         let options = ClusterOptions::new(get_released_binary(), 3).with_shards(1, 1);
         let mut cluster = LocalCluster::start(&options, directory.path()).await?;
+        let released_version = wait_for_released_version(&cluster).await?;
         for index in (0..cluster.nodes.len()).filter(|&index| index != old_index) {
             cluster
                 .restart_with_binary(index, get_current_binary())
@@ -33,9 +42,10 @@ async fn one_released_or_stopped_node_holds_the_version_back() -> Result<()> {
         }
         sleep(OBSERVATION_TIME).await;
         let status = cluster.nodes[0].endpoint.get_status().await?;
-        assert_eq!(status["cluster_version"], 1);
+        assert_eq!(status["cluster_version"], released_version);
         assert_eq!(status["build"]["release"], RELEASE_VERSION);
-        let expected = json!({"release": "0.1.0", "max_cluster_version": 1});
+        let release = format!("0.{released_version}.0");
+        let expected = json!({"release": release, "max_cluster_version": released_version});
         assert_eq!(
             status.pointer(entry).context("no entry")?["build"],
             expected
@@ -45,7 +55,7 @@ async fn one_released_or_stopped_node_holds_the_version_back() -> Result<()> {
         sleep(OBSERVATION_TIME).await;
         assert_eq!(
             cluster.nodes[0].endpoint.get_status().await?["cluster_version"],
-            1
+            released_version
         );
 
         cluster
@@ -114,9 +124,14 @@ async fn the_released_build_can_neither_open_a_directory_nor_join() -> Result<()
             Ok(())
         })
         .await?;
+        let log = node.read_log();
+        let messages = [
+            "cannot write to the data directory",
+            "the highest that release",
+        ];
         assert!(
-            node.read_log()
-                .contains("cannot write to the data directory")
+            messages.iter().any(|message| log.contains(message)),
+            "{log}"
         );
         assert_eq!(list_files(&data_directory)?, files);
 
