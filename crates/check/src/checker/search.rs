@@ -123,8 +123,9 @@ pub(super) fn check_search(
         }
         return;
     }
-    if search.k == 10
-        && is_full
+    if !is_full {
+        check_thresholded_hits(snapshot, &ranking, candidates, report);
+    } else if search.k == 10
         && snapshot
             .operation
             .start_us
@@ -154,6 +155,38 @@ pub(super) fn check_search(
     {
         report.add_to_statistic("own_vector_searches", 1);
         report.add_to_statistic("own_vector_misses", ranking.is_missed(row, vector).into());
+    }
+}
+
+/// Checks an approximate search that has a `score_threshold` and fewer than `k` hits.
+fn check_thresholded_hits(
+    snapshot: &Snapshot<'_>,
+    ranking: &Ranking<'_>,
+    candidates: &Candidates,
+    report: &mut Report,
+) {
+    let mut missed_count = 0;
+    let mut droppable_count = snapshot.model.count_uncertain_rows(snapshot.watermark);
+    for (row, vector) in candidates.iterate_live(snapshot) {
+        if ranking.is_missed(row, vector) {
+            missed_count += 1;
+        } else if ranking.passes_filter(row) && !ranking.returned_keys.contains(&row.key) {
+            droppable_count += 1;
+        }
+    }
+    // The search found min(k, matching rows) rows, and may drop only those beyond the threshold.
+    let (hit_count, k) = (ranking.returned_keys.len(), ranking.search.k as usize);
+    if missed_count > 0 && hit_count + droppable_count < k {
+        let reason = format!(
+            "{hit_count} hits lack {missed_count} rows within score_threshold, \
+             although k is {k} and at most {droppable_count} rows are beyond it"
+        );
+        snapshot.reject(Promise::Eligibility, reason, report);
+    }
+    let expected_count = k.min(hit_count + missed_count);
+    if let Some(percent) = (100 * (expected_count - hit_count)).checked_div(expected_count) {
+        report.add_to_statistic("threshold_searches", 1);
+        report.add_to_statistic("threshold_missed_percent_sum", percent);
     }
 }
 
@@ -251,6 +284,15 @@ pub(super) fn check_recall(report: &mut Report) {
     if search_count >= MIN_RECALL_SEARCHES && missed_count * 2 > search_count {
         report.add_violation(Promise::Recall, || {
             format!("{search_count} top-10 searches missed {missed_count} true neighbors")
+        });
+    }
+    // A smaller sample fails if it alone exceeds the misses that a full one may have.
+    let search_count = report.get_statistic("threshold_searches");
+    let percent_sum = report.get_statistic("threshold_missed_percent_sum");
+    if percent_sum > 5 * search_count.max(MIN_RECALL_SEARCHES) {
+        report.add_violation(Promise::Recall, || {
+            let percent = percent_sum / search_count;
+            format!("{search_count} searches missed {percent}% of the rows within score_threshold")
         });
     }
     // The promise is a rate of 1 in 10,000, so a sample may exceed it by chance. The limit is six

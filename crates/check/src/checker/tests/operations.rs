@@ -172,6 +172,38 @@ fn rejects_query_row_among_hits_and_hit_beyond_threshold() {
     });
 }
 
+#[test]
+fn rejects_missing_hits_that_score_threshold_cannot_have_dropped() {
+    let ranked = rank_rows(5, DELETED);
+    let search = Search {
+        score_threshold: Some(ranked[ranked.len() - 2].score + 0.001),
+        ..build_search(5, 10)
+    };
+    // An index may find the one row beyond the threshold in place of a true neighbor.
+    let mut scenario = Scenario::new();
+    scenario.add_search(search.clone(), DELETED, &ranked[..9]);
+    scenario.assert_violations(&[]);
+    assert_rejected(Promise::Eligibility, |scenario| {
+        scenario.add_search(search, DELETED, &ranked[..8]);
+    });
+}
+
+#[test]
+fn rejects_low_recall_within_score_threshold() {
+    let ranked = rank_rows(5, DELETED);
+    let search = Search {
+        score_threshold: Some(ranked[3].score + 0.001),
+        ..build_search(5, 10)
+    };
+    for (hit_count, expected) in [(4, &[][..]), (1, &[Promise::Recall])] {
+        let mut scenario = Scenario::new();
+        for _ in 0..100 {
+            scenario.add_search(search.clone(), DELETED, &ranked[..hit_count]);
+        }
+        scenario.assert_violations(expected);
+    }
+}
+
 /// Adds a dump at [`DELETED`] that returns row 0 and the given rows as they were loaded.
 fn add_dump(scenario: &mut Scenario, keys: impl Iterator<Item = Key>) {
     let rows = keys.map(|key| build_row(key, key, LOADED));

@@ -49,6 +49,7 @@ pub struct Request {
     pub id: Option<&'static str>,
     pub k: usize,
     pub is_exact: bool,
+    pub score_threshold: Option<f32>,
     pub own_rows: Vec<RowKey>,
     pub minimum: Timestamp,
     pub newest: Timestamp,
@@ -64,6 +65,7 @@ impl Default for Request {
             id: None,
             k: 10,
             is_exact: false,
+            score_threshold: None,
             own_rows: Vec::new(),
             minimum: Timestamp::ZERO,
             newest: Timestamp::from_unix_millis(NEWEST_MS),
@@ -402,7 +404,9 @@ impl Cluster {
     }
 
     pub fn search_exactly(&self, request: &Request, watermark: Timestamp) -> Vec<Hit> {
-        (self.state.lock()).find_hits(watermark, (request.position, request.k), |_, _, _| true)
+        (self.state.lock()).find_hits(watermark, (request.position, request.k), |_, _, score| {
+            request.score_threshold.is_none_or(|max| score <= max)
+        })
     }
 
     pub async fn search(&self, request: &Request) -> Result<Answer> {
@@ -413,6 +417,7 @@ impl Cluster {
                 id: request.id,
                 k: request.k,
                 is_exact: request.is_exact,
+                score_threshold: request.score_threshold,
                 ..SearchQuery::default()
             },
             filter: "",

@@ -423,6 +423,27 @@ async fn an_own_row_in_a_shard_that_is_not_asked_comes_from_a_log_node() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_score_threshold_excludes_no_shard_from_a_search_with_fewer_than_k_hits() {
+    let cluster = Cluster::start_by_neighborhood(4);
+    let request = Request {
+        score_threshold: Some(2.5),
+        ..Request::default()
+    };
+    // These samples show no hit outside the nearest shard.
+    for _ in 0..400 {
+        search_and_check(&cluster, &request).await;
+    }
+    cluster.upsert_row("remote", 0.25, Timestamp(3));
+    cluster.misplace_row("remote", 199.0);
+    for _ in 0..5 {
+        assert_eq!(
+            list_ids(&search_and_check(&cluster, &request).await).len(),
+            4
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_search_is_secondary_for_all_but_the_nearest_shard_unless_rows_are_hashed() {
     let request = Request {
         k: 1000,
