@@ -211,6 +211,42 @@ fn filters_and_foreign_queries_widen_the_search() {
 }
 
 #[test]
+fn a_rare_scattered_filter_does_not_inherit_the_limit_of_a_frequent_local_one() {
+    const DIMENSION: usize = 32;
+    const TOPIC_COUNT: usize = 32;
+    // Outliers raise `max_prior_radius` above the radius of any filtered search.
+    for outlier_count in [0, 200] {
+        let mut rng = SmallRng::seed_from_u64(1);
+        let centers =
+            Vec::from_iter((0..TOPIC_COUNT * DIMENSION).map(|_| rng.random_range(-1.0..1.0)));
+        let mut generate_rows = |row_count: usize, outlier_count: usize| {
+            let values = (0..row_count * DIMENSION).map(|index| {
+                let noise: f32 = if index < outlier_count * DIMENSION {
+                    4.0
+                } else {
+                    0.8
+                };
+                centers[index % centers.len()] + rng.random_range(-noise..noise)
+            });
+            Matrix {
+                dimension: DIMENSION,
+                values: values.collect(),
+            }
+        };
+        let fixture = Fixture::train(Metric::L2, generate_rows(4000, outlier_count));
+        let mut recall_sum = 0.0;
+        for _ in 0..4 {
+            fixture.run_searches(&generate_rows(8000, 0), Some(|row| row % TOPIC_COUNT == 0));
+            recall_sum += fixture
+                .run_searches(&generate_rows(16, 0), Some(|row| row % 23 == 0))
+                .1;
+        }
+        let recall = recall_sum / 4.0;
+        assert!(recall >= 0.98, "{outlier_count} outliers: recall {recall}");
+    }
+}
+
+#[test]
 fn duplicates_are_spread_over_shards_and_all_of_them_are_asked() {
     for duplicate_count in [1000, 2000] {
         let mut rows = generate_clusters(4, 2000, 0.0);
