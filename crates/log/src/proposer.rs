@@ -68,15 +68,14 @@ pub(crate) async fn run_proposer(context: Arc<Context>) {
             continue;
         };
         is_leader = leader == replica;
-        let (items, cost) = queue.take_batch(Instant::now(), is_leader);
+        let (items, cost_guard) = queue.take_batch(Instant::now(), is_leader);
         if items.is_empty() && !(is_tick && is_leader) {
             continue;
         }
         let sender_context = context.clone();
         tokio::spawn(async move {
             send_batch(&sender_context, leader, items).await;
-            sender_context.queue.release_cost(cost);
-            drop(permit);
+            drop((cost_guard, permit));
         });
         if let Some(interval) = context.pacer.get_interval() {
             collect_commands(&context, interval, is_leader).await;

@@ -5,6 +5,7 @@
 mod pending;
 mod state;
 
+use std::sync::Arc;
 use std::time::Instant;
 
 use parking_lot::{Mutex, MutexGuard};
@@ -31,10 +32,24 @@ struct Inner {
 }
 
 /// Any thread adds commands; only the proposer takes them.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct CommandQueue {
-    inner: Mutex<Inner>,
-    wakeup: Notify,
+    inner: Arc<Mutex<Inner>>,
+    wakeup: Arc<Notify>,
+}
+
+/// The cost of a batch in flight, released on drop.
+pub(crate) struct CostGuard {
+    queue: CommandQueue,
+    cost: BatchCost,
+}
+
+impl Drop for CostGuard {
+    fn drop(&mut self) {
+        let mut inner = self.queue.inner.lock();
+        inner.state.release_cost(self.cost);
+        self.queue.wake_proposer_if_due(inner);
+    }
 }
 
 impl CommandQueue {
@@ -92,18 +107,13 @@ impl CommandQueue {
             .await;
     }
 
-    /// Takes the oldest commands, whose cost the caller passes to [`Self::release_cost`] after their
-    /// outcome. Other nodes' batches are never forwarded again, so they are taken only if `is_leader`.
-    pub(crate) fn take_batch(&self, now: Instant, is_leader: bool) -> (Vec<Pending>, BatchCost) {
+    /// Takes the oldest commands. The caller keeps the guard until their outcome. Other nodes'
+    /// batches are never forwarded again, so they are taken only if `is_leader`.
+    pub(crate) fn take_batch(&self, now: Instant, is_leader: bool) -> (Vec<Pending>, CostGuard) {
         let (mut items, cost) = (self.inner.lock().state).take_batch(read_boot_time(), is_leader);
         items.retain_mut(|item| item.expire_unsent(now) && (is_leader || item.refuse_if_remote()));
-        (items, cost)
-    }
-
-    pub(crate) fn release_cost(&self, cost: BatchCost) {
-        let mut inner = self.inner.lock();
-        inner.state.release_cost(cost);
-        self.wake_proposer_if_due(inner);
+        let queue = self.clone();
+        (items, CostGuard { queue, cost })
     }
 
     /// Fails the commands whose deadline has passed.
@@ -153,4 +163,32 @@ impl CommandQueue {
 
 fn make_stopping_error() -> Error {
     Error::unavailable("the node is stopping")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    /// Takes batches of which no command is sent, with more cost in total than may be in flight.
+    fn check_unsent_batches<T>(timeout: Duration, create_waiter: fn(oneshot::Sender<T>) -> Waiter) {
+        let (queue, now) = (CommandQueue::default(), Instant::now());
+        for batch_index in 0..10 {
+            let part = BatchPart::Command(vec![0; FULL_BATCH_BYTES].into());
+            let mut receiver = queue.push(part, now + timeout, create_waiter).unwrap();
+            assert!(queue.take_batch(now, false).0.is_empty());
+            assert!(receiver.try_recv().is_ok(), "batch {batch_index} is stuck");
+        }
+    }
+
+    #[test]
+    fn expired_commands_release_their_cost() {
+        check_unsent_batches(Duration::ZERO, Waiter::Local);
+    }
+
+    #[test]
+    fn forwarded_batches_that_a_deposed_leader_refuses_release_their_cost() {
+        check_unsent_batches(Duration::from_secs(1), Waiter::Remote);
+    }
 }

@@ -1,5 +1,6 @@
 //! Tests of whole clusters through the log's public API.
 
+mod capacity;
 mod failover;
 mod harness;
 mod membership;
