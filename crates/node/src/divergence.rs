@@ -143,5 +143,7 @@ pub(crate) fn move_log_and_rows(config: &NodeConfig, quarantine: &Path) -> io::R
         sync_directory(quarantine)?;
         sync_directory(&config.data_directory)?;
     }
-    fs::rename(config.data_directory.join("rows"), quarantine.join("rows"))
+    fs::rename(config.data_directory.join("rows"), quarantine.join("rows"))?;
+    sync_directory(quarantine)?;
+    sync_directory(&config.data_directory)
 }

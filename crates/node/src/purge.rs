@@ -13,6 +13,7 @@ use futures::future::join_all;
 use tidegate_core::{Error, Result, Timestamp};
 use tidegate_log::{format_node_id, is_older_than};
 use tidegate_proto::{PurgeNodeRequest, PurgeNodeResponse};
+use tidegate_store::file::sync_directory;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
@@ -127,7 +128,7 @@ pub(crate) fn remove_quarantines(
             tracing::info!(name, "removed files that were set aside");
         }
     }
-    Ok(())
+    sync_directory(directory)
 }
 
 impl LogNode {

@@ -1,6 +1,6 @@
 //! The readers' handle.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use arc_swap::ArcSwapOption;
@@ -30,6 +30,7 @@ impl Default for StoreOptions {
 
 /// Gives any thread access to snapshots, the change stream and the latest checkpoint.
 pub struct Store {
+    directory: Option<PathBuf>,
     pub(crate) registry: Arc<PinRegistry>,
     pub(crate) checkpoint: Arc<ArcSwapOption<Checkpoint>>,
     pub(crate) storage: StorageHandle,
@@ -62,6 +63,7 @@ impl Store {
     ) -> (Arc<Self>, StoreWriter) {
         let registry = PinRegistry::new(state.timestamp, state.catalog.clone());
         let store = Arc::new(Self {
+            directory: (checkpointer.as_ref()).map(|checkpointer| checkpointer.path.clone()),
             registry,
             checkpoint,
             storage: (checkpointer.as_ref().map(Checkpointer::get_storage_handle))
@@ -72,6 +74,11 @@ impl Store {
             Arc::clone(&store),
             StoreWriter::new(store, state, checkpointer),
         )
+    }
+
+    /// Returns the directory of the checkpoints. The store ignores files with other names than theirs.
+    pub fn get_directory(&self) -> Option<&Path> {
+        self.directory.as_deref()
     }
 
     /// Returns the timestamp through which all commands are applied.

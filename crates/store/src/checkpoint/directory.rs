@@ -175,12 +175,10 @@ impl CheckpointDirectory {
             let committed_name = name.strip_suffix(TEMPORARY_SUFFIX).unwrap_or(name);
             FileKind::parse_name(committed_name).is_some() && !used_names.contains(name.as_str())
         };
-        list_file_names(&self.path).and_then(|names| {
-            let mut paths = names
-                .iter()
-                .filter(is_obsolete)
-                .map(|name| self.path.join(name));
-            paths.try_for_each(|path| fs::remove_file(&path).map_err(add_path(&path)))
-        })
+        for name in list_file_names(&self.path)?.iter().filter(is_obsolete) {
+            let path = self.path.join(name);
+            fs::remove_file(&path).map_err(add_path(&path))?;
+        }
+        sync_directory(&self.path)
     }
 }

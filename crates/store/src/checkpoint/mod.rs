@@ -152,7 +152,6 @@ impl Shared {
             saved_state,
         } = &mut *self.storage.lock();
         saved_state.scarce_disk_bytes = *self.scarce_disk_bytes.lock();
-        finish_erasure(&directory.path)?;
         let result =
             saved_state
                 .save(job, directory, &cancellation)
@@ -182,7 +181,7 @@ impl Store {
 
 /// Schedules checkpoints and owns the thread that writes them.
 pub(crate) struct Checkpointer {
-    path: PathBuf,
+    pub path: PathBuf,
     options: StoreOptions,
     shared: Arc<Shared>,
     worker: Option<(mpsc::Sender<Task>, JoinHandle<()>)>,

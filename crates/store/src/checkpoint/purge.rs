@@ -13,6 +13,7 @@ use super::erasure::{Erasure, finish_erasure};
 use super::manifest::{Manifest, SegmentRecord};
 use super::{Shared, Storage};
 use crate::Store;
+use crate::state::is_staged_part;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -59,10 +60,27 @@ impl Store {
         }
     }
 
-    /// Removes from the files every row version that expired at or before `timestamp`. It blocks.
+    /// Removes from the files every row version that expired at or before `timestamp`, and the parts
+    /// that were staged by then, which can hold the same rows. It blocks.
     ///
     /// The writer must write a checkpoint when one is due.
     pub fn purge_expired_rows(&self, timestamp: Timestamp) -> io::Result<()> {
+        let is_old_part = |key: &str, stored_at| is_staged_part(key) && stored_at <= timestamp;
+        let metadata = self.erase_expired_rows(timestamp)?.metadata;
+        if (metadata.into_iter()).any(|record| is_old_part(&record.key, record.timestamp)) {
+            let removed_at = self.storage.wait_for("a staged write has not ended", |_| {
+                let snapshot = self.pin_latest();
+                let has_old_part =
+                    (snapshot.list_metadata()).any(|(key, part)| is_old_part(key, part.timestamp));
+                (!has_old_part).then(|| snapshot.get_timestamp())
+            })?;
+            self.erase_expired_rows(removed_at)?;
+        }
+        Ok(())
+    }
+
+    /// Erases the dead rows of a checkpoint that covers `timestamp`, and returns its manifest.
+    fn erase_expired_rows(&self, timestamp: Timestamp) -> io::Result<Manifest> {
         let handle = &self.storage;
         let checkpoint = handle.wait_for("no row checkpoint was written", |_| {
             let checkpoint = self.get_checkpoint();
@@ -107,7 +125,7 @@ impl Store {
                 Some(result)
             })??;
         }
-        Ok(())
+        Ok(manifest)
     }
 }
 

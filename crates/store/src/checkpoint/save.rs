@@ -7,6 +7,7 @@ use std::sync::Arc;
 use tidegate_core::{CollectionId, Timestamp};
 
 use super::directory::CheckpointDirectory;
+use super::erasure::finish_erasure;
 use super::load::read_frames;
 use super::manifest::{FileId, FileKind, Manifest, MetadataRecord, RequestFileRecord};
 use super::requests::save_requests;
@@ -56,10 +57,12 @@ impl SavedState {
             window,
         } = job;
         let timestamp = snapshot.get_timestamp();
+        // No later job repeats `requests`, so nothing may fail before they are kept.
         self.unsaved_requests.extend(requests);
         self.unsaved_requests
             .retain(|chunk| chunk.iter().any(|record| window.is_needed(record)));
         cancellation.check()?;
+        finish_erasure(&directory.path)?;
 
         self.mark_dead_rows(&snapshot);
         let (mut slots, new_bytes) = self.find_new_rows(&snapshot);

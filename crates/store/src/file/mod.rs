@@ -134,9 +134,19 @@ pub fn sync_directory(directory: &Path) -> io::Result<()> {
 
 /// Creates `directory` and its missing ancestors durably.
 pub fn create_directory(directory: &Path) -> io::Result<()> {
-    let Some(parent) = directory.parent().filter(|_| !directory.is_dir()) else {
+    let Some(parent) = directory.parent() else {
         return Ok(());
     };
+    if directory.is_dir() {
+        // An earlier call can have ended before its sync, but created nothing in a parent that
+        // is inaccessible, or whose file system is read-only and supports no sync.
+        return sync_directory(parent).or_else(|error| match error.kind() {
+            io::ErrorKind::PermissionDenied
+            | io::ErrorKind::ReadOnlyFilesystem
+            | io::ErrorKind::InvalidInput => Ok(()),
+            _ => Err(error),
+        });
+    }
     create_directory(parent)?;
     std::fs::create_dir_all(directory).map_err(add_path(directory))?;
     sync_directory(parent)

@@ -16,6 +16,7 @@ use tidegate_core::{
     CollectionId, CollectionSettings, Command, Error, ErrorCode, IndexKind, Result, Timestamp,
 };
 
+pub(crate) use self::staged::is_staged_part;
 use crate::catalog::{Catalog, CatalogEntry};
 use crate::checkpoint::VectorMoves;
 use crate::deduplication::{DeduplicationWindow, Outcome, RequestId};

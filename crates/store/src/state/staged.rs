@@ -54,6 +54,11 @@ impl PreparedWrites {
     }
 }
 
+/// Returns whether the metadata `key` is that of a part.
+pub(crate) fn is_staged_part(key: &str) -> bool {
+    (key.strip_prefix(KEY_PREFIX)).is_some_and(|suffix| suffix.contains('/'))
+}
+
 fn create_missing_parts_error() -> Error {
     Error::unavailable("the staged parts of the write expired before its commit")
 }
@@ -144,7 +149,7 @@ impl State {
         let expired_keys: Vec<String> = (self.iterate_metadata(KEY_PREFIX))
             .filter(|(key, lease)| {
                 self.timestamp.saturating_duration_since(lease.timestamp) > LEASE_DURATION
-                    && !key[KEY_PREFIX.len()..].contains('/')
+                    && !is_staged_part(key)
             })
             .map(|(key, _)| key.clone())
             .collect();

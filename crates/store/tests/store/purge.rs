@@ -4,10 +4,11 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-use tidegate_core::command::Operation;
+use tidegate_core::command::{Operation, RowChanges, Upsert};
 use tidegate_core::{Command, Timestamp};
 use tidegate_store::StoreWriter;
 
+use crate::staged::{create_rows, encode_part};
 use crate::support::*;
 
 const LIVE_VALUE: u32 = 1_111_111;
@@ -128,4 +129,49 @@ fn deletes_make_a_checkpoint_due_that_releases_their_disk_space() {
         let sizes = files.map(|file| file.unwrap().metadata().unwrap().len());
         assert!(sizes.sum::<u64>() < max_bytes);
     }
+}
+
+#[test]
+fn a_checkpoint_that_fails_in_an_unfinished_erasure_forgets_no_request_id() {
+    let directory = tempfile::tempdir().unwrap();
+    let (_, mut writer) = open_store(directory.path());
+    apply(&mut writer, &encode_creation(4)).unwrap();
+    let upsert = add_request_id(&encode_upsert("a", 1, 4), create_request_id(START_MS, 0));
+    let expected = apply(&mut writer, &upsert).unwrap();
+    apply(&mut writer, &encode_delete("a")).unwrap();
+    // The redo file cannot be read.
+    let redo_path = directory.path().join("erasure");
+    fs::create_dir(&redo_path).unwrap();
+    writer.write_checkpoint(Vec::new()).unwrap_err();
+    fs::remove_dir(redo_path).unwrap();
+    write_checkpoint(&mut writer);
+    drop(writer);
+
+    let (store, mut writer) = open_store(directory.path());
+    assert_eq!(apply(&mut writer, &upsert).unwrap(), expected);
+    assert_eq!(find_value(&store.pin_latest(), "a"), None);
+}
+
+#[test]
+fn a_purge_waits_until_the_parts_of_an_abandoned_write_have_left_the_files() {
+    let directory = tempfile::tempdir().unwrap();
+    let (store, mut writer) = open_store(directory.path());
+    create_rows(&mut writer, 1, 4);
+    let (vector, mut changes) = ([DELETED_VALUE as f32; 4], RowChanges::default());
+    (changes.base.write.upserts).push(Upsert::new("a", &vector, "{}"));
+    apply(&mut writer, &encode_part(1, 0, &changes)).unwrap();
+    apply(&mut writer, &encode(Operation::DropCollection)).unwrap();
+    let timestamp = write_checkpoint(&mut writer);
+    assert!(is_value_stored(directory.path(), DELETED_VALUE));
+    std::thread::scope(|scope| {
+        let purge = scope.spawn(|| store.purge_expired_rows(timestamp).unwrap());
+        writer.apply_tick(Timestamp::from_unix_millis(START_MS + 31_000));
+        while !purge.is_finished() {
+            if writer.is_checkpoint_due() {
+                write_checkpoint(&mut writer);
+            }
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    });
+    assert!(!is_value_stored(directory.path(), DELETED_VALUE));
 }

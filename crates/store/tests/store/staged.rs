@@ -27,7 +27,7 @@ fn encode_action(write_id: u128, action: StagedAction<'_>) -> Vec<u8> {
     encode(Operation::Staged(StagedCommand { write_id, action }))
 }
 
-fn encode_part(write_id: u128, index: u32, changes: &RowChanges<'_>) -> Vec<u8> {
+pub fn encode_part(write_id: u128, index: u32, changes: &RowChanges<'_>) -> Vec<u8> {
     let part = &changes.encode_part();
     encode_action(write_id, StagedAction::AddPart { index, part })
 }
@@ -58,7 +58,7 @@ fn run_step(writer: &mut StoreWriter, write_id: u128, budget_us: u64) -> Progres
 }
 
 /// Records cluster version 2, and creates rows whose ids count from 0 and whose values are 1.
-fn create_rows(writer: &mut StoreWriter, row_count: u32, dimension: usize) {
+pub fn create_rows(writer: &mut StoreWriter, row_count: u32, dimension: usize) {
     let version = encode(Operation::SetMetadata(MetadataUpdate {
         key: ClusterVersion::METADATA_KEY,
         expected_timestamp: Timestamp::ZERO,
