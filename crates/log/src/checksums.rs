@@ -2,20 +2,27 @@
 //!
 //! Each node decides only about itself, from answers that it has just requested.
 
+mod markers;
+mod votes;
+
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidegate_core::{ClusterVersion, Error, ErrorCode, Result, Timestamp};
-use tidegate_store::{Checksum, ChecksumHistory, ChecksumSample};
+use tidegate_core::{ClusterVersion, Error, ErrorCode, Result};
+use tidegate_store::{ChecksumHistory, ChecksumSample, Store};
 use tokio::sync::Notify;
 
+use self::markers::Markers;
+use self::votes::Votes;
 use crate::config::ReplicaId;
 use crate::context::Context;
+use crate::host::spawn_blocking;
 use crate::transport::{Request, RequestError, Response};
 use crate::{ReplicatedLog, admin};
 
@@ -49,8 +56,10 @@ pub(crate) struct Checksums {
     pub(crate) history: ChecksumHistory,
     /// The own samples that a majority shared in the last comparison that had any.
     verified: Mutex<ChecksumReport>,
-    is_disputed: AtomicBool,
-    /// Is never reset.
+    markers: Mutex<Markers>,
+    /// What the disk has, or `None` after a failure. It is locked while they are saved.
+    saved_markers: Mutex<Option<Markers>>,
+    /// Mirrors `markers`, for the read path.
     is_divergent: AtomicBool,
     /// Signals that a majority without this divergent node has just reported intact data.
     replacement_confirmed: Notify,
@@ -63,13 +72,46 @@ impl Checksums {
     }
 
     pub(crate) fn get_state(&self) -> ChecksumState {
-        if self.is_divergent() {
-            ChecksumState::Divergent
-        } else if self.is_disputed.load(Ordering::Relaxed) {
-            ChecksumState::Disputed
-        } else {
-            ChecksumState::Consistent
-        }
+        self.markers.lock().get_state()
+    }
+
+    /// Restores what earlier processes have found about the rows of `store`.
+    pub(crate) fn load_markers(&self, store: &Store) -> io::Result<()> {
+        let stored = store.get_directory().map(Markers::load).transpose()?;
+        let stored = stored.unwrap_or_default();
+        *self.saved_markers.lock() = Some(stored.clone());
+        self.update_markers(|markers| *markers = stored);
+        Ok(())
+    }
+
+    /// Records durably that a peer's rows are about to replace those of `store`. It blocks.
+    pub(crate) fn mark_unverified(&self, store: &Store) -> io::Result<()> {
+        self.update_markers(|markers| {
+            self.history.clear();
+            markers.is_unverified = true;
+        });
+        self.save_markers(store)
+    }
+
+    fn update_markers<T>(&self, update: impl FnOnce(&mut Markers) -> T) -> T {
+        let mut markers = self.markers.lock();
+        let result = update(&mut markers);
+        (self.is_divergent).store(markers.divergent_since.is_some(), Ordering::Relaxed);
+        result
+    }
+
+    fn has_unsaved_markers(&self) -> bool {
+        (self.saved_markers.try_lock())
+            .is_none_or(|saved| saved.as_ref() != Some(&*self.markers.lock()))
+    }
+
+    fn save_markers(&self, store: &Store) -> io::Result<()> {
+        let mut saved = self.saved_markers.lock();
+        let markers = self.markers.lock().clone();
+        *saved = None;
+        (store.get_directory()).map_or(Ok(()), |directory| markers.save(directory))?;
+        *saved = Some(markers);
+        Ok(())
     }
 
     /// Returns `NOT_READY` if the node must not serve its rows.
@@ -84,7 +126,7 @@ impl Checksums {
 }
 
 impl ReplicatedLog {
-    /// Returns the result of the last comparison with the other voters.
+    /// Returns the result of the comparisons with the other voters.
     pub fn get_checksum_state(&self) -> ChecksumState {
         self.context.checksums.get_state()
     }
@@ -106,11 +148,18 @@ impl ReplicatedLog {
 }
 
 /// Only an admitted voter that is not about to discard its disk counts toward a majority.
-pub(crate) fn report_checksums(context: &Context) -> Result<ChecksumReport, RequestError> {
+pub(crate) fn report_checksums(context: &Context) -> Result<Response, RequestError> {
     if context.checksums.is_divergent() || context.get_recovery_cause().is_some() {
         return Err(RequestError::Recovering);
     }
-    Ok(build_report(context))
+    let markers = context.checksums.markers.lock();
+    if !markers.is_unverified {
+        Ok(Response::Checksums(build_report(context)))
+    } else if context.required_version.get() >= ClusterVersion::V3 {
+        Ok(Response::UnverifiedChecksums(build_report(context)))
+    } else {
+        Err(RequestError::Recovering)
+    }
 }
 
 fn build_report(context: &Context) -> ChecksumReport {
@@ -126,184 +175,131 @@ fn build_report(context: &Context) -> ChecksumReport {
 /// Compares checksums for as long as the log runs.
 pub(crate) async fn run_comparisons(context: Arc<Context>) {
     let checksums = &context.checksums;
+    // A divergence from before the start must be proven again, because the start has reloaded the
+    // rows. One that this process has proven is final, because a rebuild may be under way.
+    let mut is_divergence_final = false;
     loop {
         tokio::time::sleep(COMPARISON_INTERVAL).await;
-        if context.required_version.get() < ClusterVersion::V2 {
+        let membership = context.view.borrow().membership.clone();
+        let voters = BTreeSet::from_iter(membership.voter_ids());
+        if context.required_version.get() < ClusterVersion::V2 || voters.is_empty() {
             continue;
         }
-        let membership = context.view.borrow().membership.clone();
-        let requests = (membership.voter_ids()).map(|replica| fetch_report(&context, replica));
-        let reports = join_all(requests).await.into_iter().flatten();
-        let own = build_report(&context);
-        let votes = Votes {
-            voter_sets: membership.membership().get_joint_config(),
-            samples: (reports.filter(|(_, report)| report.epoch == own.epoch))
-                .map(|(replica, report)| (replica, report.samples))
-                .collect(),
-        };
-        if !checksums.is_divergent() {
-            record_comparison(checksums, &votes, own);
-        } else if votes.has_any_majority() {
-            // These requests followed this node's own verdict. Of two nodes that counted each
-            // other toward their verdicts, at least one therefore lacks the other's answer now.
-            checksums.replacement_confirmed.notify_waiters();
-        }
-        if checksums.is_divergent() {
-            // A leader's rows decide the results of writes. An error means that Raft is stopped.
-            let _ = admin::hand_over_leadership(context.clone()).await;
-        }
+        let requests = (voters.iter()).map(async |&replica| {
+            Some((
+                replica,
+                call_peer(&context, replica, Request::FetchChecksums).await?,
+            ))
+        });
+        let (responses, ()) =
+            tokio::join!(join_all(requests), end_obsolete_disputes(&context, &voters));
+        let is_admitted = context.get_recovery_cause().is_none();
+        // The lock keeps samples of the rows before an installation from verifying the new ones.
+        checksums.update_markers(|markers| {
+            let own = build_report(&context);
+            let voter_sets = membership.membership().get_joint_config();
+            let mut votes = collect_votes(voter_sets, responses.into_iter().flatten(), own.epoch);
+            if !is_divergence_final {
+                if is_admitted {
+                    let replica = context.get_replica();
+                    votes.samples.insert(replica, own.samples.clone());
+                    (votes.unverified).extend(markers.is_unverified.then_some(replica));
+                }
+                is_divergence_final = record_comparison(checksums, markers, &votes, own);
+            } else if votes.has_any_majority() {
+                // These requests followed this node's own verdict. Of two nodes that counted each
+                // other toward their verdicts, at least one therefore lacks the other's answer now.
+                checksums.replacement_confirmed.notify_waiters();
+            }
+        });
+        let saving = checksums.has_unsaved_markers().then(|| {
+            let context = context.clone();
+            spawn_blocking(move || {
+                if let Err(error) = context.checksums.save_markers(&context.store) {
+                    tracing::warn!(%error, "cannot save the checksum state; retrying");
+                }
+            })
+        });
+        // A leader's rows decide the results of writes. An error means that Raft is stopped.
+        let handover =
+            (checksums.is_divergent()).then(|| admin::hand_over_leadership(context.clone()));
+        let _ = tokio::join!(OptionFuture::from(saving), OptionFuture::from(handover));
     }
 }
 
-async fn fetch_report(
+/// Returns the response of `replica`, unless that is this node or does not answer in time.
+async fn call_peer(
     context: &Arc<Context>,
     replica: ReplicaId,
-) -> Option<(ReplicaId, ChecksumReport)> {
+    request: Request,
+) -> Option<Response> {
     if replica == context.get_replica() {
-        return Some((replica, report_checksums(context).ok()?));
+        return None;
     }
     let peer = context.get_peer(replica)?;
     // The call runs to its own timeout, which replaces a dead connection.
-    let call = tokio::spawn(async move { peer.call_control(Request::FetchChecksums).await });
-    match tokio::time::timeout(COMPARISON_INTERVAL, call).await {
-        Ok(Ok(Ok(Response::Checksums(report)))) => Some((replica, report)),
-        _ => None,
+    let call = tokio::spawn(async move { peer.call_control(request).await });
+    let response = tokio::time::timeout(COMPARISON_INTERVAL, call).await;
+    response.ok()?.ok()?.ok()
+}
+
+/// Ends the disputes with replicas that have been removed or emptied. An empty one may need this
+/// node's checkpoint before it can be compared again.
+async fn end_obsolete_disputes(context: &Arc<Context>, voters: &BTreeSet<ReplicaId>) {
+    let disputes = context.checksums.markers.lock().disputes.clone();
+    join_all(disputes.into_keys().map(async |replica| {
+        let response = call_peer(context, replica, Request::Describe).await;
+        let is_empty = matches!(response, Some(Response::Description(node))
+            if !node.has_data && node.cluster_id == context.identity.get_cluster_id());
+        if is_empty || !voters.contains(&replica) {
+            (context.checksums).update_markers(|markers| markers.disputes.remove(&replica));
+        }
+    }))
+    .await;
+}
+
+fn collect_votes(
+    voter_sets: &[BTreeSet<ReplicaId>],
+    responses: impl Iterator<Item = (ReplicaId, Response)>,
+    epoch: u32,
+) -> Votes<'_> {
+    let (mut samples, mut unverified) = (BTreeMap::new(), BTreeSet::new());
+    for (replica, response) in responses {
+        if matches!(response, Response::UnverifiedChecksums(_)) {
+            unverified.insert(replica);
+        }
+        if let Response::Checksums(report) | Response::UnverifiedChecksums(report) = response
+            && report.epoch == epoch
+        {
+            samples.insert(replica, report.samples);
+        }
+    }
+    Votes {
+        voter_sets,
+        samples,
+        unverified,
     }
 }
 
-fn record_comparison(checksums: &Checksums, votes: &Votes<'_>, mut own: ChecksumReport) {
-    let difference = votes.find_difference(&own.samples);
-    if let Some(Difference { state, own, other }) = difference
-        && state != checksums.get_state()
+/// Returns whether `votes` prove that this node is divergent.
+fn record_comparison(
+    checksums: &Checksums,
+    markers: &mut Markers,
+    votes: &Votes<'_>,
+    mut own: ChecksumReport,
+) -> bool {
+    let previous_state = markers.get_state();
+    let differences = votes.update_markers(&own.samples, markers);
+    if let Some((sample, majority)) = differences.from_majority {
+        tracing::error!(timestamp = %sample.timestamp, own = %sample.checksum, %majority, "checksum mismatch with the majority; not serving until the node is rebuilt");
+    } else if let Some((sample, other)) = differences.from_peer
+        && markers.get_state() > previous_state
     {
-        let (timestamp, own) = (own.timestamp, own.checksum);
-        if state == ChecksumState::Divergent {
-            checksums.is_divergent.store(true, Ordering::Relaxed);
-            tracing::error!(%timestamp, %own, majority = %other, "checksum mismatch with the majority; not serving until the node is rebuilt");
-        } else {
-            tracing::error!(%timestamp, %own, %other, "checksum mismatch between replicas, with no majority");
-        }
+        tracing::error!(timestamp = %sample.timestamp, own = %sample.checksum, %other, "checksum mismatch between replicas, with no majority");
     }
-    (checksums.is_disputed).store(difference.is_some(), Ordering::Relaxed);
     (own.samples).retain(|sample| votes.find_majority(sample.timestamp) == Some(sample.checksum));
-    if !own.samples.is_empty() {
+    if !own.samples.is_empty() && markers.get_state() == ChecksumState::Consistent {
         *checksums.verified.lock() = own;
     }
-}
-
-#[derive(Clone, Copy)]
-struct Difference {
-    state: ChecksumState,
-    own: ChecksumSample,
-    other: Checksum,
-}
-
-struct Votes<'a> {
-    /// Two sets during a change of membership, and a majority is one of each.
-    voter_sets: &'a [BTreeSet<ReplicaId>],
-    samples: BTreeMap<ReplicaId, Vec<ChecksumSample>>,
-}
-
-impl Votes<'_> {
-    fn iter_checksums(&self, timestamp: Timestamp) -> impl Iterator<Item = (ReplicaId, Checksum)> {
-        self.samples.iter().filter_map(move |(&replica, samples)| {
-            let sample = samples
-                .iter()
-                .find(|sample| sample.timestamp == timestamp)?;
-            Some((replica, sample.checksum))
-        })
-    }
-
-    fn find_majority(&self, timestamp: Timestamp) -> Option<Checksum> {
-        let votes: Vec<_> = self.iter_checksums(timestamp).collect();
-        let has_majority = |candidate: &Checksum| {
-            self.voter_sets.iter().all(|voters| {
-                let supporters = (votes.iter()).filter(|(replica, checksum)| {
-                    checksum == candidate && voters.contains(replica)
-                });
-                2 * supporters.count() > voters.len()
-            })
-        };
-        votes
-            .iter()
-            .map(|&(_, checksum)| checksum)
-            .find(has_majority)
-    }
-
-    fn has_any_majority(&self) -> bool {
-        let mut samples = self.samples.values().flatten();
-        samples.any(|sample| self.find_majority(sample.timestamp).is_some())
-    }
-
-    /// The newest of `own_samples` that has a majority decides, because later writes can have
-    /// replaced the rows that differed before it.
-    fn find_difference(&self, own_samples: &[ChecksumSample]) -> Option<Difference> {
-        let mut dispute = None;
-        for &own in own_samples {
-            let describe = |state, other| Difference { state, own, other };
-            match self.find_majority(own.timestamp) {
-                Some(majority) if majority == own.checksum => break,
-                Some(majority) => return Some(describe(ChecksumState::Divergent, majority)),
-                None => {
-                    let mut others = self.iter_checksums(own.timestamp);
-                    let other = others.find(|&(_, other)| other != own.checksum);
-                    dispute = dispute
-                        .or(other.map(|(_, other)| describe(ChecksumState::Disputed, other)));
-                }
-            }
-        }
-        dispute
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::ChecksumState::*;
-    use super::*;
-
-    /// Each string has one replica's checksums, oldest first, with `-` for a missing sample.
-    /// Returns the state of replica 0.
-    fn compare(voter_sets: &[&[ReplicaId]], replicas: &[&str]) -> ChecksumState {
-        let parse_samples = |text: &&str| {
-            let values = text.bytes().enumerate().rev();
-            let samples =
-                (values.filter(|&(_, value)| value != b'-')).map(|(index, value)| ChecksumSample {
-                    timestamp: Timestamp(index as u64),
-                    checksum: Checksum {
-                        rows: value.into(),
-                        ..Checksum::default()
-                    },
-                });
-            samples.collect()
-        };
-        let voter_sets = Vec::from_iter(voter_sets.iter().map(|set| set.iter().copied().collect()));
-        let votes = Votes {
-            voter_sets: &voter_sets,
-            samples: (0..).zip(replicas.iter().map(parse_samples)).collect(),
-        };
-        (votes.find_difference(&votes.samples[&0]))
-            .map_or(Consistent, |difference| difference.state)
-    }
-
-    #[test]
-    fn only_a_majority_of_all_voters_at_one_timestamp_proves_divergence() {
-        for (replicas, expected) in [
-            (["ab", "ab", "ab"], Consistent),
-            (["ab", "ax", "ab"], Consistent),
-            (["xb", "ab", "ab"], Consistent),
-            (["a-", "-b", "-b"], Consistent),
-            (["ax", "ab", "ab"], Divergent),
-            (["xy", "ab", "a-"], Divergent),
-            (["ax", "ab", "--"], Disputed),
-            (["ax", "ay", "az"], Disputed),
-            (["xx", "a-", "-a"], Disputed),
-        ] {
-            assert_eq!(compare(&[&[0, 1, 2]], &replicas), expected, "{replicas:?}");
-        }
-        assert_eq!(compare(&[&[0, 1]], &["x", "a"]), Disputed);
-        assert_eq!(compare(&[&[0, 1, 2, 3]], &["x", "a", "a", "-"]), Disputed);
-        let joint_sets: [&[_]; 2] = [&[0, 1, 2], &[0, 1, 3]];
-        assert_eq!(compare(&joint_sets, &["x", "a", "a", "-"]), Disputed);
-        assert_eq!(compare(&joint_sets, &["x", "a", "a", "a"]), Divergent);
-    }
+    differences.from_majority.is_some()
 }

@@ -203,5 +203,6 @@ async fn stop_consensus(context: &Context) {
     if let Some(consensus) = context.consensus.swap(None) {
         // An error repeats the failure that has already stopped Raft.
         let _ = consensus.raft.try_shutdown().await;
+        consensus.applier.invalidate_state_machines();
     }
 }

@@ -81,7 +81,7 @@ pub(crate) async fn handle_request(
         Request::FetchEntries { after } => {
             Response::Entries(catch_up::read_committed_entries(&consensus, after).await?)
         }
-        // A copy of rows that may be wrong would add a vote for them.
+        // Rows that may be wrong must not spread.
         Request::FetchCheckpointOffer
             if context.checksums.get_state() != ChecksumState::Consistent =>
         {
@@ -90,7 +90,7 @@ pub(crate) async fn handle_request(
         Request::FetchCheckpointOffer => {
             Response::CheckpointOffer(transfer::offer_checkpoint(context, &consensus)?)
         }
-        Request::FetchChecksums => Response::Checksums(report_checksums(context)?),
+        Request::FetchChecksums => report_checksums(context)?,
         Request::FetchChunk(request) => {
             Response::Chunk(transfer::read_chunk(context, request).await?)
         }

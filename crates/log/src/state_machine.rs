@@ -2,11 +2,12 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::{fs, io};
 
 use futures::{Stream, TryStreamExt};
 use openraft::storage::{ApplyResponder, EntryResponder, RaftStateMachine};
-use openraft::{EntryPayload, RaftSnapshotBuilder, alias};
+use openraft::{EntryPayload, LogIdOptionExt, RaftSnapshotBuilder, alias};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidegate_store::{Checkpoint, Store, StoreWriter};
@@ -75,6 +76,8 @@ pub(crate) struct Applier {
     inner: Mutex<Inner>,
     /// Held while a checkpoint is written or installed.
     checkpoint_lock: Mutex<()>,
+    /// The number of stopped instances of Raft.
+    generation: AtomicU64,
 }
 
 struct Inner {
@@ -90,6 +93,7 @@ impl Applier {
             context.identity.adopt_cluster_id(cluster_id);
         }
         context.identity.set_epoch_starts(&state.epoch_starts);
+        context.checksums.load_markers(&context.store)?;
         Ok(Self {
             context,
             inner: Mutex::new(Inner {
@@ -98,7 +102,22 @@ impl Applier {
                 policy: ApplyPolicy::default(),
             }),
             checkpoint_lock: Mutex::new(()),
+            generation: AtomicU64::new(0),
         })
+    }
+
+    /// Refuses all further changes from the instance of Raft that has just stopped. Its worker
+    /// outlives it, and would change the rows without its successor's knowledge.
+    pub(crate) fn invalidate_state_machines(&self) {
+        self.generation.fetch_add(1, Ordering::SeqCst);
+    }
+
+    /// The caller holds `inner`, for which a successor waits before it reads the applied state.
+    fn check_generation(&self, generation: u64) -> io::Result<()> {
+        if generation != self.generation.load(Ordering::SeqCst) {
+            return Err(io::Error::other("this instance of Raft has stopped"));
+        }
+        Ok(())
     }
 
     /// Runs `operation` on the blocking pool.
@@ -167,14 +186,22 @@ impl Applier {
     fn apply_entries(
         &self,
         inner: &mut Inner,
+        generation: u64,
         entries: Vec<EntryResponder<Types>>,
-    ) -> UnsentResults {
+    ) -> io::Result<UnsentResults> {
+        self.check_generation(generation)?;
         let mut unsent = None;
         for (entry, responder) in entries {
             send_results(unsent.take());
+            let (log_id, last_applied) = (entry.log_id, inner.state.last_applied);
+            if log_id.index != last_applied.next_index() || Some(log_id) < last_applied {
+                return Err(io::Error::other(format!(
+                    "log entry {log_id} does not follow the last applied entry, {last_applied:?}"
+                )));
+            }
             unsent = responder.zip(Some(self.apply_entry(inner, entry)));
         }
-        unsent
+        Ok(unsent)
     }
 
     fn apply_entry(&self, inner: &mut Inner, entry: Entry) -> CommandResults {
@@ -183,10 +210,6 @@ impl Applier {
             state,
             policy,
         } = inner;
-        // A stopped instance of Raft can finish an apply that its successor then repeats.
-        if Some(entry.log_id) <= state.last_applied {
-            return Vec::new();
-        }
         state.last_applied = Some(entry.log_id);
         let epoch = get_epoch(get_term(&entry.log_id));
         if epoch > state.epoch_starts.last().map_or(0, |start| start.epoch) {
@@ -222,10 +245,11 @@ impl Applier {
 
     /// Replaces all state with the checkpoint in `directory`. The directory is removed, so that a
     /// damaged download is not resumed.
-    fn install_checkpoint(&self, directory: &Path) -> io::Result<()> {
+    fn install_checkpoint(&self, generation: u64, directory: &Path) -> io::Result<()> {
         let _checkpoint_guard = self.checkpoint_lock.lock();
         let mut inner = self.inner.lock();
-        self.context.checksums.history.clear();
+        self.check_generation(generation)?;
+        (self.context.checksums).mark_unverified(&self.context.store)?;
         let installed: Result<Arc<Checkpoint>, _> = inner.writer.install_checkpoint(directory);
         if let Err(error) = fs::remove_dir_all(directory) {
             tracing::debug!(%error, ?directory, "cannot remove the download directory");
@@ -248,11 +272,15 @@ fn send_results(unsent: UnsentResults) {
 #[derive(Clone)]
 pub(crate) struct StateMachine {
     applier: Arc<Applier>,
+    generation: u64,
 }
 
 impl StateMachine {
     pub(crate) fn new(applier: Arc<Applier>) -> Self {
-        Self { applier }
+        Self {
+            generation: applier.generation.load(Ordering::SeqCst),
+            applier,
+        }
     }
 }
 
@@ -271,7 +299,7 @@ impl RaftStateMachine<Types> for StateMachine {
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
         let entries: Vec<_> = entries.try_collect().await?;
-        let applier = &self.applier;
+        let (applier, generation) = (&self.applier, self.generation);
         let delay =
             (applier.inner.try_lock()).and_then(|mut inner| inner.writer.take_throttle_delay());
         if let Some(delay) = delay {
@@ -280,11 +308,12 @@ impl RaftStateMachine<Types> for StateMachine {
         if let Some(mut inner) = applier.inner.try_lock()
             && (inner.policy).is_inline(read_boot_time(), entries.iter().map(|(entry, _)| entry))
         {
-            send_results(applier.apply_entries(&mut inner, entries));
+            send_results(applier.apply_entries(&mut inner, generation, entries)?);
             return Ok(());
         }
-        let apply =
-            |applier: &Applier| Ok(applier.apply_entries(&mut applier.inner.lock(), entries));
+        let apply = move |applier: &Applier| {
+            applier.apply_entries(&mut applier.inner.lock(), generation, entries)
+        };
         send_results(applier.run_blocking(apply).await?);
         Ok(())
     }
@@ -295,7 +324,8 @@ impl RaftStateMachine<Types> for StateMachine {
 
     async fn install_snapshot(&mut self, _: &SnapshotMeta, data: SnapshotData) -> io::Result<()> {
         let directory = data.ok_or_else(|| io::Error::other("the snapshot has no directory"))?;
-        let install = move |applier: &Applier| applier.install_checkpoint(&directory);
+        let generation = self.generation;
+        let install = move |applier: &Applier| applier.install_checkpoint(generation, &directory);
         self.applier.run_blocking(install).await
     }
 
@@ -312,5 +342,74 @@ impl RaftSnapshotBuilder<Types> for StateMachine {
     /// never stops Raft.
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         Ok(get_checkpoint_state(&self.applier.context.store)?.into_snapshot(None))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidegate_core::Timestamp;
+    use tidegate_store::StoreOptions;
+
+    use super::*;
+    use crate::raft_types::make_log_id;
+    use crate::{LogConfig, Member};
+
+    fn create_applier(directory: &Path) -> Arc<Applier> {
+        let member = Member {
+            replica: 0,
+            url: "http://localhost:7420".into(),
+            zone: "a".into(),
+        };
+        let config = LogConfig {
+            flush_record_directory: None,
+            ..LogConfig::new(directory.join("log"), member)
+        };
+        let (store, writer) =
+            Store::open(&directory.join("rows"), StoreOptions::default()).unwrap();
+        let context = Context::new(config, store, Default::default()).unwrap();
+        Arc::new(Applier::new(Arc::new(context), writer).unwrap())
+    }
+
+    async fn apply_tick(machine: &mut StateMachine, term: u64, index: u64) -> io::Result<()> {
+        let entry = Entry {
+            log_id: make_log_id(term, index),
+            payload: EntryPayload::Normal(Proposal::Commands {
+                timestamp: Timestamp(index),
+                batch: Default::default(),
+            }),
+        };
+        (machine.apply(futures::stream::iter([Ok((entry, None))]))).await
+    }
+
+    #[tokio::test]
+    async fn an_entry_that_does_not_follow_the_last_applied_one_is_an_error() {
+        let directory = tempfile::tempdir().unwrap();
+        let applier = create_applier(directory.path());
+        let mut machine = StateMachine::new(applier.clone());
+        apply_tick(&mut machine, 2, 0).await.unwrap();
+        for (term, index) in [(2, 2), (3, 0), (1, 1)] {
+            apply_tick(&mut machine, term, index).await.unwrap_err();
+        }
+        assert_eq!(applier.get_last_applied(), Some(make_log_id(2, 0)));
+    }
+
+    #[tokio::test]
+    async fn a_stopped_instance_installs_no_checkpoint() {
+        let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let [source, applier] = (directories.each_ref()).map(|root| create_applier(root.path()));
+        (apply_tick(&mut StateMachine::new(source.clone()), 1, 0).await).unwrap();
+        source.write_checkpoint().unwrap();
+
+        let mut stopped = StateMachine::new(applier.clone());
+        applier.invalidate_state_machines();
+        let mut successor = StateMachine::new(applier.clone());
+        for index in 0..=2 {
+            apply_tick(&mut successor, 1, index).await.unwrap();
+        }
+        let state = get_checkpoint_state(&source.context.store).unwrap();
+        let stale = state.into_snapshot(Some(directories[0].path().join("rows")));
+        let result = stopped.install_snapshot(&stale.meta, stale.snapshot).await;
+        assert_eq!(applier.context.store.get_applied_timestamp(), Timestamp(2));
+        assert!(result.is_err());
     }
 }

@@ -176,6 +176,8 @@ pub(crate) enum Response {
     Checksums(ChecksumReport),
     Health(NodeHealth),
     RecordReport(RecordReport),
+    /// Stands for `Checksums` if the rows are an unverified copy. Needs cluster version 3.
+    UnverifiedChecksums(ChecksumReport),
 }
 
 impl Response {

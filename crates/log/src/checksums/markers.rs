@@ -1,0 +1,92 @@
+//! What comparisons have shown about this node's rows, and its storage.
+//!
+//! Each marker is an empty file beside the row checkpoint. It needs no free block, cannot be torn,
+//! and goes wherever the rows are moved.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::{fs, io};
+
+use tidegate_core::Timestamp;
+use tidegate_store::file::{create_corruption_error, sync_directory};
+
+use super::ChecksumState;
+use crate::config::ReplicaId;
+
+const FILE_NAME_PREFIX: &str = "checksum-";
+
+/// Each timestamp is that of a sample that differed. Only a later one can end the difference.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(super) struct Markers {
+    pub(super) divergent_since: Option<Timestamp>,
+    /// The voters whose rows differ from this node's, with no majority for either.
+    pub(super) disputes: BTreeMap<ReplicaId, Timestamp>,
+    /// The rows are a copy of a peer's, and would repeat its faults in a comparison.
+    pub(super) is_unverified: bool,
+}
+
+impl Markers {
+    pub(super) fn get_state(&self) -> ChecksumState {
+        if self.divergent_since.is_some() {
+            ChecksumState::Divergent
+        } else if self.disputes.is_empty() {
+            ChecksumState::Consistent
+        } else {
+            ChecksumState::Disputed
+        }
+    }
+
+    pub(super) fn load(directory: &Path) -> io::Result<Self> {
+        let mut markers = Self::default();
+        for name in list_stored_names(directory)? {
+            markers.parse_name(&name).ok_or_else(|| {
+                create_corruption_error(&directory.join(&name), "it names no checksum marker")
+            })?;
+        }
+        Ok(markers)
+    }
+
+    /// Replaces the markers in `directory` durably. A crash leaves at least the old or the new ones.
+    pub(super) fn save(&self, directory: &Path) -> io::Result<()> {
+        let (names, stored_names) = (self.format_names(), list_stored_names(directory)?);
+        for name in names.difference(&stored_names) {
+            fs::File::create(directory.join(name))?;
+        }
+        sync_directory(directory)?;
+        for name in stored_names.difference(&names) {
+            fs::remove_file(directory.join(name))?;
+        }
+        sync_directory(directory)
+    }
+
+    fn parse_name(&mut self, name: &str) -> Option<()> {
+        let parse_timestamp = |text: &str| text.parse().ok().map(Timestamp);
+        match Vec::from_iter(name.strip_prefix(FILE_NAME_PREFIX)?.split('-'))[..] {
+            ["divergent", since] => self.divergent_since = Some(parse_timestamp(since)?),
+            ["disputed", replica, since] => {
+                (self.disputes).insert(replica.parse().ok()?, parse_timestamp(since)?);
+            }
+            ["unverified"] => self.is_unverified = true,
+            _ => return None,
+        }
+        Some(())
+    }
+
+    fn format_names(&self) -> BTreeSet<String> {
+        (self.disputes.iter())
+            .map(|(replica, since)| format!("disputed-{replica}-{}", since.0))
+            .chain((self.divergent_since).map(|since| format!("divergent-{}", since.0)))
+            .chain(self.is_unverified.then(|| "unverified".into()))
+            .map(|suffix| format!("{FILE_NAME_PREFIX}{suffix}"))
+            .collect()
+    }
+}
+
+fn list_stored_names(directory: &Path) -> io::Result<BTreeSet<String>> {
+    let mut names = BTreeSet::new();
+    for entry in fs::read_dir(directory)? {
+        let name = entry?.file_name().into_string().ok();
+        names.extend(name.filter(|name| name.starts_with(FILE_NAME_PREFIX)));
+    }
+    Ok(names)
+}

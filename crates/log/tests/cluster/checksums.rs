@@ -1,0 +1,151 @@
+//! What replicas conclude from different rows, across restarts and state transfers.
+
+use std::time::Duration;
+
+use tidegate_log::ChecksumState::{self, *};
+use tidegate_store::{Effect, ResolvedChange, Store, StoreOptions};
+
+use crate::harness::*;
+
+const ROW_ID: &str = "note";
+
+/// Stops `node` after a final checkpoint.
+async fn shut_down(node: &Node) {
+    node.get_log().shutdown().await;
+    node.stop();
+}
+
+/// Removes [`ROW_ID`] from the checkpoint of the stopped `node`.
+fn delete_stored_row(node: &Node) {
+    let rows_directory = node.directory.join("rows");
+    let (store, mut writer) = Store::open(&rows_directory, StoreOptions::default()).unwrap();
+    let snapshot = store.pin_latest();
+    let change = ResolvedChange {
+        timestamp: snapshot.get_timestamp().next(),
+        collection: snapshot.find_table(COLLECTION).unwrap().get_collection().id,
+        effect: Effect::Delete(ROW_ID),
+    };
+    (writer.apply_resolved(change.timestamp, &[change], 0)).unwrap();
+    let log_state = store.get_checkpoint().unwrap().log_state.clone();
+    writer.write_checkpoint(log_state).unwrap();
+}
+
+fn get_state(node: &Node) -> ChecksumState {
+    node.get_log().get_checksum_state()
+}
+
+async fn wait_for_state(node: &Node, expected: ChecksumState) {
+    wait_until(&format!("state {expected:?}"), || {
+        get_state(node) == expected
+    })
+    .await;
+}
+
+async fn start_cluster() -> Cluster {
+    let cluster = Cluster::start(3, |_| {}).await;
+    cluster.nodes[0].upsert(ROW_ID).await;
+    cluster.wait_until_converged().await;
+    cluster
+}
+
+/// Returns the leader and the followers.
+async fn list_nodes(cluster: &Cluster) -> [&Node; 3] {
+    let order = cluster.order_by_leadership().await;
+    [0, 1, 2].map(|index| &cluster.nodes[order[index]])
+}
+
+fn block_link(node: &Node, peer: &Node) {
+    node.block_peers([peer.config.member.replica as usize]);
+}
+
+/// Makes a stopped replica need a checkpoint from `running_nodes`.
+async fn truncate_logs(running_nodes: [&Node; 2]) {
+    for node in running_nodes {
+        let timestamp = node.upsert("other").await;
+        let store = node.get_running().unwrap().store;
+        wait_until("the write", || store.get_applied_timestamp() >= timestamp).await;
+        node.get_log().purge_files(Duration::ZERO).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_dispute_outlasts_silence_and_a_restart_and_ends_when_a_disk_is_emptied() {
+    let cluster = start_cluster().await;
+    let [intact, damaged, lagging] = list_nodes(&cluster).await;
+    block_link(lagging, damaged);
+    shut_down(damaged).await;
+    delete_stored_row(damaged);
+    damaged.start();
+    wait_until("a voter", || damaged.get_log().get_status().is_voter).await;
+    lagging.stop();
+    wait_for_state(intact, Disputed).await;
+    wait_for_state(damaged, Disputed).await;
+    truncate_logs([intact, damaged]).await;
+
+    lagging.start();
+    block_link(intact, damaged);
+    tokio::time::sleep(2 * OBSERVATION_PERIOD).await;
+    assert_eq!([intact, damaged].map(get_state), [Disputed; 2]);
+    assert!(!lagging.has_row("other"));
+    damaged.stop();
+    damaged.start();
+    assert_eq!(get_state(damaged), Disputed);
+
+    damaged.stop();
+    damaged.erase_directory();
+    intact.block_peers([]);
+    damaged.start();
+    cluster.wait_until_converged().await;
+    assert!(damaged.has_row(ROW_ID));
+}
+
+#[tokio::test]
+async fn a_copy_and_its_source_do_not_outvote_another_replica() {
+    let cluster = start_cluster().await;
+    let [source, receiver, intact] = list_nodes(&cluster).await;
+    receiver.stop();
+    truncate_logs([source, intact]).await;
+    block_link(intact, receiver);
+    receiver.start();
+    wait_until("the state transfer", || receiver.has_row("other")).await;
+    // Both now have what they would if the source had lost the row before the transfer.
+    for node in [receiver, source] {
+        shut_down(node).await;
+        delete_stored_row(node);
+    }
+    intact.block_peers([]);
+    source.start();
+    receiver.start();
+    wait_until("a difference", || get_state(intact) != Consistent).await;
+    tokio::time::sleep(OBSERVATION_PERIOD).await;
+    assert_eq!(get_state(intact), Disputed);
+
+    intact.upsert(ROW_ID).await;
+    for node in &cluster.nodes {
+        wait_for_state(node, Consistent).await;
+    }
+}
+
+#[tokio::test]
+async fn a_divergent_replica_serves_after_a_restart_only_if_a_majority_has_its_rows() {
+    let cluster = start_cluster().await;
+    let [leader, damaged, _] = list_nodes(&cluster).await;
+    shut_down(damaged).await;
+    delete_stored_row(damaged);
+    damaged.start();
+    wait_for_state(damaged, Divergent).await;
+
+    shut_down(damaged).await;
+    damaged.start();
+    assert_eq!(get_state(damaged), Divergent);
+    let is_replaceable = async { damaged.get_log().wait_until_replaceable().await };
+    tokio::time::timeout(TIMEOUT, is_replaceable).await.unwrap();
+
+    shut_down(damaged).await;
+    leader.upsert(ROW_ID).await;
+    damaged.start();
+    wait_until("the new row", || damaged.has_row(ROW_ID)).await;
+    shut_down(damaged).await;
+    damaged.start();
+    wait_for_state(damaged, Consistent).await;
+}
