@@ -40,6 +40,26 @@ pub use value::Operand;
 /// Up to this many conditions, reading a row for each is faster than caching its attributes.
 const MAX_UNCOMPILED_CONDITIONS: usize = 3;
 
+/// Returns `FAILED_PRECONDITION` if a write at `version` would delete other rows than a read with
+/// the same filter selects. Reads always compare [`TypedValue`]s, and version 1 has no `delete_if`.
+pub fn check_delete_filters(
+    version: ClusterVersion,
+    delete_filter: Option<&str>,
+    has_delete_if: bool,
+) -> Result<()> {
+    if has_delete_if {
+        version.check_feature(ClusterVersion::V2, "delete_if")?;
+    }
+    if let Some(json) = delete_filter
+        && version < ClusterVersion::V2
+        && Filter::parse(json)? != Filter::parse_at_version(json, version)?
+    {
+        let feature = "a delete_filter with a UUID, a date-time or an integer beyond 64 bits";
+        version.check_feature(ClusterVersion::V2, feature)?;
+    }
+    Ok(())
+}
+
 /// A parsed filter. Filters that differ only in whitespace are equal.
 #[derive(Clone, Debug)]
 pub struct Filter {

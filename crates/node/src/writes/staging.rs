@@ -8,6 +8,7 @@ use tidegate_core::command::cost::MAX_COMMAND_COST;
 use tidegate_core::command::staged::{StagedAction, StagedCommand};
 use tidegate_core::command::{CommandOutcome, Operation, Progress, RowChanges};
 use tidegate_core::{ClusterVersion, Command, Error, ErrorCode, Result};
+use tidegate_filter::check_delete_filters;
 
 use super::admission::{MAX_UNCOUNTED_COST, wait_for_admission};
 use super::{
@@ -36,9 +37,11 @@ impl LogNode {
         self.pace_bulk_write(&command, write).await?;
         command.operation = match command.operation {
             Operation::ChangeRows { changes, .. } if version == ClusterVersion::V1 => {
-                if changes.delete_if.is_some() {
-                    version.check_feature(ClusterVersion::V2, "delete_if")?;
-                }
+                check_delete_filters(
+                    version,
+                    changes.base.delete_filter,
+                    changes.delete_if.is_some(),
+                )?;
                 command.operation = Operation::ConditionalWrite(changes.base);
                 let command = command.encode().into();
                 return self
