@@ -2,6 +2,7 @@
 
 use std::io::{self, Write};
 
+use anyhow::ensure;
 use clap::Args;
 use comfy_table::{Table, presets};
 use futures::future::join_all;
@@ -33,9 +34,18 @@ pub async fn run(args: StatusArgs) -> anyhow::Result<()> {
         if member.node_id == status.node_id {
             return client.get_status().await;
         }
-        AdminClient::new(&member.url, &args.node.credentials)?
-            .get_status()
-            .await
+        let client = AdminClient::new(&member.url, &args.node.credentials)?;
+        let own = client.get_status().await?;
+        // A member that refills an empty disk has no cluster yet.
+        let cluster_id = own.cluster_id.as_ref().or(status.cluster_id.as_ref());
+        ensure!(
+            own.node_id == member.node_id
+                && status.cluster_id.as_ref().or(cluster_id) == cluster_id,
+            "node {} of cluster {} answers at this URL",
+            own.node_id,
+            own.cluster_id.as_deref().unwrap_or("not founded")
+        );
+        Ok(own)
     };
     let member_statuses = join_all(status.members.iter().map(get_member_status)).await;
 

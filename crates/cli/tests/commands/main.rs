@@ -7,4 +7,5 @@ mod harness;
 mod logging;
 mod serve;
 mod shards;
+mod status;
 mod transfer;
