@@ -8,7 +8,7 @@
 //! | `OVERLOADED` | Another node, then after the hint | Retry after the hint | Yes |
 //! | `UNAVAILABLE`, `OUTCOME_UNKNOWN` | Another node | Retry after a backoff | Reads only |
 //!
-//! All copies of a write carry one `request_id`, so at most one applies. Once a copy may have
+//! All copies of a write that may apply carry one `request_id`, so at most one does. Once a copy may have
 //! applied, no error that implies "not applied" is returned.
 
 use std::ops::Deref;
@@ -68,6 +68,8 @@ pub(crate) struct CallSettings<'a, O> {
     pub timeout_ms: u32,
     /// Stores the remaining time in a copy of the request.
     pub set_timeout_ms: fn(&mut O, u32),
+    /// Called before a retry if no earlier copy can apply.
+    pub renew_request_id: Option<fn(&mut O)>,
 }
 
 pub(crate) struct Call<'a, O> {
@@ -148,6 +150,10 @@ impl<'a, O: Operation> Call<'a, O> {
 
     fn is_read(&self) -> bool {
         self.settings.kind != RequestKind::Write
+    }
+
+    fn may_have_applied(&self) -> bool {
+        self.has_uncertain_attempt || !self.attempts.is_empty()
     }
 
     fn limit_wait(&self, time: Instant) -> tokio::time::Instant {
@@ -301,6 +307,11 @@ impl<'a, O: Operation> Call<'a, O> {
         cluster.statistics.hedges += u64::from(!is_retry && node.is_some());
         let check_delay = self.get_check_delay(&cluster);
         drop(cluster);
+        if let Some(renew_request_id) = self.settings.renew_request_id
+            && !self.may_have_applied()
+        {
+            renew_request_id(&mut self.request);
+        }
         if let Some(node) = node {
             let mut request = self.request.clone();
             let remaining_ms = (self.deadline - now).as_millis().max(1) as u32;
@@ -364,8 +375,7 @@ impl<'a, O: Operation> Call<'a, O> {
 
     /// Replaces `error` with `OUTCOME_UNKNOWN` if another copy of the write may have applied.
     fn account_for_other_copies(&self, error: Error) -> Error {
-        let may_have_applied = self.has_uncertain_attempt || !self.attempts.is_empty();
-        if self.is_read() || !may_have_applied {
+        if self.is_read() || !self.may_have_applied() {
             return error;
         }
         Error::outcome_unknown(format!(
@@ -388,6 +398,41 @@ impl<'a, O: Operation> Call<'a, O> {
             ErrorCode::OutcomeUnknown if is_read => Error::unavailable(error.message),
             ErrorCode::OutcomeUnknown => error,
             _ => self.account_for_other_copies(error),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidegate_proto::{WriteOperation, WriteRequest};
+
+    use super::*;
+    use crate::client::renew_old_request_id;
+
+    #[tokio::test]
+    async fn old_request_id_is_renewed_only_if_no_copy_can_apply() {
+        let old_id = uuid::Builder::from_unix_timestamp_millis(1, &[0; 10]).into_uuid();
+        for (id, has_uncertain_attempt, is_renewal_expected) in [
+            (old_id, false, true),
+            (old_id, true, false),
+            (uuid::Uuid::now_v7(), false, false),
+        ] {
+            let cluster =
+                Mutex::new(Cluster::new(&[], Default::default(), Instant::now()).unwrap());
+            let mut request = WriteRequest::default();
+            request.get_options_mut().request_id = id.to_string();
+            let settings = CallSettings {
+                route: &Route::Any,
+                kind: RequestKind::Write,
+                timeout_ms: 600_000,
+                set_timeout_ms: |_, _| {},
+                renew_request_id: Some(renew_old_request_id),
+            };
+            let mut call = Call::new(&cluster, request, settings);
+            call.has_uncertain_attempt = has_uncertain_attempt;
+            call.send_next_attempt(Instant::now());
+            let is_renewed = call.request.get_options_mut().request_id != id.to_string();
+            assert_eq!(is_renewed, is_renewal_expected);
         }
     }
 }

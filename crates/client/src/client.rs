@@ -1,7 +1,7 @@
 //! The cluster-wide client: member discovery, routing and retries, without session state.
 
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use futures::future::select_ok;
 use parking_lot::Mutex;
@@ -17,7 +17,7 @@ use crate::call::{Call, CallSettings};
 use crate::cluster::{Cluster, RequestKind};
 use crate::placements::Placements;
 use crate::subset::RingArc;
-use crate::{Connection, ConnectionOptions, FleetPosition, Session};
+use crate::{ClusterBinding, Connection, ConnectionOptions, FleetPosition, Session};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(4);
 const DISCOVERY_RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -25,6 +25,8 @@ const DISCOVERY_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const LAYOUT_DISCOVERY_INTERVAL: Duration = Duration::from_millis(100);
 const PLACEMENT_TIMEOUT_MS: u32 = 5000;
 const DISCOVERY_INTERVAL: Duration = Duration::from_secs(5);
+/// About half of the time after which the cluster refuses a `request_id`.
+const REQUEST_ID_RENEWAL_AGE: Duration = Duration::from_secs(60);
 
 /// Settings of a [`Client`].
 #[derive(Clone, Debug)]
@@ -86,6 +88,8 @@ pub struct ClientStatistics {
 }
 
 /// A client of one cluster. Clones share the connections, so create one client per process.
+///
+/// It sends nothing to a node of another cluster, until that cluster answers at every member's URL.
 #[derive(Clone)]
 pub struct Client {
     cluster: Arc<Mutex<Cluster>>,
@@ -110,12 +114,15 @@ impl Client {
     /// `INVALID_ARGUMENT` for a malformed URL.
     pub fn new(
         urls: impl IntoIterator<Item = impl AsRef<str>>,
-        options: ClientOptions,
+        mut options: ClientOptions,
     ) -> Result<Self> {
-        let urls: Vec<_> = urls.into_iter().map(|url| url.as_ref().into()).collect();
+        let urls = urls.into_iter();
+        let urls = Vec::from_iter(urls.map(|url| url.as_ref().trim_end_matches('/').to_owned()));
         if urls.is_empty() {
             return Err(Error::invalid_argument("urls must not be empty"));
         }
+        (options.connection.cluster)
+            .get_or_insert_with(|| ClusterBinding::from_seeds(urls.clone()));
         let cluster = Cluster::new(&urls, options.clone(), Instant::now())?;
         let random_arc = RingArc::Random(rand::random());
         Ok(Self {
@@ -154,6 +161,11 @@ impl Client {
         Session::new(self.clone())
     }
 
+    /// Returns the options with which other connections reach only this client's cluster.
+    pub fn get_connection_options(&self) -> &ConnectionOptions {
+        &self.index_nodes.options.connection
+    }
+
     /// Returns the id and connection of each known member.
     pub fn list_members(&self) -> Vec<(String, Connection)> {
         self.cluster.lock().list_members()
@@ -173,7 +185,10 @@ impl Client {
         let index_nodes = &*self.index_nodes;
         let has_zone = index_nodes.options.zone.is_some();
         let selected = index_nodes.arc.select_nodes(&status.index_nodes, has_zone);
-        if index_nodes.options.discover_members && !selected.is_empty() {
+        // A log node without recent reports lists index nodes, but none as ready.
+        let are_all_removed =
+            status.is_ready && status.index_nodes.is_empty() && index_nodes.subset.get().is_some();
+        if index_nodes.options.discover_members && (!selected.is_empty() || are_all_removed) {
             let now = Instant::now();
             let empty = Cluster::new(&[], index_nodes.options.clone(), now)?;
             let subset = index_nodes.subset.get_or_init(|| Mutex::new(empty));
@@ -193,7 +208,7 @@ impl Client {
             nodes.next_discovery_time = now + LAYOUT_DISCOVERY_INTERVAL;
             self.start_discovery();
         }
-        nodes.has_reachable_node(route, now).then_some(subset)
+        nodes.has_ready_node(route, now).then_some(subset)
     }
 
     fn start_placement_fetch(&self, collection: &str) {
@@ -252,6 +267,7 @@ impl Client {
             kind: RequestKind::Read(Timestamp::ZERO),
             timeout_ms,
             set_timeout_ms: |_, _| {},
+            renew_request_id: None,
         };
         Call::new(&self.cluster, request, settings).run().await
     }
@@ -295,6 +311,7 @@ impl Client {
             kind,
             timeout_ms,
             set_timeout_ms: |request, value| request.get_options_mut().timeout_ms = Some(value),
+            renew_request_id: None,
         };
         Call::new(cluster, request, settings).run().await
     }
@@ -312,13 +329,16 @@ impl Client {
     ) -> Result<WriteResponse> {
         self.start_discovery_if_due();
         let options = request.get_options_mut();
-        if options.request_id.is_empty() {
+        let is_id_generated = options.request_id.is_empty();
+        if is_id_generated {
             options.request_id = Uuid::now_v7().to_string();
         }
         let settings = CallSettings::<O> {
             route,
             kind: RequestKind::Write,
-            timeout_ms: options.timeout_ms.unwrap_or(DEFAULT_WRITE_TIMEOUT_MS),
+            // It is stored in the first copy too, so that no retry is larger.
+            timeout_ms: *options.timeout_ms.get_or_insert(DEFAULT_WRITE_TIMEOUT_MS),
+            renew_request_id: is_id_generated.then_some(renew_old_request_id),
             set_timeout_ms: |request, value| request.get_options_mut().timeout_ms = Some(value),
         };
         Call::new(&self.cluster, request, settings).run().await
@@ -341,6 +361,19 @@ impl Client {
             let status = client.get_status(&Route::Any).await;
             status.and_then(|status| client.apply_status(status))
         });
+    }
+}
+
+/// Replaces the generated `request_id` of `request` if it could expire before the write commits.
+pub(crate) fn renew_old_request_id<O: WriteOperation>(request: &mut O) {
+    let request_id = &mut request.get_options_mut().request_id;
+    let timestamp = request_id
+        .parse()
+        .ok()
+        .and_then(|id: Uuid| id.get_timestamp());
+    let age = timestamp.and_then(|timestamp| SystemTime::from(timestamp).elapsed().ok());
+    if age >= Some(REQUEST_ID_RENEWAL_AGE) {
+        *request_id = Uuid::now_v7().to_string();
     }
 }
 

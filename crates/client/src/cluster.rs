@@ -75,6 +75,8 @@ struct Member {
     zone: String,
     /// Whether the application named the URL. Such a member is never removed.
     is_seed: bool,
+    /// Whether the last list of members had the node.
+    is_listed: bool,
     forward_credit: u32,
     /// The shards whose searches it receives.
     shards: Vec<u32>,
@@ -88,6 +90,8 @@ pub(crate) type NodeList = SmallVec<[Arc<Node>; 2]>;
 pub(crate) struct Cluster {
     options: ClientOptions,
     members: Vec<Member>,
+    /// The length of the last list of members, of which the client may use only some.
+    listed_count: usize,
     router: Router,
     router_updated_at: Option<Instant>,
     rng: SmallRng,
@@ -107,6 +111,7 @@ impl Cluster {
         let mut cluster = Self {
             options,
             members: Vec::new(),
+            listed_count: 0,
             router: Router::new(std::iter::empty(), now),
             router_updated_at: None,
             rng: SmallRng::from_rng(&mut rand::rng()),
@@ -139,6 +144,7 @@ impl Cluster {
             node_id: String::new(),
             zone: String::new(),
             is_seed,
+            is_listed: false,
             forward_credit: 0,
             shards: Vec::new(),
             pinged_at: now,
@@ -153,7 +159,7 @@ impl Cluster {
         self.router_updated_at = None;
     }
 
-    /// Adds and removes members so that they match `statuses`. A seed URL takes precedence over
+    /// Adds and removes members so that they match `statuses`. A connected seed takes precedence over
     /// the advertised URL of the same node, which the client may be unable to reach.
     pub fn set_members(&mut self, statuses: &[MemberStatus], now: Instant) {
         self.update_router(now);
@@ -167,7 +173,19 @@ impl Cluster {
             members.iter().map(describe).collect()
         };
         let previous = describe_members(&self.members);
-        let seeds = self.members.iter().filter(|member| member.is_seed);
+        self.listed_count = statuses.len();
+        for member in &mut self.members {
+            member.is_listed = false;
+            if self.options.discover_members && member.node.connection.get_health().report.is_none()
+            {
+                // The node may have moved to another URL.
+                member.node_id.clear();
+            }
+        }
+        let seeds = self
+            .members
+            .iter()
+            .filter(|member| member.is_seed && !member.node_id.is_empty());
         let seed_ids: Vec<_> = seeds.map(|member| member.node_id.clone()).collect();
         self.members.retain(|member| {
             let url = member.node.connection.get_url();
@@ -189,6 +207,7 @@ impl Cluster {
             if let Some(member) = member {
                 member.node_id.clone_from(&status.node_id);
                 member.zone.clone_from(&status.zone);
+                member.is_listed = true;
             }
         }
         if describe_members(&self.members) != previous {
@@ -239,8 +258,31 @@ impl Cluster {
         }
     }
 
+    /// Returns the cluster that has replaced this one, as after a restore: it answers at a seed and
+    /// at the URL of every member. A member that is silent may only be cut off.
+    fn find_successor_cluster(&self) -> Option<u64> {
+        let get_cluster_id = |member: &Member| member.node.connection.get_foreign_cluster_id();
+        let mut seeds = self.members.iter().filter(|member| member.is_seed);
+        let cluster_id = seeds.clone().find_map(get_cluster_id)?;
+        let is_replaced = |member: &&Member| get_cluster_id(member) == Some(cluster_id);
+        let is_ready = |member: &Member| {
+            (member.node.connection.get_health().report).is_some_and(|(state, _)| state.is_ready)
+        };
+        let listed = self.members.iter().filter(|member| member.is_listed);
+        let are_all_replaced = match self.listed_count {
+            0 => seeds.clone().all(|seed| is_replaced(&seed)),
+            count => listed.filter(is_replaced).count() == count,
+        };
+        (are_all_replaced && !seeds.any(is_ready)).then_some(cluster_id)
+    }
+
     fn update_router(&mut self, now: Instant) {
         self.router_updated_at = Some(now);
+        if let Some(binding) = &self.options.connection.cluster
+            && let Some(cluster_id) = self.find_successor_cluster()
+        {
+            binding.replace_cluster(cluster_id);
+        }
         if now - self.used_at >= PING_INTERVALS.1 {
             self.resumed_at = now;
         }
@@ -305,11 +347,21 @@ impl Cluster {
     }
 
     /// Returns whether a node that `route` names or does not avoid is reachable.
-    pub fn has_reachable_node(&mut self, route: &Route, now: Instant) -> bool {
+    fn has_reachable_node(&mut self, route: &Route, now: Instant) -> bool {
         self.update_router_if_old(now);
         (self.members.iter().enumerate()).any(|(index, member)| {
             route.permits(&member.node_id) && self.router.is_reachable(index)
         })
+    }
+
+    /// Returns whether such a node is also ready. A node that `route` names need not be.
+    pub fn has_ready_node(&mut self, route: &Route, now: Instant) -> bool {
+        if matches!(route, Route::Only(_)) {
+            return self.has_reachable_node(route, now);
+        }
+        self.update_router_if_old(now);
+        (self.members.iter().enumerate())
+            .any(|(index, member)| route.permits(&member.node_id) && self.router.is_ready(index))
     }
 
     /// Selects a node that `route` permits and that is not in `excluded`.

@@ -2,7 +2,8 @@
 //!
 //! A request gets exactly one attempt. If the transport fails, the error is `UNAVAILABLE` when the
 //! request was certainly not sent and `OUTCOME_UNKNOWN` otherwise. The stream is opened on demand
-//! and reopened by the next request or ping, so an idle connection does no work.
+//! and reopened by the next request or ping, so an idle connection does no work. No request is sent
+//! before the node has shown that it belongs to the expected cluster.
 
 use std::collections::HashMap;
 use std::marker::PhantomData;
@@ -17,22 +18,29 @@ use tidegate_core::limits::MAX_REQUEST_BYTES;
 use tidegate_core::{Error, ErrorCode, Result};
 use tidegate_proto::tidegate_client::TidegateClient;
 use tidegate_proto::{
-    NodeState, Operation, Request, RequestFrame, ResponseFrame, convert_status_to_error, response,
+    MAX_PROXIED_REQUEST_BYTES, NodeState, Operation, Request, RequestFrame, ResponseFrame,
+    StatusRequest, convert_status_to_error, response,
 };
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio_stream::wrappers::ReceiverStream;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Streaming;
-use tonic::metadata::AsciiMetadataValue;
-use tonic::transport::Endpoint;
+use tonic::metadata::MetadataMap;
+use tonic::transport::{Channel, Endpoint};
 
+use crate::ClusterBinding;
+use crate::cancellable_call::{is_cancellable, send_cancellable_request};
 use crate::endpoint::{
-    CONNECT_TIMEOUT, ConnectionOptions, build_endpoint, connect_endpoint, describe_root_cause,
+    CONNECT_TIMEOUT, ConnectionOptions, build_endpoint, connect_endpoint, create_grpc_client,
+    describe_root_cause,
 };
 use crate::pacer::Pacer;
+use crate::peer::Peer;
 use crate::queue::{Queue, QueuedRequest, Responder};
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(20);
+/// A node counts the id toward the size of a request, and a retry can have a longer one.
+const MAX_ID_FIELD_BYTES: usize = 11;
 
 /// What a connection knows about its node.
 #[derive(Clone, Debug, Default)]
@@ -50,6 +58,8 @@ struct Shared {
     work_available: Notify,
     health: Mutex<NodeHealth>,
     write_bytes: AtomicUsize,
+    is_proxy: bool,
+    foreign_cluster_id: Mutex<Option<u64>>,
 }
 
 impl Shared {
@@ -80,11 +90,16 @@ impl Connection {
             work_available: Notify::new(),
             health: Mutex::default(),
             write_bytes: AtomicUsize::new(0),
+            is_proxy: options.is_proxy,
+            foreign_cluster_id: Mutex::default(),
         });
         let driver = Driver {
             shared: Arc::clone(&shared),
             endpoint: build_endpoint(url, options)?,
-            authorization: options.get_authorization()?,
+            metadata: options.build_metadata()?,
+            cluster: (options.cluster.clone())
+                .unwrap_or_else(|| ClusterBinding::from_seeds(Vec::new())),
+            peer: Peer::default(),
             pacer: Pacer::new(options.linger, Instant::now()),
             in_flight: HashMap::new(),
             next_request_id: 0,
@@ -105,6 +120,11 @@ impl Connection {
         self.shared.health.lock().clone()
     }
 
+    /// Returns the id of the other cluster that the last attempt to connect has found at the URL.
+    pub(crate) fn get_foreign_cluster_id(&self) -> Option<u64> {
+        *self.shared.foreign_cluster_id.lock()
+    }
+
     /// Returns the size of the writes since the last call.
     pub(crate) fn take_write_bytes(&self) -> usize {
         self.shared.write_bytes.swap(0, Ordering::Relaxed)
@@ -118,19 +138,23 @@ impl Connection {
 
     /// Enqueues `request` unchanged and returns the future of its response.
     ///
-    /// The future has no timeout. Dropping it cancels the request only if it is not yet sent.
+    /// The future has no timeout. Dropping it cancels the request only if it is not yet sent,
+    /// except with [`ConnectionOptions::is_proxy`].
     pub fn call<O: Operation>(&self, request: O) -> PendingResponse<O> {
         let (responder, receiver) = oneshot::channel();
         let body = request.into_body();
-        let byte_count = body.encoded_len();
+        let byte_count = body.encoded_len() + MAX_ID_FIELD_BYTES;
         if matches!(body, tidegate_proto::request::Body::Write(_)) {
             self.shared
                 .write_bytes
                 .fetch_add(byte_count, Ordering::Relaxed);
         }
-        if byte_count > MAX_REQUEST_BYTES {
-            let message =
-                format!("request has {byte_count} bytes, the limit is {MAX_REQUEST_BYTES}");
+        let limit_bytes = match self.shared.is_proxy && is_cancellable(&body) {
+            true => MAX_PROXIED_REQUEST_BYTES,
+            false => MAX_REQUEST_BYTES,
+        };
+        if byte_count > limit_bytes {
+            let message = format!("request has {byte_count} bytes, the limit is {limit_bytes}");
             let _ = responder.send(Err(Error::invalid_argument(message)));
         } else {
             self.enqueue_request(QueuedRequest {
@@ -174,11 +198,21 @@ impl<O: Operation> Future for PendingResponse<O> {
     }
 }
 
+/// A `Multiplex` call, and the client of its connection.
+struct Stream {
+    client: TidegateClient<Channel>,
+    outbound: mpsc::Sender<RequestFrame>,
+    inbound: Streaming<ResponseFrame>,
+}
+
 /// The task that owns the stream.
 struct Driver {
     shared: Arc<Shared>,
     endpoint: Endpoint,
-    authorization: Option<AsciiMetadataValue>,
+    metadata: MetadataMap,
+    cluster: ClusterBinding,
+    /// The node of the current stream.
+    peer: Peer,
     pacer: Pacer,
     /// The responder of each sent request, and whether the request is a search.
     in_flight: HashMap<u64, (Responder, bool)>,
@@ -189,16 +223,20 @@ impl Driver {
     async fn run(mut self) {
         loop {
             self.shared.wait_for_work().await;
+            self.peer = Peer::default();
             let opened = tokio::time::timeout(CONNECT_TIMEOUT, self.open_stream()).await;
+            *self.shared.foreign_cluster_id.lock() =
+                (self.peer.cluster_id).filter(|_| !matches!(opened, Ok(Ok(_))));
             let connect_error = match opened {
-                Ok(Ok((outbound, inbound))) => {
-                    let cause = self.exchange_frames(&outbound, inbound).await;
+                Ok(Ok(stream)) => {
+                    let cause = self.exchange_frames(stream).await;
                     self.fail_in_flight_requests(&cause);
                     continue;
                 }
                 Ok(Err(error)) => error,
                 Err(_) => self.create_connect_error(&format!("timeout of {CONNECT_TIMEOUT:?}")),
             };
+            self.cluster.record_report(&self.shared.url, None).await;
             self.shared.queue.lock().fail_requests(&connect_error);
             tokio::time::sleep(RECONNECT_DELAY).await;
         }
@@ -206,19 +244,13 @@ impl Driver {
 
     /// Opens the stream and waits for the node's state. No request is sent before that, so a
     /// failure here certainly had no effect.
-    async fn open_stream(
-        &mut self,
-    ) -> Result<(mpsc::Sender<RequestFrame>, Streaming<ResponseFrame>)> {
+    async fn open_stream(&mut self) -> Result<Stream> {
         let channel = (connect_endpoint(&self.endpoint).await)
             .map_err(|error| self.create_connect_error(&describe_root_cause(&error)))?;
         let (outbound, receiver) = mpsc::channel(1);
         let _ = outbound.try_send(RequestFrame::default());
         let mut request = tonic::Request::new(ReceiverStream::new(receiver));
-        if let Some(value) = &self.authorization {
-            request
-                .metadata_mut()
-                .insert("authorization", value.clone());
-        }
+        *request.metadata_mut() = self.metadata.clone();
         let convert_status = |status: tonic::Status| {
             convert_status_to_error(&status).unwrap_or_else(|| match status.code() {
                 tonic::Code::Unauthenticated => {
@@ -227,13 +259,42 @@ impl Driver {
                 _ => self.create_connect_error(&describe_root_cause(&status)),
             })
         };
-        let mut client = TidegateClient::new(channel).max_decoding_message_size(usize::MAX);
+        let mut client = create_grpc_client(channel);
         let response = client.multiplex(request).await.map_err(convert_status)?;
         let mut inbound = response.into_inner();
-        let frame = inbound.message().await.map_err(convert_status)?;
-        let frame = frame.ok_or_else(|| self.create_connect_error("the node closed the stream"))?;
+        let mut receive_frame = async || {
+            let frame = inbound.message().await.map_err(convert_status)?;
+            frame.ok_or_else(|| self.create_connect_error("the node closed the stream"))
+        };
+        let (mut peer, mut frame) = (Peer::default(), receive_frame().await?);
+        peer.record_frame(&frame);
+        if !peer.is_identified() {
+            let body = Some(StatusRequest {}.into_body());
+            let requests = vec![Request { id: 0, body }];
+            // If the stream has ended, the next frame reports the cause.
+            let _ = outbound.send(RequestFrame { requests }).await;
+        }
+        while !peer.is_identified() {
+            frame = receive_frame().await?;
+            peer.record_frame(&frame);
+        }
+        self.peer = peer;
+        (self.check_peer().await).map_err(|cause| self.create_connect_error(&cause))?;
         self.record_state(frame.state);
-        Ok((outbound, inbound))
+        Ok(Stream {
+            client,
+            outbound,
+            inbound,
+        })
+    }
+
+    /// Returns why the stream must not be used, if its node is not in the expected cluster.
+    async fn check_peer(&self) -> Result<(), String> {
+        let cluster_id = self.peer.cluster_id;
+        self.cluster
+            .record_report(&self.shared.url, cluster_id)
+            .await;
+        self.cluster.check_node(cluster_id)
     }
 
     fn create_connect_error(&self, cause: &str) -> Error {
@@ -249,11 +310,7 @@ impl Driver {
     }
 
     /// Sends and receives frames until the stream fails, and returns the cause.
-    async fn exchange_frames(
-        &mut self,
-        outbound: &mpsc::Sender<RequestFrame>,
-        mut inbound: Streaming<ResponseFrame>,
-    ) -> String {
+    async fn exchange_frames(&mut self, mut stream: Stream) -> String {
         let shared = Arc::clone(&self.shared);
         let mut earliest_send_time: Option<Instant> = None;
         loop {
@@ -262,11 +319,19 @@ impl Driver {
                 if let Some(time) = earliest_send_time.filter(|&time| time > Instant::now()) {
                     tokio::time::sleep_until(time.into()).await;
                 }
-                outbound.reserve().await
+                stream.outbound.reserve().await
             };
             tokio::select! {
-                received = inbound.message() => match received {
-                    Ok(Some(frame)) => self.dispatch_frame(frame),
+                received = stream.inbound.message() => match received {
+                    Ok(Some(frame)) => {
+                        if self.peer.cluster_id.is_none() {
+                            self.peer.record_frame(&frame);
+                        }
+                        if let Err(cause) = self.check_peer().await {
+                            return cause;
+                        }
+                        self.dispatch_frame(frame);
+                    }
                     Ok(None) => return "the node closed the stream".to_owned(),
                     Err(status) => return describe_root_cause(&status),
                 },
@@ -274,7 +339,11 @@ impl Driver {
                     let Ok(permit) = permit else {
                         return "the node stopped reading the stream".to_owned();
                     };
-                    let (frame, is_full) = self.take_frame();
+                    // The binding may have changed since the last frame.
+                    if let Err(cause) = self.check_peer().await {
+                        return cause;
+                    }
+                    let (frame, is_full) = self.take_frame(&stream.client);
                     let now = Instant::now();
                     let next_time =
                         self.pacer.record_frame(frame.requests.len(), self.in_flight.len(), now);
@@ -287,26 +356,29 @@ impl Driver {
     }
 
     /// Moves queued requests into a frame. Also returns whether some did not fit.
-    fn take_frame(&mut self) -> (RequestFrame, bool) {
+    fn take_frame(&mut self, client: &TidegateClient<Channel>) -> (RequestFrame, bool) {
         let mut queue = self.shared.queue.lock();
         let (taken, is_full) = (queue.take_frame(), !queue.is_empty());
         drop(queue);
-        let requests = taken.into_iter().map(|queued| {
-            self.next_request_id += 1;
-            let is_search = queued.is_search();
-            self.in_flight
-                .insert(self.next_request_id, (queued.responder, is_search));
-            Request {
-                id: self.next_request_id,
-                body: Some(queued.body),
+        let mut requests = Vec::with_capacity(taken.len());
+        for queued in taken {
+            if let Err(error) = self.peer.check_request(&queued.body) {
+                let _ = queued.responder.send(Err(error));
+            } else if self.shared.is_proxy && is_cancellable(&queued.body) {
+                let (client, metadata) = (client.clone(), self.metadata.clone());
+                tokio::spawn(send_cancellable_request(client, metadata, queued));
+            } else {
+                self.next_request_id += 1;
+                let is_search = queued.is_search();
+                self.in_flight
+                    .insert(self.next_request_id, (queued.responder, is_search));
+                requests.push(Request {
+                    id: self.next_request_id,
+                    body: Some(queued.body),
+                });
             }
-        });
-        (
-            RequestFrame {
-                requests: requests.collect(),
-            },
-            is_full,
-        )
+        }
+        (RequestFrame { requests }, is_full)
     }
 
     fn dispatch_frame(&mut self, frame: ResponseFrame) {

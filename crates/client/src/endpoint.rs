@@ -8,10 +8,14 @@ use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioIo;
 use tidegate_core::validation::quote;
 use tidegate_core::{Error, Result};
+use tidegate_proto::StatusRequest;
+use tidegate_proto::tidegate_client::TidegateClient;
 use tokio::net::TcpStream;
-use tonic::metadata::AsciiMetadataValue;
+use tonic::metadata::{AsciiMetadataValue, MetadataMap};
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
-use tower::ServiceExt;
+use tower::{BoxError, ServiceExt};
+
+use crate::ClusterBinding;
 
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A peer that answers no HTTP/2 ping is disconnected after twice this time.
@@ -29,6 +33,12 @@ pub struct ConnectionOptions {
     pub ca_certificate_pem: Option<Vec<u8>>,
     /// Minimum interval between frames while the connection is busy. Zero disables lingering.
     pub linger: Duration,
+    /// The cluster whose nodes may get requests. By default, a client or connection keeps to the
+    /// cluster that it first finds.
+    pub cluster: Option<ClusterBinding>,
+    /// Whether a node passes its callers' requests on. Dropping the future of a row read or of a
+    /// costly write then also cancels it after it was sent, and such requests share no frames.
+    pub is_proxy: bool,
 }
 
 impl Default for ConnectionOptions {
@@ -37,6 +47,8 @@ impl Default for ConnectionOptions {
             api_key: None,
             ca_certificate_pem: None,
             linger: Duration::from_millis(4),
+            cluster: None,
+            is_proxy: false,
         }
     }
 }
@@ -103,6 +115,15 @@ impl ConnectionOptions {
         value.set_sensitive(true);
         Ok(Some(value))
     }
+
+    /// Returns the metadata of a call.
+    pub(crate) fn build_metadata(&self) -> Result<MetadataMap> {
+        let mut metadata = MetadataMap::new();
+        if let Some(value) = self.get_authorization()? {
+            metadata.insert("authorization", value);
+        }
+        Ok(metadata)
+    }
 }
 
 /// Returns a channel to `url` for unary calls. It connects on first use.
@@ -110,17 +131,29 @@ pub fn open_channel(url: &str, options: &ConnectionOptions) -> Result<Channel> {
     Ok(build_endpoint(url, options)?.connect_lazy())
 }
 
-/// Returns a connected channel to `url`.
+/// Returns a connected channel to `url`. It does not reconnect, because that could reach another node.
 ///
 /// # Errors
 ///
-/// `UNAVAILABLE` if the node refuses the connection or does not accept it within 3 s.
+/// `UNAVAILABLE` if the node refuses the connection, does not accept it within 3 s, or is not in
+/// `options.cluster`.
 pub async fn connect_channel(url: &str, options: &ConnectionOptions) -> Result<Channel> {
-    let endpoint = build_endpoint(url, options)?;
+    let (endpoint, metadata) = (build_endpoint(url, options)?, options.build_metadata()?);
+    let connect = async {
+        let channel = connect_endpoint(&endpoint).await?;
+        if let Some(cluster) = &options.cluster {
+            let reported_id = match cluster.get_cluster_id() {
+                Some(_) => fetch_cluster_id(channel.clone(), metadata).await?,
+                None => None,
+            };
+            cluster.check_node(reported_id)?;
+        }
+        Ok::<_, BoxError>(channel)
+    };
     // Unlike `Endpoint::connect_timeout`, this covers the TLS handshake.
-    let cause = match tokio::time::timeout(CONNECT_TIMEOUT, connect_endpoint(&endpoint)).await {
+    let cause = match tokio::time::timeout(CONNECT_TIMEOUT, connect).await {
         Ok(Ok(channel)) => return Ok(channel),
-        Ok(Err(error)) => describe_root_cause(&error),
+        Ok(Err(error)) => describe_root_cause(&*error),
         Err(_) => format!("timeout of {CONNECT_TIMEOUT:?}"),
     };
     Err(Error::unavailable(format!(
@@ -128,17 +161,33 @@ pub async fn connect_channel(url: &str, options: &ConnectionOptions) -> Result<C
     )))
 }
 
+async fn fetch_cluster_id(channel: Channel, metadata: MetadataMap) -> tonic::Result<Option<u64>> {
+    let request = tonic::Request::from_parts(metadata, Default::default(), StatusRequest {});
+    let response = create_grpc_client(channel).status(request).await?;
+    Ok(response.get_ref().parse_cluster_id())
+}
+
+pub(crate) fn create_grpc_client(channel: Channel) -> TidegateClient<Channel> {
+    TidegateClient::new(channel).max_decoding_message_size(usize::MAX)
+}
+
+/// Returns a channel with a single connection, so that all its calls reach the same process.
 pub(crate) async fn connect_endpoint(
     endpoint: &Endpoint,
 ) -> Result<Channel, tonic::transport::Error> {
     let mut connector = HttpConnector::new();
     connector.enforce_http(false);
     connector.set_nodelay(true);
-    let connector = connector.map_response(|stream: TokioIo<TcpStream>| {
-        tidegate_core::congestion::select_cubic(stream.inner());
-        stream
+    let mut unused_connector = Some(connector);
+    let connect_once = tower::service_fn(move |uri| {
+        let connector = unused_connector.take().ok_or("the connection was closed");
+        async move {
+            let stream: TokioIo<TcpStream> = connector?.oneshot(uri).await?;
+            tidegate_core::congestion::select_cubic(stream.inner());
+            Ok::<_, BoxError>(stream)
+        }
     });
-    endpoint.connect_with_connector(connector).await
+    endpoint.connect_with_connector(connect_once).await
 }
 
 pub(crate) fn build_endpoint(url: &str, options: &ConnectionOptions) -> Result<Endpoint> {

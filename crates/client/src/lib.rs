@@ -24,7 +24,9 @@
 //! # }
 //! ```
 
+mod binding;
 mod call;
+mod cancellable_call;
 mod client;
 mod cluster;
 mod connection;
@@ -32,6 +34,7 @@ mod endpoint;
 #[cfg(feature = "http")]
 mod http;
 mod pacer;
+mod peer;
 mod placements;
 mod queue;
 mod router;
@@ -40,6 +43,7 @@ mod subset;
 mod write_admission;
 mod write_limit;
 
+pub use binding::ClusterBinding;
 pub use client::{Client, ClientOptions, ClientStatistics, Route};
 pub use connection::{Connection, NodeHealth, PendingResponse};
 pub use endpoint::{ConnectionOptions, CredentialArgs, connect_channel, open_channel};

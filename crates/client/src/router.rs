@@ -310,6 +310,11 @@ impl Router {
         (self.nodes[index].report).is_some_and(|report| report.silence < WRITE_RESPONSE_TIMEOUT)
     }
 
+    /// Returns whether the node is reachable and ready.
+    pub fn is_ready(&self, index: usize) -> bool {
+        self.is_reachable(index) && (self.nodes[index].report).is_some_and(|report| report.is_ready)
+    }
+
     /// Returns whether the known leader is disconnected or slow to answer, so that another node may
     /// be about to replace it.
     pub fn is_leader_silent(&self) -> bool {
@@ -320,9 +325,8 @@ impl Router {
 
     /// Returns whether the node is reachable and ready, and knows a leader.
     pub fn can_forward_writes(&self, index: usize) -> bool {
-        self.is_reachable(index)
-            && (self.nodes[index].report)
-                .is_some_and(|report| report.is_ready && report.leader.is_some())
+        self.is_ready(index)
+            && (self.nodes[index].report).is_some_and(|report| report.leader.is_some())
     }
 
     /// Adds the cost of `size_bytes` of writes that were sent to the node.

@@ -3,6 +3,18 @@
 //! The log and the indexer keep the process's priority. If they fall behind, every write waits and
 //! every search scans a longer tail, which takes still more of the CPU. See `journal/overload.md`.
 
+use std::cell::Cell;
+
+thread_local! {
+    static IS_BULK_THREAD: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Returns whether the calling thread has the priority of one costly request, and so must not run
+/// a task that other requests depend on.
+pub fn is_bulk_thread() -> bool {
+    IS_BULK_THREAD.get()
+}
+
 /// A priority below that of the process. The value is added to its main thread's nice value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ThreadPriority {
@@ -22,6 +34,7 @@ impl ThreadPriority {
     /// Lowers the calling thread. Only Linux has a nice value for each thread; elsewhere this does
     /// nothing.
     pub fn apply_to_current_thread(self) {
+        IS_BULK_THREAD.set(matches!(self, Self::Bulk | Self::Idle));
         // The priority affects only speed, so a sandbox that refuses the call is no error.
         #[cfg(target_os = "linux")]
         let _ = rustix::process::getpriority_process(Some(rustix::process::getpid()))

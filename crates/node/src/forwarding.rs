@@ -2,20 +2,32 @@
 //! an index node on to a log node.
 //!
 //! Routing, credits, hedging and the retry budget are the client's. The client is created by the
-//! first forward and is silent while idle, so a healthy cluster has no forwarding traffic.
+//! first forward and is silent while idle, so a healthy cluster has no forwarding traffic. It is
+//! replaced when the node's members change, and reaches only the node's own cluster.
 
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidegate_client::{Client, ClientOptions, ConnectionOptions, Route};
+use tidegate_client::{Client, ClientOptions, ClusterBinding, ConnectionOptions, Route};
+use tidegate_core::priority::is_bulk_thread;
 use tidegate_core::{Error, ErrorCode, Result};
 use tidegate_proto::{ReadOperation, WriteOperation, WriteResponse};
 
 use crate::NodeConfig;
 
+/// Writes have connections of their own, so that reads that wait cannot delay them.
+#[derive(Clone, Copy)]
+enum Traffic {
+    Reads,
+    Writes,
+}
+
 #[derive(Default)]
 struct State {
-    client: Option<Client>,
+    /// By [`Traffic`].
+    clients: [Option<Client>; 2],
+    /// The sorted URLs with which the clients were created.
+    member_urls: Vec<String>,
     blocked_node_ids: Vec<String>,
 }
 
@@ -32,9 +44,10 @@ pub(crate) struct Forwarder {
 impl Forwarder {
     pub(crate) fn new(
         config: &NodeConfig,
-        connection: ConnectionOptions,
+        mut connection: ConnectionOptions,
         list_member_urls: impl Fn() -> Vec<String> + Send + Sync + 'static,
     ) -> Self {
+        connection.cluster = connection.cluster.map(ClusterBinding::require_cluster);
         Self {
             node_id: config.format_node_id(),
             url: config.member.url.clone(),
@@ -64,13 +77,21 @@ impl Forwarder {
 
     /// Returns a log node's answer to `request`, whose options it leaves unchanged.
     pub(crate) async fn proxy_read<R: ReadOperation>(&self, request: R) -> Result<R::Response> {
-        let answer = self.get_client()?.read(request, &Route::Any).await;
+        let answer = self
+            .get_client(Traffic::Reads)
+            .await?
+            .read(request, &Route::Any)
+            .await;
         answer.map_err(hide_credential_error)
     }
 
     /// Has a log node commit `request`.
     pub(crate) async fn proxy_write<W: WriteOperation>(&self, request: W) -> Result<WriteResponse> {
-        let answer = self.get_client()?.write(request, &Route::Any).await;
+        let answer = self
+            .get_client(Traffic::Writes)
+            .await?
+            .write(request, &Route::Any)
+            .await;
         answer.map_err(hide_credential_error)
     }
 
@@ -81,12 +102,20 @@ impl Forwarder {
         self.apply_blocked_nodes(&state);
     }
 
-    fn get_client(&self) -> Result<Client> {
-        let mut state = self.state.lock();
-        if let Some(client) = &state.client {
-            return Ok(client.clone());
+    async fn get_client(&self, traffic: Traffic) -> Result<Client> {
+        if is_bulk_thread() {
+            // Only the first poll of a large request runs there. The client's tasks would stay.
+            tokio::task::yield_now().await;
         }
         let mut urls = (self.list_member_urls)();
+        urls.sort_unstable();
+        let mut state = self.state.lock();
+        if urls != state.member_urls {
+            (state.clients, state.member_urls) = (Default::default(), urls.clone());
+        }
+        if let Some(client) = &state.clients[traffic as usize] {
+            return Ok(client.clone());
+        }
         if urls.is_empty() {
             urls.clone_from(&self.seed_urls);
         }
@@ -94,13 +123,13 @@ impl Forwarder {
         let client = Client::new(urls, self.options.clone()).map_err(|error| {
             Error::unavailable(format!("no replica to forward to: {}", error.message))
         })?;
-        state.client = Some(client.clone());
+        state.clients[traffic as usize] = Some(client.clone());
         self.apply_blocked_nodes(&state);
         Ok(client)
     }
 
     fn apply_blocked_nodes(&self, state: &State) {
-        if let Some(client) = &state.client {
+        for client in state.clients.iter().flatten() {
             let node_ids = state.blocked_node_ids.iter().chain([&self.node_id]);
             client.set_blocked_nodes(node_ids.cloned().collect());
         }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
+use tidegate_client::ClusterBinding;
 use tidegate_proto::{
     CommitRestoreRequest, DeleteCollectionRequest, GetLayoutRequest, HeartbeatRequest,
     PullChangesRequest, PurgeNodeRequest, request, response,
@@ -52,8 +53,11 @@ impl LogNode {
         let node = tokio::task::spawn_blocking(move || {
             let replica = Replica::start(&config)?;
             let log = replica.log.clone();
+            let get_cluster_id = move || Some(log.get_cluster_identity()?.cluster_id);
+            config.forwarding.cluster = Some(ClusterBinding::from_node(get_cluster_id));
+            let log = replica.log.clone();
             let list_member_urls = move || {
-                let members = log.get_status().members;
+                let members = log.list_members();
                 members.into_iter().map(|member| member.url).collect()
             };
             let forwarder = Forwarder::new(&config, config.forwarding.clone(), list_member_urls);

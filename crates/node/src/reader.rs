@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use tidegate_core::Watermark;
+use tidegate_core::{ClusterVersion, Watermark};
 use tidegate_proto::NodeState;
 use tidegate_shard::coordinator::Coordinator;
 
@@ -119,7 +119,8 @@ impl<S: GateSource> Reader<S> {
                 + (waiting_count + self.coordinated_searches.get_count()) as u32,
             busy_percent: 0,
             active_layout: 0,
-
+            cluster_id: self.links.get_cluster_id(),
+            max_cluster_version: ClusterVersion::CURRENT.to_number(),
             forward_credit: if accepts_forwarded_reads {
                 FORWARD_CREDIT.saturating_sub(queue_length)
             } else {

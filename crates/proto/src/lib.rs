@@ -6,6 +6,7 @@ mod error;
 mod operation;
 mod version;
 pub mod wire;
+mod write;
 
 #[allow(missing_docs, clippy::large_enum_variant)]
 mod generated {
@@ -15,6 +16,12 @@ mod generated {
 pub use error::{convert_error_to_status, convert_status_to_error};
 pub use generated::*;
 pub use operation::{Operation, ReadOperation, WriteOperation};
+
+/// The metadata key that marks a `Multiplex` call in which a node passes on a caller's request.
+pub const PROXY_METADATA_KEY: &str = "tidegate-proxy";
+
+/// Largest request in such a call. A vector component takes 4 bytes, but as few as 2 in the caller's JSON.
+pub const MAX_PROXIED_REQUEST_BYTES: usize = 2 * tidegate_core::limits::MAX_REQUEST_BYTES;
 
 /// The encoded `FileDescriptorSet`, for gRPC reflection.
 pub const FILE_DESCRIPTOR_SET: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));

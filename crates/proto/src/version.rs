@@ -1,6 +1,6 @@
-//! Conversions of the version that a node reports.
+//! Conversions of the version and the cluster id that a node reports.
 
-use crate::{BuildVersion, IndexNodeReport};
+use crate::{BuildVersion, IndexNodeReport, StatusResponse};
 
 impl From<tidegate_core::BuildVersion> for BuildVersion {
     fn from(build: tidegate_core::BuildVersion) -> Self {
@@ -15,6 +15,13 @@ impl BuildVersion {
     /// Returns the version of this build.
     pub fn get_current() -> Self {
         tidegate_core::BuildVersion::get_current().into()
+    }
+}
+
+impl StatusResponse {
+    /// Returns `cluster_id` as a number.
+    pub fn parse_cluster_id(&self) -> Option<u64> {
+        u64::from_str_radix(self.cluster_id.as_ref()?, 16).ok()
     }
 }
 

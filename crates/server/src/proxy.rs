@@ -1,14 +1,15 @@
 //! Passes the calls that are not single operations from an index node to a log node: the dump
 //! stream and the administration of the cluster.
 //!
-//! The request keeps the caller's API key, so the log node authorizes it.
+//! The request keeps the caller's API key, so the log node authorizes it. Only a node of the index
+//! node's cluster gets it, but before that cluster is known the seeds can be administered.
 
 use axum::body::Body;
 use axum::extract::Request;
 use axum::http::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, TE};
 use axum::http::{Method, Version};
 use axum::response::Response;
-use tidegate_client::connect_channel;
+use tidegate_client::{ClusterBinding, connect_channel};
 use tidegate_core::{Error, ErrorCode, Result};
 use tidegate_node::IndexNode;
 use tower::ServiceExt;
@@ -24,7 +25,11 @@ pub(crate) fn needs_log_node(path: &str) -> bool {
 /// have reached the log node.
 pub(crate) async fn proxy_request(node: &IndexNode, request: Request) -> Result<Response> {
     let (url, options) = node.find_log_node();
-    let channel = connect_channel(&url, options).await?;
+    let mut options = options.clone();
+    if request.uri().path() == DUMP_PATH {
+        options.cluster = options.cluster.map(ClusterBinding::require_cluster);
+    }
+    let channel = connect_channel(&url, &options).await?;
     let (parts, body) = request.into_parts();
     let error_code = if parts.method == Method::GET || parts.uri.path() == DUMP_PATH {
         ErrorCode::Unavailable

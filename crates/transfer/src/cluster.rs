@@ -49,16 +49,15 @@ impl Cluster {
             .worker_threads(2)
             .enable_all()
             .build()?;
-        let connection_options = args.credentials.load_options()?;
         let options = ClientOptions {
-            connection: connection_options.clone(),
+            connection: args.credentials.load_options()?,
             ..ClientOptions::default()
         };
         let client = runtime.block_on(Client::connect(&args.url, options))?;
         Ok(Self {
+            connection_options: client.get_connection_options().clone(),
             client,
             urls: args.url.clone(),
-            connection_options,
             runtime,
             interrupt: Arc::default(),
         })

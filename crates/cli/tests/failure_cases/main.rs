@@ -6,6 +6,7 @@ mod divergence;
 mod fixture;
 mod freshness;
 mod guards;
+mod index_nodes;
 mod liveness;
 mod purge;
 mod restarts;

@@ -1,5 +1,6 @@
 //! Compatibility with other releases. `.ci/test-upgrade` builds 0.1.0 and runs the tests that need it.
 
+mod deletes;
 mod later_releases;
 mod rolling;
 mod stored_data;

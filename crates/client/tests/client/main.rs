@@ -1,6 +1,9 @@
 //! The client against scripted nodes: discovery, retries, hedges, failover and tokens.
 
+mod identity;
+mod limits;
 mod mock;
+mod proxy;
 
 use futures::future::join_all;
 use mock::{Behavior, MockCluster, WATERMARK, create_token};

@@ -31,7 +31,11 @@ pub struct NodeScript {
     /// Used before `behavior`, last first.
     pub next_behaviors: Vec<Behavior>,
     pub state: NodeState,
+    /// Only the status reports it, as in release 0.1.0.
+    pub cluster_id: Option<u64>,
     pub received: Vec<request::Body>,
+    /// Each call holds a clone until the client resets it.
+    pub open_calls: Arc<()>,
 }
 
 pub struct MockCluster {
@@ -70,7 +74,9 @@ impl MockCluster {
                 forward_credit: 100,
                 ..NodeState::default()
             },
+            cluster_id: Some(7),
             received: Vec::new(),
+            open_calls: Arc::default(),
         };
         let get_url = |listener: &TcpListener| format!("http://{}", listener.local_addr().unwrap());
         let cluster = Arc::new(Self {
@@ -109,7 +115,9 @@ impl MockCluster {
         index: usize,
         frames: Streaming<RequestFrame>,
     ) -> impl Stream<Item = Result<ResponseFrame, Status>> {
-        frames.flat_map(move |frame| {
+        let open_call = Arc::clone(&self.nodes[index].lock().open_calls);
+        frames.chain(stream::pending()).flat_map(move |frame| {
+            let _open_call = &open_call;
             stream::iter(
                 frame
                     .and_then(|frame| self.answer_frame(index, frame))
@@ -128,7 +136,7 @@ impl MockCluster {
         for Request { id, body } in frame.requests {
             let body = body.unwrap();
             let answer = if matches!(body, request::Body::Status(_)) {
-                response::Body::Status(self.create_status())
+                response::Body::Status(self.create_status(node.cluster_id))
             } else {
                 node.received.push(body.clone());
                 match node.next_behaviors.pop().unwrap_or(node.behavior.clone()) {
@@ -148,7 +156,7 @@ impl MockCluster {
             .then_some(ResponseFrame { responses, state }))
     }
 
-    fn create_status(&self) -> StatusResponse {
+    fn create_status(&self, cluster_id: Option<u64>) -> StatusResponse {
         let members = self
             .urls
             .iter()
@@ -165,6 +173,7 @@ impl MockCluster {
             ..IndexNodeStatus::default()
         });
         StatusResponse {
+            cluster_id: cluster_id.map(|id| format!("{id:016x}")),
             index_nodes: index_nodes.collect(),
             members: members.take(self.member_count).collect(),
             ..StatusResponse::default()

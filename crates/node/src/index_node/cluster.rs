@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use tidegate_core::{
     ClusterIdentity, ClusterVersion, Error, Result, SessionToken, Timestamp, Watermark,
 };
@@ -17,6 +18,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 use uuid::Uuid;
 
+use super::cutoff::CutoffDetector;
 use super::hosting::Hosting;
 use super::memory::MemoryMonitor;
 use crate::gate::GateSource;
@@ -34,7 +36,8 @@ pub(super) struct Membership {
 }
 
 pub(super) struct ClusterView {
-    pub identity: Identity,
+    pub identity: Arc<Identity>,
+    pub cutoff: Mutex<CutoffDetector>,
     pub required_version: RequiredVersion,
     pub freshness: Freshness,
     pub membership: watch::Sender<Membership>,
@@ -55,12 +58,14 @@ pub(super) struct ClusterView {
 impl ClusterView {
     pub fn new(
         seed_urls: &[String],
+        identity: Arc<Identity>,
         links: Arc<LinkSettings>,
         required_version: RequiredVersion,
     ) -> Self {
         let create_link = |url: &String| links.get_link("", url);
         Self {
-            identity: Identity::default(),
+            identity,
+            cutoff: Mutex::new(CutoffDetector::new()),
             required_version,
             freshness: Freshness::default(),
             membership: watch::Sender::default(),
@@ -118,6 +123,11 @@ impl ClusterView {
         self.log_node_index.store(0, Ordering::Relaxed);
     }
 
+    /// Returns whether no log node has had a way to a leader for about 2 s.
+    pub fn is_cut_off(&self) -> bool {
+        self.cutoff.lock().is_cut_off(&self.log_nodes.load())
+    }
+
     pub fn list_log_node_urls(&self) -> Vec<String> {
         let log_nodes = self.log_nodes.load();
         log_nodes.iter().map(|link| link.url.clone()).collect()
@@ -132,9 +142,10 @@ impl ClusterView {
     /// Only a node that has no recent confirmation uses its own clock.
     pub fn create_request_id(&self) -> Uuid {
         const MAX_CONFIRMATION_AGE: Duration = Duration::from_secs(30);
-        let timestamp = self.get_newest_commit();
-        if timestamp == Timestamp::ZERO || self.freshness.get_floor(MAX_CONFIRMATION_AGE).is_none()
-        {
+        // Confirmations advance even if the log nodes that answer apply nothing.
+        let timestamp = (self.freshness.get_floor(MAX_CONFIRMATION_AGE))
+            .map_or(Timestamp::ZERO, |floor| floor.max(self.get_newest_commit()));
+        if timestamp == Timestamp::ZERO {
             return Uuid::now_v7();
         }
         uuid::Builder::from_unix_timestamp_millis(timestamp.to_unix_millis(), &rand::random())
@@ -297,6 +308,10 @@ impl GateSource for SearchSource {
 
     async fn confirm_commit_timestamp(&self, deadline: Instant) -> Result<Timestamp> {
         self.cluster.freshness.confirm(deadline.into_std()).await
+    }
+
+    fn is_cut_off(&self) -> bool {
+        self.cluster.is_cut_off()
     }
 
     fn draw_jitter(&self) -> f64 {

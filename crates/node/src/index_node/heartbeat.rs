@@ -27,6 +27,23 @@ const MAX_CONFIRMATION_AGE: Duration = Duration::from_millis(1500);
 const RETURN_INTERVAL: Duration = Duration::from_secs(3);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
+/// What the answer to a heartbeat says about its log node.
+struct LogNodeState {
+    confirmation: Option<Confirmation>,
+    applied_timestamp: Timestamp,
+}
+
+impl LogNodeState {
+    /// Returns whether the log node has a leader and has applied the confirmed timestamp `floor`.
+    /// One that is out of space still gets confirmations, but its map and members are outdated.
+    fn is_healthy(&self, floor: Option<Timestamp>) -> bool {
+        let is_recent = |confirmation: Confirmation| {
+            Duration::from_micros(confirmation.age_micros) <= MAX_CONFIRMATION_AGE
+        };
+        self.confirmation.is_some_and(is_recent) && Some(self.applied_timestamp) >= floor
+    }
+}
+
 /// Runs until the node is dropped.
 pub(super) async fn send_heartbeats(node: Weak<IndexNode>) {
     let mut rate_sample = RateSample::default();
@@ -46,19 +63,18 @@ pub(super) async fn send_heartbeats(node: Weak<IndexNode>) {
         } else {
             cluster.get_current_log_node()
         };
-        let confirmation = node.send_heartbeat(&log_node, false, TIMEOUT).await;
-        let is_recent = |confirmation: &Confirmation| {
-            Duration::from_micros(confirmation.age_micros) <= MAX_CONFIRMATION_AGE
-        };
-        let is_healthy = matches!(&confirmation, Ok(Some(confirmation)) if is_recent(confirmation));
+        let answer = node.send_heartbeat(&log_node, false, TIMEOUT).await;
+        let floor = cluster.freshness.get_floor(MAX_CONFIRMATION_AGE);
+        let is_healthy = answer.as_ref().is_ok_and(|state| state.is_healthy(floor));
         if !is_healthy {
             cluster.skip_log_node(&log_node);
         } else if is_returning {
             cluster.return_to_nearest_log_node();
         }
-        let delay = match confirmation {
+        let delay = match answer {
             Ok(_) => INTERVAL,
             Err(error) => {
+                cluster.cutoff.lock().record_failure(&log_node, false);
                 if error.code != ErrorCode::NotReady && now >= warning_time {
                     warning_time = now + WARNING_INTERVAL;
                     tracing::warn!(url = log_node.url, %error, "a heartbeat failed");
@@ -79,7 +95,7 @@ pub(super) async fn confirm_reads(node: Weak<IndexNode>, cluster: Arc<ClusterVie
         let log_node = cluster.get_current_log_node();
         let node = node.upgrade()?;
         let answer = node.send_heartbeat(&log_node, true, CONFIRMATION_TIMEOUT);
-        match answer.await {
+        match answer.await.map(|state| state.confirmation) {
             Ok(Some(confirmation)) if confirmation.age_micros == 0 => {
                 Some(Timestamp(confirmation.timestamp))
             }
@@ -95,10 +111,10 @@ pub(super) async fn confirm_reads(node: Weak<IndexNode>, cluster: Arc<ClusterVie
 impl IndexNode {
     async fn send_heartbeat(
         &self,
-        log_node: &RemoteLink,
+        log_node: &Arc<RemoteLink>,
         needs_new_confirmation: bool,
         timeout: Duration,
-    ) -> Result<Option<Confirmation>> {
+    ) -> Result<LogNodeState> {
         let (_, map_version) = self.cluster.membership.borrow().version;
         let request = HeartbeatRequest {
             report: Some(self.build_report()),
@@ -109,9 +125,22 @@ impl IndexNode {
         let answer = tokio::time::timeout(timeout, log_node.send(request)).await;
         let answer =
             answer.map_err(|_| Error::unavailable(format!("no answer in {timeout:?}")))??;
-        let confirmation = answer.confirmation;
+        let state = LogNodeState {
+            confirmation: answer.confirmation,
+            applied_timestamp: Timestamp(answer.applied_timestamp),
+        };
+        let is_cut_off = answer.is_cut_off;
         let expected_checksums = answer.expected_checksums.clone();
         self.cluster.record_answer(answer, sent_at)?;
+        let mut cutoff = self.cluster.cutoff.lock();
+        if let Some(confirmation) = state.confirmation {
+            cutoff.record_confirmation(Duration::from_micros(confirmation.age_micros));
+        }
+        match is_cut_off {
+            true => cutoff.record_failure(log_node, true),
+            false => cutoff.record_success(),
+        }
+        drop(cutoff);
         for ExpectedChecksum {
             layout,
             shard,
@@ -126,6 +155,6 @@ impl IndexNode {
                 copy.shard.verify_checksum(checksum);
             }
         }
-        Ok(confirmation)
+        Ok(state)
     }
 }

@@ -4,6 +4,7 @@
 //! freshness and the shard map, and the change streams bring the rows.
 
 mod cluster;
+mod cutoff;
 mod heartbeat;
 mod hosting;
 mod load;
@@ -15,7 +16,9 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::time::Duration;
 
+use tidegate_client::ClusterBinding;
 use tidegate_core::{Error, ErrorCode, Result, Timestamp, Watermark};
+use tidegate_log::Identity;
 use tidegate_proto::{
     BatchSearchRequest, OnLag, PullChangesRequest, PurgeNodeRequest, ReadOperation, SearchRequest,
     WriteOperation, request, response,
@@ -30,8 +33,11 @@ use crate::gate::ReadRequirements;
 use crate::node::{refuse_role, wrap_result};
 use crate::purge::{self, Purge, answer_purge};
 use crate::reader::Reader;
-use crate::sharded::{LinkSettings, SubquerySource, build_refusal};
+use crate::reads::{admit_response, build_no_cluster_error};
+use crate::sharded::{LinkSettings, RemoteLink, SubquerySource, build_refusal};
 use crate::{NodeConfig, NodeFaults};
+
+const CUTOFF_MESSAGE: &str = "no log node has a way to a leader";
 
 /// An index node. Its methods may be called from any tokio runtime.
 pub struct IndexNode {
@@ -45,15 +51,22 @@ pub struct IndexNode {
 }
 
 impl IndexNode {
-    pub(crate) fn start(config: NodeConfig) -> io::Result<Arc<Self>> {
+    pub(crate) fn start(mut config: NodeConfig) -> io::Result<Arc<Self>> {
         if config.seed_urls.is_empty() {
             let message = "an index node needs the URL of at least one log node as a seed";
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         }
+        let identity = Arc::<Identity>::default();
+        config.forwarding.is_proxy = true;
+        config.forwarding.cluster = Some(ClusterBinding::from_node({
+            let identity = Arc::clone(&identity);
+            move || Some(identity.get()?.cluster_id)
+        }));
         let links = Arc::new(LinkSettings::new(&config));
         let required_version = tidegate_log::RequiredVersion::open(&config.data_directory)?;
         let cluster = Arc::new(ClusterView::new(
             &config.seed_urls,
+            identity,
             Arc::clone(&links),
             required_version,
         ));
@@ -138,18 +151,19 @@ impl IndexNode {
     async fn proxy_read<R: ReadOperation>(&self, mut request: R) -> response::Body {
         let read = async {
             let requirements = ReadRequirements::parse(request.get_options_mut())?;
-            let may_retry = requirements.on_lag != OnLag::Fail;
+            let is_cut_off = self.cluster.is_cut_off();
+            let may_retry = requirements.on_lag != OnLag::Fail && !is_cut_off;
             let mut response = if may_retry {
                 self.reader.forwarder.proxy_read(request).await?
             } else {
-                let response = self.cluster.get_current_log_node().send(request);
+                let response = self.select_log_node(is_cut_off)?.send(request);
                 let response = tokio::time::timeout_at(requirements.get_deadline(), response).await;
                 response
                     .map_err(|_| Error::unavailable("the log node did not answer"))?
                     .map_err(hide_credential_error)?
             };
             (R::get_receipt_mut(&mut response).served_by).clone_from(&self.reader.node_id);
-            Ok(response)
+            admit_response(response)
         };
         wrap_result::<R>(read.await.map_err(|error: Error| {
             match error.code {
@@ -162,7 +176,22 @@ impl IndexNode {
         }))
     }
 
+    /// Returns the log node for a read that gets a single attempt.
+    fn select_log_node(&self, is_cut_off: bool) -> Result<Arc<RemoteLink>> {
+        if self.cluster.identity.get().is_none() {
+            return Err(build_no_cluster_error(self.get_serving_watermark()));
+        }
+        if !is_cut_off {
+            return Ok(self.cluster.get_current_log_node());
+        }
+        let log_node = self.cluster.cutoff.lock().find_answering_log_node();
+        log_node.ok_or_else(|| Error::unavailable(CUTOFF_MESSAGE))
+    }
+
     async fn proxy_write<W: WriteOperation>(&self, mut request: W) -> response::Body {
+        if self.cluster.is_cut_off() {
+            return wrap_result::<W>(Err(Error::unavailable(CUTOFF_MESSAGE)));
+        }
         let request_id = &mut request.get_options_mut().request_id;
         if request_id.is_empty() {
             *request_id = self.cluster.create_request_id().to_string();

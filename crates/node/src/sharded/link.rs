@@ -8,11 +8,13 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use parking_lot::Mutex;
 use tidegate_client::{Connection, ConnectionOptions};
+use tidegate_core::priority::is_bulk_thread;
 use tidegate_core::{Error, Result, Timestamp, Watermark};
 use tidegate_proto::{
     Operation, PartialQuery, PartialResult, ScoreRowsRequest, ShardSearchRequest,
 };
 use tidegate_shard::coordinator::{Link, Location, Report, RouteBuilder, SubqueryTarget};
+use tokio::runtime::Handle;
 use tokio::time::Instant;
 
 use super::Subquery;
@@ -23,6 +25,8 @@ use crate::{Node, NodeConfig};
 pub(crate) struct LinkSettings {
     pub(crate) location: Location,
     options: ConnectionOptions,
+    /// Drives the connections that a thread of low priority creates.
+    runtime: Handle,
     blocked_node_ids: ArcSwap<Vec<String>>,
     /// By node id and URL.
     links: Mutex<HashMap<(String, String), Weak<RemoteLink>>>,
@@ -37,9 +41,15 @@ impl LinkSettings {
                 zone: config.member.zone.clone(),
             },
             options: config.build_shard_connection_options(),
+            runtime: Handle::current(),
             blocked_node_ids: ArcSwap::default(),
             links: Mutex::default(),
         }
+    }
+
+    /// Returns the id of the node's cluster, once it has joined one.
+    pub(crate) fn get_cluster_id(&self) -> Option<u64> {
+        self.options.cluster.as_ref()?.get_cluster_id()
     }
 
     /// Returns the link to a node. All its users get the same one, so their requests share frames.
@@ -109,7 +119,10 @@ impl RemoteLink {
             let message = format!("node {} is blocked by an injected fault", self.node_id);
             return Err(Error::unavailable(message));
         }
-        let connect = || Connection::new(&self.url, &self.settings.options);
+        let connect = || {
+            let _context = is_bulk_thread().then(|| self.settings.runtime.enter());
+            Connection::new(&self.url, &self.settings.options)
+        };
         let connection = cell.get_or_init(connect).as_ref();
         connection.map_err(|error| Error::unavailable(&error.message))
     }

@@ -163,6 +163,7 @@ impl Topology {
             expected_checksums,
             leader_replica: log.get_leader(),
             applied_timestamp: store.get_applied_timestamp().0,
+            is_cut_off: log.is_cut_off(),
             cluster_version: log.get_cluster_version().to_number(),
         })
     }

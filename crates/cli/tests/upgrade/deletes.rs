@@ -1,0 +1,55 @@
+//! Deletes that release 0.1.0 would skip or misread, in the middle of an upgrade.
+
+use anyhow::{Result, ensure};
+use serde_json::json;
+use tidegate_check::cluster::{ClusterOptions, LocalCluster};
+use tidegate_check::transport::Method;
+
+use crate::{expect_success, get_current_binary, get_released_binary, send_request};
+
+#[tokio::test]
+#[ignore = "needs the released binary"]
+async fn a_delete_that_version_1_would_change_is_refused() -> Result<()> {
+    // The log node, and then the index node, is the only upgraded one.
+    for index in 0..2 {
+        let directory = tempfile::tempdir()?;
+        let options = ClusterOptions::new(get_released_binary(), 1).with_shards(1, 1);
+        let mut cluster = LocalCluster::start(&options, directory.path()).await?;
+        let is_version_1 = cluster.nodes[0].endpoint.get_status().await?["build"].is_null();
+        (cluster.restart_with_binary(index, get_current_binary())).await?;
+        cluster.wait_until_healthy().await?;
+        let node = &cluster.nodes[index];
+        let settings = json!({"dimension": 1, "metric": "l2"});
+        expect_success(node, Method::PUT, "notes", settings).await?;
+        let attributes = json!({"team": "sales", "time": "2026-03-01T11:00:00-05:00"});
+        let upsert = json!({"upserts": [{"id": "a", "vector": [1], "attributes": attributes}]});
+
+        for (write, needs_version_2, is_match) in [
+            (
+                json!({"delete_if": {"ids": ["a"], "filter": {"team": "sales"}}}),
+                true,
+                true,
+            ),
+            (
+                json!({"delete_filter": {"time": {"$lt": "2026-03-01T12:00:00Z"}}}),
+                true,
+                false,
+            ),
+            (json!({"delete_filter": {"team": "sales"}}), false, true),
+        ] {
+            let is_refused = is_version_1 && needs_version_2;
+            let expected_code = is_refused.then_some("FAILED_PRECONDITION");
+            let expected_count = u64::from(is_refused || !is_match);
+            expect_success(node, Method::POST, "notes/write", upsert.clone()).await?;
+            let reply = send_request(node, Method::POST, "notes/write", write.clone()).await?;
+            ensure!(
+                reply.get_error_code() == expected_code,
+                "node {index}: {write} got {reply:?}"
+            );
+            let count = json!({"consistency": "strong"});
+            let response = expect_success(node, Method::POST, "notes/count", count).await?;
+            assert_eq!(response["count"], expected_count, "{write}");
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,149 @@
+//! Keeps connections to the nodes of one cluster, although another cluster can reuse an address.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::watch;
+
+/// How long the first answer of a seed waits for those of the other seeds.
+const SEED_TIMEOUT: Duration = Duration::from_millis(300);
+
+/// The cluster to whose nodes some connections send requests. Clones share it.
+#[derive(Clone)]
+pub struct ClusterBinding {
+    source: Source,
+    is_cluster_required: bool,
+}
+
+#[derive(Clone)]
+enum Source {
+    Seeds(Arc<watch::Sender<SeedState>>),
+    Node(Arc<dyn Fn() -> Option<u64> + Send + Sync>),
+}
+
+struct SeedState {
+    cluster_id: Option<u64>,
+    /// The seeds whose first connection attempt has not ended.
+    pending_urls: Vec<String>,
+    reported_ids: Vec<u64>,
+}
+
+impl SeedState {
+    /// Returns the most frequently reported id and its count.
+    fn find_most_frequent_id(&self) -> Option<(u64, usize)> {
+        let ids = self.reported_ids.iter();
+        let counts =
+            (ids.clone()).map(|id| (*id, ids.clone().filter(|other| *other == id).count()));
+        counts.rev().max_by_key(|&(_, count)| count)
+    }
+
+    fn is_decided(&self) -> bool {
+        let seed_count = self.pending_urls.len() + self.reported_ids.len();
+        self.cluster_id.is_some()
+            || self.pending_urls.is_empty()
+            || (self.find_most_frequent_id()).is_some_and(|(_, count)| 2 * count > seed_count)
+    }
+}
+
+impl ClusterBinding {
+    /// Binds to the cluster of most of the nodes at `seed_urls` that answer.
+    pub(crate) fn from_seeds(seed_urls: Vec<String>) -> Self {
+        let state = SeedState {
+            cluster_id: None,
+            pending_urls: seed_urls,
+            reported_ids: Vec::new(),
+        };
+        Self {
+            source: Source::Seeds(Arc::new(watch::Sender::new(state))),
+            is_cluster_required: false,
+        }
+    }
+
+    /// Binds to the cluster of a node. While `get_cluster_id` returns `None`, any node is accepted.
+    pub fn from_node(get_cluster_id: impl Fn() -> Option<u64> + Send + Sync + 'static) -> Self {
+        Self {
+            source: Source::Node(Arc::new(get_cluster_id)),
+            is_cluster_required: false,
+        }
+    }
+
+    /// Accepts no node while the cluster is unknown.
+    pub fn require_cluster(mut self) -> Self {
+        self.is_cluster_required = true;
+        self
+    }
+
+    /// Returns the id of the cluster, once it is known.
+    pub fn get_cluster_id(&self) -> Option<u64> {
+        match &self.source {
+            Source::Seeds(state) => state.borrow().cluster_id,
+            Source::Node(get_cluster_id) => get_cluster_id(),
+        }
+    }
+
+    /// Records the cluster of the node at `url`, or `None` if it has none or is unreachable. Given
+    /// an id, it returns once the binding has a cluster.
+    pub(crate) async fn record_report(&self, url: &str, reported_id: Option<u64>) {
+        let (Source::Seeds(state), None) = (&self.source, self.get_cluster_id()) else {
+            return;
+        };
+        state.send_modify(|state| {
+            state.pending_urls.retain(|pending_url| pending_url != url);
+            state.reported_ids.extend(reported_id);
+        });
+        if reported_id.is_some() {
+            let mut receiver = state.subscribe();
+            // After the timeout, the seeds that have answered decide.
+            drop(
+                tokio::time::timeout(SEED_TIMEOUT, receiver.wait_for(SeedState::is_decided)).await,
+            );
+            state.send_modify(|state| {
+                let most_frequent_id = state.find_most_frequent_id().map(|(id, _)| id);
+                state.cluster_id = state.cluster_id.or(most_frequent_id);
+            });
+        }
+    }
+
+    /// Moves a client to the cluster `cluster_id`. A node stays with its own.
+    pub(crate) fn replace_cluster(&self, cluster_id: u64) {
+        if let Source::Seeds(state) = &self.source {
+            state.send_modify(|state| state.cluster_id = Some(cluster_id));
+        }
+    }
+
+    /// Returns why a node that reports `reported_id` must get no request.
+    pub(crate) fn check_node(&self, reported_id: Option<u64>) -> Result<(), String> {
+        match (self.get_cluster_id(), reported_id) {
+            (None, _) if self.is_cluster_required => {
+                Err("this node has not joined a cluster yet".to_owned())
+            }
+            (Some(expected), None) => Err(format!("it has not joined cluster {expected:016x}")),
+            (Some(expected), Some(reported)) if expected != reported => Err(format!(
+                "it belongs to cluster {reported:016x}, not to cluster {expected:016x}"
+            )),
+            _ => Ok(()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn most_of_the_answering_seeds_decide_the_cluster() {
+        let urls = ["a", "b", "c"].map(str::to_owned);
+        for (reports, expected) in [
+            (&[Some(8), Some(7), Some(7)][..], 7),
+            (&[Some(8), None, None], 8),
+            (&[Some(8)], 8),
+        ] {
+            let binding = ClusterBinding::from_seeds(urls.to_vec());
+            let reports = urls.iter().zip(reports);
+            join_all(reports.map(|(url, &id)| binding.record_report(url, id))).await;
+            assert_eq!(binding.get_cluster_id(), Some(expected));
+        }
+    }
+}

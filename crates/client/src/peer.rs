@@ -1,0 +1,51 @@
+//! The cluster and the release of the node at the other end of a stream.
+
+use tidegate_core::{ClusterVersion, Result};
+use tidegate_filter::check_delete_filters;
+use tidegate_proto::{ResponseFrame, request, response};
+
+/// What the frames of one stream have shown. A process changes neither value once it has one.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Peer {
+    /// `None` until the node has joined a cluster.
+    pub cluster_id: Option<u64>,
+    max_cluster_version: Option<u32>,
+}
+
+impl Peer {
+    /// Returns whether a frame has described the node. Before release 0.3, only a status does.
+    pub fn is_identified(&self) -> bool {
+        self.max_cluster_version.is_some()
+    }
+
+    pub fn record_frame(&mut self, frame: &ResponseFrame) {
+        if let Some(state) = &frame.state
+            && state.max_cluster_version != 0
+        {
+            self.cluster_id = state.cluster_id;
+            self.max_cluster_version = Some(state.max_cluster_version);
+            return;
+        }
+        for response in &frame.responses {
+            if let Some(response::Body::Status(status)) = &response.body {
+                self.cluster_id = status.parse_cluster_id();
+                let build = status.build.as_ref();
+                self.max_cluster_version = Some(build.map_or(0, |build| build.max_cluster_version));
+            }
+        }
+    }
+
+    /// Refuses a write that the node would apply in part or with another meaning.
+    pub fn check_request(&self, body: &request::Body) -> Result<()> {
+        match (
+            body,
+            self.max_cluster_version.map(ClusterVersion::from_number),
+        ) {
+            (request::Body::Write(write), Some(Ok(version))) => {
+                let delete_filter = Some(&*write.delete_filter).filter(|json| !json.is_empty());
+                check_delete_filters(version, delete_filter, write.delete_if.is_some())
+            }
+            _ => Ok(()),
+        }
+    }
+}

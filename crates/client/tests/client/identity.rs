@@ -1,0 +1,99 @@
+//! Nodes of other clusters and releases, and members that move.
+
+use std::time::Duration;
+
+use tidegate_client::proto::{ConditionalDelete, MemberStatus, WriteRequest};
+use tidegate_client::{Client, ClientOptions, ErrorCode, Route};
+
+use crate::mock::{Behavior, MockCluster};
+use crate::{LONG_TIMEOUT_MS, create_write, search_for_node_id};
+
+#[tokio::test]
+async fn node_of_another_cluster_gets_no_request() {
+    for other_cluster_id in [Some(8), None] {
+        let cluster = MockCluster::start(3).await;
+        let client = cluster.connect().await;
+        // The seed's address is reused.
+        cluster.nodes[2].lock().cluster_id = other_cluster_id;
+        cluster.nodes[2]
+            .lock()
+            .next_behaviors
+            .push(Behavior::Disconnect);
+        let seed_route = Route::Only("r2".into());
+        while cluster.count_received()[2] == 0 {
+            client
+                .write(create_write(300), &seed_route)
+                .await
+                .unwrap_err();
+        }
+        for _ in 0..50 {
+            assert_ne!(search_for_node_id(&client, &Route::Any).await, "r2");
+        }
+        // Silence of the other members is no reason to change the cluster.
+        for node in &cluster.nodes[..2] {
+            node.lock().behavior = Behavior::Disconnect;
+        }
+        client
+            .write(create_write(500), &Route::Any)
+            .await
+            .unwrap_err();
+        assert_eq!(cluster.count_received()[2], 1);
+    }
+}
+
+#[tokio::test]
+async fn first_release_gets_no_delete_that_it_would_change() {
+    let cluster = MockCluster::start(1).await;
+    let client = cluster.connect().await;
+    let create_delete = |filter: &str| WriteRequest {
+        delete_filter: filter.into(),
+        ..create_write(LONG_TIMEOUT_MS)
+    };
+    let conditional_delete = WriteRequest {
+        delete_if: Some(ConditionalDelete::default()),
+        ..create_write(LONG_TIMEOUT_MS)
+    };
+    for write in [
+        conditional_delete,
+        create_delete(r#"{"time": {"$lt": "2026-03-01T12:00:00Z"}}"#),
+        create_delete(r#"{"owner": {"$nin": ["6f1c2a9e-3b4d-4e5f-8a7b-9c0d1e2f3a4b"]}}"#),
+        create_delete(r#"{"$not": {"serials": [123456789012345678901234567890]}}"#),
+    ] {
+        let error = client.write(write, &Route::Any).await.unwrap_err();
+        assert_eq!(error.code, ErrorCode::FailedPrecondition, "{error}");
+    }
+    let write = create_delete(r#"{"team": "sales"}"#);
+    client.write(write, &Route::Any).await.unwrap();
+    assert_eq!(cluster.count_received(), [1]);
+}
+
+#[tokio::test]
+async fn disconnected_seed_does_not_hide_its_members_new_url() {
+    let cluster = MockCluster::start(1).await;
+    // The socket reserves a port on which nothing listens.
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let old_url = format!("http://{}", socket.local_addr().unwrap());
+    let client = Client::new([&old_url], ClientOptions::default()).unwrap();
+    for url in [&old_url, &cluster.urls[0]] {
+        client.set_members(&[MemberStatus {
+            node_id: "r0".into(),
+            url: url.clone(),
+            ..MemberStatus::default()
+        }]);
+        let members = client.list_members();
+        let urls = Vec::from_iter(members.iter().map(|(_, connection)| connection.get_url()));
+        assert_eq!(urls, [url]);
+    }
+}
+
+#[tokio::test]
+async fn log_nodes_get_the_searches_while_no_index_node_is_ready() {
+    let cluster = MockCluster::start_sharded(1, 1).await;
+    let client = cluster.connect().await;
+    for (is_ready, expected) in [(true, "r1"), (false, "r0"), (true, "r1")] {
+        cluster.nodes[1].lock().state.is_ready = is_ready;
+        let wait = async { while search_for_node_id(&client, &Route::Any).await != expected {} };
+        (tokio::time::timeout(Duration::from_secs(30), wait).await).unwrap();
+    }
+}
