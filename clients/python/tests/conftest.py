@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+from mock_nodes import Network, create_network
 
 import tidegate
 
@@ -79,3 +80,8 @@ def collection(session: tidegate.Session) -> str:
     name = f"notes-{uuid.uuid4()}"
     session.create_collection(name, DIMENSION, timeout_ms=60_000)
     return name
+
+
+@pytest.fixture
+def network(monkeypatch: pytest.MonkeyPatch) -> Network:
+    return create_network(monkeypatch)

@@ -1,16 +1,18 @@
 """Drives one request through retries, hedges and failover, like crates/client/src/call.rs.
 
-All copies of a write carry one `request_id`, so at most one applies. Once a copy may have applied,
-no error that implies "not applied" is raised.
+All copies of a write that may apply carry one `request_id`, so at most one does. Once a copy may
+have applied, no error that implies "not applied" is raised.
 """
 
 import random
+import re
 from collections import deque
 from collections.abc import Callable
 from typing import Generic, TypeVar
 
 from tidegate import _messages_pb2 as messages
 from tidegate._connection import Outcome
+from tidegate._encoding import renew_old_request_id
 from tidegate._errors import (
     RETRYABLE_CODES,
     ErrorCode,
@@ -29,6 +31,13 @@ _INITIAL_BACKOFF_SECONDS = 0.02
 _MAX_BACKOFF_SECONDS = 0.32
 _MAX_CONCURRENT_ATTEMPTS = 3
 _NEWEST_TIMESTAMP = 2**64 - 1
+_MAX_ID_GROWTH_BYTES = 9
+"""A retry has another frame id, which takes 1 to 10 bytes."""
+_TYPED_OPERAND = re.compile(
+    rb'"[0-9a-f]{32}"|"[0-9A-Fa-f-]{36}"|"\d{4}-\d\d-\d\d[Tt ]\d\d:\d\d'
+    rb"|[:,\[](-9\d{18}|-?\d{20}|-?[\d.]+e\+?\d\d)"
+)
+"""Matches at least every UUID, date-time and integer beyond 64 bits in the JSON of a filter."""
 _NODE_LOCAL_CODES = RETRYABLE_CODES | {
     ErrorCode.INVALID_TOKEN,
     ErrorCode.PERMISSION_DENIED,
@@ -48,6 +57,7 @@ class Call(Generic[T]):
         options: The options within the request, with `timeout_ms` set.
         node_id: If given, the only node to which the request is sent.
         parse_response: Returns the result and the token of a successful response.
+        is_id_generated: Whether the client chose the `request_id`, and so may replace it.
     """
 
     def __init__(
@@ -56,11 +66,15 @@ class Call(Generic[T]):
         options: messages.ReadOptions | messages.WriteOptions,
         node_id: str | None,
         parse_response: Callable[[messages.Response], tuple[T, str]],
+        is_id_generated: bool = False,
     ) -> None:
         self._frame = frame
         self._options = options
         self._node_id = node_id
         self._parse_response = parse_response
+        self._is_id_generated = is_id_generated
+        self._needs_version_2 = False
+        self._is_size_checked = False
         self._timeout_ms = options.timeout_ms
         self._is_read = isinstance(options, messages.ReadOptions)
         is_search = frame.requests[0].WhichOneof("body") in ("search", "batch_search")
@@ -121,6 +135,11 @@ class Call(Generic[T]):
         context.cluster.record_request()
         self._deadline = now + self._timeout_ms / 1000
         self._options.token = context.token.token
+        write = self._frame.requests[0].write
+        # Release 0.1.0 ignores `delete_if`, and compares typed operands unlike upgraded nodes.
+        self._needs_version_2 = write.HasField("delete_if") or bool(
+            _TYPED_OPERAND.search(write.delete_filter)
+        )
         if isinstance(self._options, messages.ReadOptions):
             is_strong = self._options.consistency == messages.CONSISTENCY_STRONG
             self._minimum = (
@@ -161,11 +180,16 @@ class Call(Generic[T]):
         if member is not None:
             id = self._frame.requests[0].id = next(context.cluster.request_ids)
             self._options.timeout_ms = max(round((self._deadline - now) * 1000), 1)
+            can_renew_id = self._is_id_generated and not self._may_have_applied()
+            if can_renew_id and isinstance(self._options, messages.WriteOptions):
+                renew_old_request_id(self._options)
             frame = self.encode_frame()
-            if len(frame) > MAX_REQUEST_BYTES:
+            byte_count = len(frame) + _MAX_ID_GROWTH_BYTES
+            if byte_count > MAX_REQUEST_BYTES and not self._is_size_checked:
                 raise create_argument_error(
-                    f"request has {len(frame)} bytes, the limit is {MAX_REQUEST_BYTES}"
+                    f"request has {byte_count} bytes, the limit is {MAX_REQUEST_BYTES}"
                 )
+            self._is_size_checked = True
 
             def receive_outcome(outcome: Outcome) -> None:
                 self._outcomes.append((id, outcome))
@@ -173,7 +197,9 @@ class Call(Generic[T]):
 
             self._attempts[id] = member
             self._tried_members.append(member)
-            member.connection.send_request(id, frame, receive_outcome)
+            member.connection.send_request(
+                id, frame, receive_outcome, needs_version_2=self._needs_version_2
+            )
         self._next_attempt_time = now + self._get_check_delay(context)
 
     def _handle_failure(
@@ -206,6 +232,9 @@ class Call(Generic[T]):
         ):
             raise self._convert_final_error(self._last_error)
 
+    def _may_have_applied(self) -> bool:
+        return self._has_uncertain_attempt or bool(self._attempts)
+
     def _create_timeout_error(self) -> TidegateError:
         last_error = self._last_error
         if last_error and (not self._attempts or last_error.code == ErrorCode.NOT_READY):
@@ -222,9 +251,8 @@ class Call(Generic[T]):
         is_unknown = error.code == ErrorCode.OUTCOME_UNKNOWN
         if isinstance(self._options, messages.ReadOptions):
             return TidegateError(ErrorCode.UNAVAILABLE, error.message) if is_unknown else error
-        may_have_applied = self._has_uncertain_attempt or bool(self._attempts)
         is_node_local |= error.code in _NODE_LOCAL_CODES
-        if may_have_applied and is_node_local and not is_unknown:
+        if self._may_have_applied() and is_node_local and not is_unknown:
             message = f"an earlier copy of the write may have applied; the last copy got {error}"
             error = TidegateError(ErrorCode.OUTCOME_UNKNOWN, message)
         error.request_id = self._options.request_id

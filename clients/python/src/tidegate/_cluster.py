@@ -9,6 +9,7 @@ from collections.abc import Collection, Sequence
 
 from tidegate import _messages_pb2 as messages
 from tidegate import _routing as routing
+from tidegate._binding import ClusterBinding
 from tidegate._connection import Connection, Outcome
 from tidegate._errors import TidegateError, create_argument_error
 from tidegate._routing import Member
@@ -37,8 +38,10 @@ class Cluster:
     ) -> None:
         if not urls:
             raise create_argument_error("urls must not be empty")
-        self.members = [Member(Connection(url, credentials), is_seed=True) for url in urls]
         self._credentials = credentials
+        self._binding = ClusterBinding(urls)
+        self.members = [Member(self._create_connection(url), is_seed=True) for url in urls]
+        self._listed_count = 0
         self._zone = zone
         self._is_discovering = is_discovering
         self._is_closed = False
@@ -47,9 +50,12 @@ class Cluster:
         _clusters.add(self)
 
     def reset_after_fork(self) -> None:
-        """Keep the members' URLs, but none of the parent's connections, threads or locks."""
+        """Keep the cluster and its URLs, but none of the parent's connections, threads or locks."""
+        seed_urls = [member.connection.url for member in self.members if member.is_seed]
+        self._binding = ClusterBinding(seed_urls, self._binding.cluster_id)
         self.members = [
-            Member(Connection(m.connection.url, self._credentials), m.is_seed) for m in self.members
+            Member(self._create_connection(m.connection.url), m.is_seed, is_listed=m.is_listed)
+            for m in self.members
         ]
         self._reset_state()
 
@@ -102,7 +108,7 @@ class Cluster:
             raise create_argument_error("the client is closed")
         self.maintain_members(now)
         if node_id is not None and self._has_discovered_members:
-            node_ids = sorted({member.node_id for member in self.members})
+            node_ids = sorted({member.node_id for member in self.members} - {""})
             if node_id not in node_ids:
                 raise create_argument_error(f"node_id must be one of {node_ids}, got {node_id!r}")
         allowed = [m for m in self.members if m not in excluded and node_id in (None, m.node_id)]
@@ -134,12 +140,30 @@ class Cluster:
             self._maintained_at = now
             credit = self._retry_credit + elapsed * _RETRY_CREDIT_PER_SECOND
             self._retry_credit = min(credit, _MAX_RETRY_CREDIT)
+            if (cluster_id := self._find_successor_cluster()) is not None:
+                self._binding.cluster_id = cluster_id
             is_leader_silent = routing.is_leader_silent(self.members, now)
             for member in self.members + self._index_nodes:
                 self._ping_member_if_due(member, now, is_leader_silent)
             if now >= self._next_discovery_time and not self._is_closed:
                 self._next_discovery_time = now + _DISCOVERY_RETRY_INTERVAL_SECONDS
                 self._request_members(now)
+
+    def _find_successor_cluster(self) -> int | None:
+        """Return the cluster that answers at a seed and at every member's URL, as after a restore.
+
+        A member that is silent may only be cut off.
+        """
+        seeds = [member for member in self.members if member.is_seed]
+        listed = [member for member in self.members if member.is_listed]
+        cluster_ids = {member.connection.foreign_cluster_id for member in listed or seeds}
+        is_replaced = (
+            len(listed) >= self._listed_count
+            and len(cluster_ids) == 1
+            and any(seed.connection.foreign_cluster_id in cluster_ids for seed in seeds)
+            and not any((state := seed.connection.state) and state.is_ready for seed in seeds)
+        )
+        return cluster_ids.pop() if is_replaced else None
 
     def _ping_member_if_due(self, member: Member, now: float, is_leader_silent: bool) -> None:
         connection = member.connection
@@ -163,7 +187,7 @@ class Cluster:
         connection.send_request(id, frame, lambda outcome: self._set_members(outcome, now))
 
     def _set_members(self, outcome: Outcome, requested_at: float) -> None:
-        """Apply a status. A seed URL takes precedence over the same node's advertised URL."""
+        """Apply a status. A connected seed takes precedence over the same node's advertised URL."""
         if isinstance(outcome, TidegateError) or not outcome.status.members:
             return
         with self._lock:
@@ -172,9 +196,15 @@ class Cluster:
             self._next_discovery_time = requested_at + _DISCOVERY_INTERVAL_SECONDS
             members = [member for member in self.members if member.is_seed]
             others = {m.connection.url: m for m in self.members if not m.is_seed}
+            listed_urls = {status.url for status in outcome.status.members}
+            self._listed_count = len(outcome.status.members)
             for seed in members:
+                seed.is_listed = False
                 if state := seed.connection.state:
                     seed.node_id = state.node_id
+                elif self._is_discovering and seed.connection.url not in listed_urls:
+                    # The node may have moved to another URL.
+                    seed.node_id = ""
             for status in outcome.status.members:
                 matches = [
                     m
@@ -187,6 +217,7 @@ class Cluster:
                     members += matches
                 for member in matches:
                     member.node_id, member.zone = status.node_id, status.zone
+                    member.is_listed = True
             self.members, self._has_discovered_members = members, True
             removed = [*others.values(), *self._replace_index_nodes(outcome.status)]
         for member in removed:
@@ -204,8 +235,11 @@ class Cluster:
         self._index_nodes = kept + list(map(self._create_member, new_urls))
         return removed
 
+    def _create_connection(self, url: str) -> Connection:
+        return Connection(url, self._credentials, self._binding)
+
     def _create_member(self, url: str) -> Member:
-        connection = Connection(url, self._credentials)
+        connection = self._create_connection(url)
         connection.send_ping()
         return Member(connection, is_seed=False)
 

@@ -2,23 +2,48 @@
 
 A request gets exactly one attempt. If the transport fails, the error is `UNAVAILABLE` when the
 request was certainly not sent and `OUTCOME_UNKNOWN` otherwise. The stream is opened on demand by a
-thread that then reads its responses.
+thread that then reads its responses. No request is sent before the node has shown that it belongs
+to the expected cluster.
 """
 
 import threading
 import time
 from collections import deque
 from collections.abc import Callable
+from dataclasses import dataclass
 from typing import TypeAlias
 from urllib.parse import urlsplit
 
 from tidegate import _messages_pb2 as messages
+from tidegate._binding import ClusterBinding
 from tidegate._errors import ErrorCode, TidegateError, convert_error, create_argument_error
 from tidegate._stream import Credentials, Stream, StreamError
 
 _MAX_FRAME_BYTES = 256 << 10
+_STATUS_FRAME = messages.RequestFrame(requests=[{"status": {}}]).SerializeToString()
 
 Outcome: TypeAlias = messages.Response | TidegateError
+
+
+@dataclass
+class _Peer:
+    """What the frames of one stream have shown about its node."""
+
+    cluster_id: int | None = None
+    max_cluster_version: int | None = None
+    """`None` until a frame has described the node. Before release 0.3, only a status does."""
+    is_status_due: bool = False
+    frame_count: int = 0
+
+    def record_frame(self, frame: messages.ResponseFrame) -> None:
+        if frame.state.max_cluster_version:
+            self.max_cluster_version = frame.state.max_cluster_version
+            self.cluster_id = frame.state.cluster_id if frame.state.HasField("cluster_id") else None
+        for status in (item.status for item in frame.responses if item.HasField("status")):
+            self.max_cluster_version = status.build.max_cluster_version or 1
+            self.cluster_id = int(status.cluster_id, 16) if status.cluster_id else self.cluster_id
+        self.frame_count += 1
+        self.is_status_due |= self.frame_count == 1 and self.max_cluster_version is None
 
 
 class Connection:
@@ -28,9 +53,12 @@ class Connection:
         state: The node's last reported state, or `None` while disconnected.
         received_at: When `state` arrived.
         unanswered_since: When the first frame after the node's last one was sent.
+        foreign_cluster_id: The other cluster that the last attempt to connect has found at `url`.
     """
 
-    def __init__(self, url: str, credentials: Credentials) -> None:
+    def __init__(
+        self, url: str, credentials: Credentials, binding: ClusterBinding | None = None
+    ) -> None:
         parts = urlsplit(url)
         if parts.scheme not in ("http", "https") or not parts.netloc:
             raise create_argument_error(
@@ -40,21 +68,39 @@ class Connection:
         self.state: messages.NodeState | None = None
         self.received_at = 0.0
         self.unanswered_since: float | None = None
+        self.foreign_cluster_id: int | None = None
         self._credentials = credentials
+        self._binding = binding or ClusterBinding()
+        self._peer = _Peer()
         self._lock = threading.Lock()
         self._queue: deque[tuple[int, bytes]] = deque()
         self._callbacks: dict[int, Callable[[Outcome], None]] = {}
+        self._version_2_ids: set[int] = set()
         self._stream: Stream | None = None
         self._is_closed = False
 
-    def send_request(self, id: int, frame: bytes, callback: Callable[[Outcome], None]) -> None:
+    def send_request(
+        self,
+        id: int,
+        frame: bytes,
+        callback: Callable[[Outcome], None],
+        *,
+        needs_version_2: bool = False,
+    ) -> None:
         """Enqueue an encoded frame with the one request `id`. Any thread may run `callback`."""
         with self._lock:
-            if not self._is_closed:
+            if self._is_closed:
+                message = f"the connection to {self.url} is closed"
+                error = TidegateError(ErrorCode.UNAVAILABLE, message)
+            elif needs_version_2 and self.state and self._peer.max_cluster_version == 1:
+                error = self._create_version_error()
+            else:
+                if needs_version_2:
+                    self._version_2_ids.add(id)
                 self._callbacks[id] = callback
                 self._enqueue_frame(id, frame)
                 return
-        callback(TidegateError(ErrorCode.UNAVAILABLE, f"the connection to {self.url} is closed"))
+        callback(error)
 
     def send_ping(self) -> None:
         """Ask the node for its state, connecting if necessary."""
@@ -92,8 +138,13 @@ class Connection:
     def _take_frame(self) -> bytes | None:
         """Dequeue the next requests, once the node has answered."""
         with self._lock:
+            if self._peer.is_status_due:
+                self._peer.is_status_due = False
+                return _STATUS_FRAME
             if not self._queue or self.state is None:
                 return None
+            # The binding may have changed since the last frame.
+            self._binding.check_node(self._peer.cluster_id)
             # Concatenated protobuf messages decode as one, with their requests joined.
             frames = [self._queue.popleft()[1]]
             byte_count = len(frames[0])
@@ -108,27 +159,55 @@ class Connection:
         cause, refusal = "the stream was closed", None
         try:
             for message in stream.exchange_messages(self._take_frame):
-                self._dispatch_frame(messages.ResponseFrame.FromString(message))
+                frame = messages.ResponseFrame.FromString(message)
+                if self._identify_node(frame):
+                    self._dispatch_frame(frame)
         except StreamError as error:
             cause = str(error)
             refusal = messages.Error.FromString(error.refusal) if error.refusal else None
         finally:
+            self._binding.record_report(self.url, None)
             self._fail_requests(cause, refusal)
+
+    def _identify_node(self, frame: messages.ResponseFrame) -> bool:
+        """Return whether the node is known by now. Raise `StreamError` if it must not be used."""
+        if self._peer.cluster_id is None:
+            self._peer.record_frame(frame)
+        if self._peer.max_cluster_version is None:
+            return False
+        self._binding.record_report(self.url, self._peer.cluster_id)
+        self._binding.check_node(self._peer.cluster_id)
+        return True
 
     def _dispatch_frame(self, frame: messages.ResponseFrame) -> None:
         with self._lock:
             self.received_at, self.unanswered_since = time.monotonic(), None
-            self.state = frame.state
-            answers = [(self._callbacks.pop(item.id, None), item) for item in frame.responses]
+            self.state, self.foreign_cluster_id = frame.state, None
+            outcomes: list[tuple[int, Outcome]] = [(item.id, item) for item in frame.responses]
+            if self._version_2_ids and self._peer.max_cluster_version == 1:
+                self._queue = deque(e for e in self._queue if e[0] not in self._version_2_ids)
+                outcomes += [(id, self._create_version_error()) for id in self._version_2_ids]
+            self._version_2_ids.clear()
+            answers = [(self._callbacks.pop(id, None), outcome) for id, outcome in outcomes]
         for callback, response in answers:
             if callback is not None:
                 callback(response)
+
+    def _create_version_error(self) -> TidegateError:
+        return TidegateError(
+            ErrorCode.FAILED_PRECONDITION,
+            "a delete with both ids and filter, or by a UUID, a date-time or a large number, "
+            f"needs cluster version 2, but {self.url} runs release 0.1.0; nothing was deleted",
+        )
 
     def _fail_requests(self, cause: str, refusal: messages.Error | None) -> None:
         with self._lock:
             unsent_ids = {id for id, _ in self._queue}
             callbacks, self._callbacks = self._callbacks, {}
             self._queue.clear()
+            self._version_2_ids.clear()
+            self.foreign_cluster_id = self._peer.cluster_id if self.state is None else None
+            self._peer = _Peer()
             self._stream, self.state, self.unanswered_since = None, None, None
         for id, callback in callbacks.items():
             if id not in unsent_ids:

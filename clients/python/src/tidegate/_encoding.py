@@ -18,6 +18,8 @@ from tidegate._types import Attributes, Collection, Hit, ReadOptions, Row, RowId
 _DEFAULT_READ_TIMEOUT_MS = 1000
 _DEFAULT_WRITE_TIMEOUT_MS = 5000
 _MAX_TIMEOUT_MS = 600_000
+_REQUEST_ID_RENEWAL_AGE_MS = 60_000
+"""About half of the time after which the cluster refuses a `request_id`."""
 _FLOAT32 = np.dtype("<f4")
 _ON_LAG = {"auto": messages.ON_LAG_AUTO, "wait": messages.ON_LAG_WAIT, "fail": messages.ON_LAG_FAIL}
 _CONSISTENCY = {"session": messages.CONSISTENCY_SESSION, "strong": messages.CONSISTENCY_STRONG}
@@ -115,6 +117,13 @@ def set_write_options(message: messages.WriteOptions, options: WriteOptions) -> 
     timeout_ms = options.get("timeout_ms", _DEFAULT_WRITE_TIMEOUT_MS)
     message.timeout_ms = convert_unsigned("timeout_ms", timeout_ms, _MAX_TIMEOUT_MS)
     message.request_id = options.get("request_id") or _create_uuid7()
+
+
+def renew_old_request_id(message: messages.WriteOptions) -> None:
+    """Replace the generated `request_id` in `message` if it could expire before a commit."""
+    age_ms = time.time_ns() // 1_000_000 - (uuid.UUID(message.request_id).int >> 80)
+    if age_ms >= _REQUEST_ID_RENEWAL_AGE_MS:
+        message.request_id = _create_uuid7()
 
 
 def _create_uuid7() -> str:

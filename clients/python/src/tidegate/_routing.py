@@ -33,6 +33,8 @@ class Member:
     is_seed: bool
     node_id: str = ""
     zone: str = ""
+    is_listed: bool = False
+    """Whether the last list of members had the node."""
     pinged_at: float = 0.0
     request_count_at_ping: int = 0
     target: tuple[int, float] = (0, 0.0)

@@ -1,7 +1,6 @@
 """The operations that commit to the log. Each function returns the task of one request."""
 
 from collections.abc import Iterable, Mapping, Sequence
-from functools import partial
 from types import EllipsisType
 from typing import Unpack
 
@@ -10,20 +9,13 @@ from numpy.typing import ArrayLike
 from tidegate import _encoding as encoding
 from tidegate import _messages_pb2 as messages
 from tidegate._call import Call
-from tidegate._errors import ErrorCode, TidegateError
 from tidegate._json import encode_attributes, encode_delete_filter
 from tidegate._types import Attributes, Filter, IndexKind, Metric, RowId, WriteOptions, WriteResult
 
 
-def _parse_write(request: messages.Request, response: messages.Response) -> tuple[WriteResult, str]:
+def _parse_write(response: messages.Response) -> tuple[WriteResult, str]:
     message = response.write
     deleted_count = message.deleted_count if message.HasField("deleted_count") else None
-    if deleted_count is None and request.write.HasField("delete_if"):
-        # A node of version 1 ignores that field.
-        raise TidegateError(
-            ErrorCode.FAILED_PRECONDITION,
-            "a delete with both ids and filter needs cluster version 2; nothing was deleted",
-        )
     return WriteResult(message.commit_timestamp, deleted_count), message.token
 
 
@@ -31,7 +23,8 @@ def _create_call(
     frame: messages.RequestFrame, message: messages.WriteOptions, options: WriteOptions
 ) -> Call[WriteResult]:
     encoding.set_write_options(message, options)
-    return Call(frame, message, options.get("node_id"), partial(_parse_write, frame.requests[0]))
+    is_id_generated = not options.get("request_id")
+    return Call(frame, message, options.get("node_id"), _parse_write, is_id_generated)
 
 
 def create_write_call(

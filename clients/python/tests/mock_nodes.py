@@ -1,0 +1,80 @@
+"""Nodes that are scripted in memory, in place of the client's streams."""
+
+import queue
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
+
+import pytest
+
+from tidegate import _messages_pb2 as messages
+from tidegate._stream import Credentials, StreamError
+
+TIMEOUT_MS = 60_000
+URLS = [f"http://node{index}.invalid" for index in range(4)]
+
+
+@dataclass
+class Node:
+    """A node of release 0.1.0, which reports its cluster only in its status."""
+
+    node_id: str
+    cluster_id: int
+    members: dict[str, str]
+    writes: list[messages.WriteRequest] = field(default_factory=list)
+    failures: list[str] = field(default_factory=list)
+    """The error codes of the next writes."""
+
+    def answer_frame(self, frame: bytes) -> bytes:
+        state = messages.NodeState(node_id=self.node_id, leader_id=min(self.members), is_ready=True)
+        answer = messages.ResponseFrame(state=state)
+        for request in messages.RequestFrame.FromString(frame).requests:
+            response = answer.responses.add(id=request.id)
+            if request.HasField("status"):
+                response.status.cluster_id = f"{self.cluster_id:016x}"
+                for node_id, url in self.members.items():
+                    response.status.members.add(node_id=node_id, url=url)
+            else:
+                self.writes.append(request.write)
+                response.write.commit_timestamp = 1
+                if self.failures:
+                    response.error.code = self.failures.pop(0)
+        return answer.SerializeToString()
+
+
+Network = dict[str, Node]
+
+
+def create_network(monkeypatch: pytest.MonkeyPatch) -> Network:
+    """Return the nodes by URL. A stream ends once its node is no longer at its URL."""
+    nodes: Network = {}
+
+    class Stream:
+        def __init__(self, url: str, _credentials: Credentials) -> None:
+            self._url = url
+            self._is_open: queue.SimpleQueue[bool] = queue.SimpleQueue()
+
+        def wake_thread(self) -> None:
+            self._is_open.put(True)
+
+        def close(self) -> None:
+            self._is_open.put(False)
+
+        def exchange_messages(self, take_message: Callable[[], bytes | None]) -> Iterator[bytes]:
+            node = nodes.get(self._url)
+            frame: bytes | None = b""
+            while frame is not None or self._is_open.get():
+                if node is None or node is not nodes.get(self._url):
+                    raise StreamError("the node has stopped")
+                if frame is not None:
+                    yield node.answer_frame(frame)
+                frame = take_message()
+
+    monkeypatch.setattr("tidegate._connection.Stream", Stream)
+    monkeypatch.setattr("tidegate._cluster._DISCOVERY_INTERVAL_SECONDS", 0.05)
+    return nodes
+
+
+def start_nodes(network: Network, cluster_id: int, urls: list[str]) -> list[Node]:
+    members = {f"r{index}": url for index, url in enumerate(urls)}
+    network.update({url: Node(node_id, cluster_id, members) for node_id, url in members.items()})
+    return [network[url] for url in urls]

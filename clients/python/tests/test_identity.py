@@ -1,0 +1,66 @@
+"""Nodes of other clusters and releases, and members that move."""
+
+import time
+import uuid
+from collections.abc import Callable
+
+import pytest
+from mock_nodes import TIMEOUT_MS, URLS, Network, start_nodes
+
+from tidegate import Client, ErrorCode, TidegateError
+
+
+def write_until(client: Client, condition: Callable[[], object]) -> None:
+    deadline = time.monotonic() + TIMEOUT_MS / 1000
+    while not condition():
+        assert time.monotonic() < deadline
+        client.create_session().delete("notes", ["a"], timeout_ms=TIMEOUT_MS)
+
+
+def test_another_cluster_gets_requests_only_once_it_replaces_every_member(network: Network) -> None:
+    start_nodes(network, 7, URLS[:3])
+    with Client(URLS[0]) as client:
+        write_until(client, lambda: len(client.list_node_ids()) == 3)
+        network.clear()
+        [other] = start_nodes(network, 8, URLS[:1])
+        with pytest.raises(TidegateError, match=r"UNAVAILABLE|OUTCOME_UNKNOWN"):
+            client.create_session().delete("notes", ["a"], timeout_ms=1500)
+        assert other.writes == []
+
+        nodes = start_nodes(network, 8, URLS[:3])
+        write_until(client, lambda: any(node.writes for node in nodes))
+
+
+def test_most_seeds_decide_the_cluster(network: Network, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("tidegate._binding._SEED_TIMEOUT_SECONDS", TIMEOUT_MS / 1000)
+    [other] = start_nodes(network, 8, URLS[:1])
+    start_nodes(network, 7, URLS[1:3])
+    with Client(URLS[:3]) as client:
+        client.create_session().delete("notes", ["a"], timeout_ms=TIMEOUT_MS)
+    assert other.writes == []
+
+
+def test_disconnected_seed_does_not_hide_its_members_new_url(network: Network) -> None:
+    start_nodes(network, 7, URLS[:3])
+    with Client(URLS[:3]) as client:
+        write_until(client, lambda: len(client.list_node_ids()) == 3)
+        del network[URLS[0]]
+        moved, *_ = start_nodes(network, 7, [URLS[3], *URLS[1:3]])
+        write_until(client, lambda: moved.writes)
+
+
+@pytest.mark.parametrize(
+    "operand", ["2026-03-01T12:00:00Z", uuid.UUID(int=1), uuid.UUID(int=1).hex, 2**64, -1e30]
+)
+def test_first_release_gets_no_delete_that_it_would_misread(
+    network: Network, operand: object
+) -> None:
+    [node] = start_nodes(network, 7, URLS[:1])
+    with Client(URLS[0]) as client:
+        session = client.create_session()
+        for _ in ("connecting", "connected"):
+            with pytest.raises(TidegateError) as caught:
+                session.delete("notes", filter={"value": {"$lt": operand}}, timeout_ms=TIMEOUT_MS)
+            assert caught.value.code == ErrorCode.FAILED_PRECONDITION
+        assert node.writes == []
+        session.delete("notes", filter={"team": "sales"}, timeout_ms=TIMEOUT_MS)
