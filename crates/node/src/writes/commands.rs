@@ -102,7 +102,7 @@ impl LogWrite for WriteRequest {
                 .collect(),
             deletes: self.deletes.iter().map(String::as_str).collect(),
         };
-        if !is_conditional(self) {
+        if !self.is_conditional() {
             return encode(request_id, &self.collection, Operation::Write(write));
         }
         let updates = self.updates.iter().zip(update_attributes);
@@ -139,7 +139,7 @@ impl LogWrite for WriteRequest {
     }
 
     fn may_be_costly(&self) -> bool {
-        self.upserts.len() + self.deletes.len() > 1 || is_conditional(self)
+        WriteRequest::may_be_costly(self)
     }
 
     fn get_own_rows(&self) -> SmallVec<[RowKey; 2]> {
@@ -148,14 +148,6 @@ impl LogWrite for WriteRequest {
             .map(|upsert| RowKey::from_id(&upsert.id))
             .collect()
     }
-}
-
-/// Returns whether the effect of `request` depends on the stored rows.
-fn is_conditional(request: &WriteRequest) -> bool {
-    request.delete_if.is_some()
-        || !(request.updates.is_empty()
-            && request.conditions.is_empty()
-            && request.delete_filter.is_empty())
 }
 
 fn get_conditional_deletes(request: &WriteRequest) -> &[String] {

@@ -7,7 +7,6 @@ use std::time::Instant;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
-use tidegate_core::limits::MAX_REQUEST_BYTES;
 use tidegate_core::{Error, Result};
 use tidegate_node::{BatchOutput, ResponseCharge};
 use tidegate_proto::wire::{self, BatchKind, EncodedRequest, ResponseWriter};
@@ -110,7 +109,13 @@ pub(super) struct StartedGroup {
 
 impl RequestGroup {
     /// Adds the futures of the requests to `pending`.
-    pub(super) fn start(mut self, service: &Arc<Service>, role: Role, pending: &PendingRequests) {
+    pub(super) fn start(
+        mut self,
+        service: &Arc<Service>,
+        role: Role,
+        max_request_bytes: usize,
+        pending: &PendingRequests,
+    ) {
         let group = Arc::new(StartedGroup {
             service: Arc::clone(service),
             size_bytes: self.size_bytes,
@@ -125,7 +130,9 @@ impl RequestGroup {
             }
             return;
         }
-        let mut future = group.execute_request(role, self.requests.remove(0)).boxed();
+        let mut future = group
+            .execute_request(role, self.requests.remove(0), max_request_bytes)
+            .boxed();
         pending.push(if self.size_bytes > LARGE_PAYLOAD_BYTES {
             service.spawn_request(self.size_bytes, future)
         } else {
@@ -159,8 +166,13 @@ impl StartedGroup {
         }
     }
 
-    async fn execute_request(self: Arc<Self>, role: Role, request: EncodedRequest) -> Completion {
-        let body = match decode_request(request.message) {
+    async fn execute_request(
+        self: Arc<Self>,
+        role: Role,
+        request: EncodedRequest,
+        max_bytes: usize,
+    ) -> Completion {
+        let body = match decode_request(request.message, max_bytes) {
             Ok(request) => self.service.execute(role, request.body).await,
             Err(error) => response::Body::Error(error.into()),
         };
@@ -195,9 +207,9 @@ impl StartedGroup {
     }
 }
 
-fn decode_request(message: Bytes) -> Result<Request> {
-    if message.len() > MAX_REQUEST_BYTES {
-        return Err(create_size_error(message.len(), MAX_REQUEST_BYTES));
+fn decode_request(message: Bytes, max_bytes: usize) -> Result<Request> {
+    if message.len() > max_bytes {
+        return Err(create_size_error(message.len(), max_bytes));
     }
     decode_message("Request", &message)
 }

@@ -24,7 +24,7 @@ use http_body::Frame;
 use http_body_util::StreamBody;
 use tidegate_core::limits::MAX_REQUEST_BYTES;
 use tidegate_core::{Error, Result};
-use tidegate_proto::convert_error_to_status;
+use tidegate_proto::{MAX_PROXIED_REQUEST_BYTES, PROXY_METADATA_KEY, convert_error_to_status};
 use tonic::Status;
 
 use self::decode::decode_message;
@@ -68,9 +68,14 @@ impl GrpcRouter {
             Ok(role) => role,
             Err(error) => return ready(create_error_response(error)).boxed(),
         };
+        let is_proxied = request.headers().contains_key(PROXY_METADATA_KEY);
         let (service, body) = (self.service.clone(), request.into_body());
         if method == "Multiplex" {
-            let stream = MultiplexStream::new(service, role, body);
+            let max_request_bytes = match is_proxied && role.authorize(Role::Admin).is_ok() {
+                true => MAX_PROXIED_REQUEST_BYTES,
+                false => MAX_REQUEST_BYTES,
+            };
+            let stream = MultiplexStream::new(service, role, body, max_request_bytes);
             return ready(create_response(Body::new(stream))).boxed();
         }
         if method == "Dump" {

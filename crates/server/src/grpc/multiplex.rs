@@ -32,8 +32,8 @@ use crate::security::Role;
 use crate::service::Service;
 use crate::transport::set_bulk_connection;
 
-/// Leaves room for other requests beside one of the largest size.
-const MAX_FRAME_BYTES: usize = MAX_REQUEST_BYTES + (4 << 20);
+/// A frame has this much room for other requests beside one of the largest size.
+const EXTRA_FRAME_BYTES: usize = 4 << 20;
 /// At either limit the stream stops reading, and HTTP/2 flow control slows the client.
 const MAX_IN_FLIGHT_COUNT: usize = 4096;
 const MAX_IN_FLIGHT_BYTES: usize = MAX_REQUEST_BYTES;
@@ -68,6 +68,7 @@ impl InFlight {
 pub(super) struct MultiplexStream {
     service: Arc<Service>,
     role: Role,
+    max_request_bytes: usize,
     reader: MessageReader,
     /// A bulk frame on its thread pool.
     splitting: Option<BoxFuture<'static, Result<Vec<RequestGroup>>>>,
@@ -86,13 +87,23 @@ pub(super) struct MultiplexStream {
 }
 
 impl MultiplexStream {
-    pub(super) fn new(service: Arc<Service>, role: Role, body: Body) -> Self {
+    pub(super) fn new(
+        service: Arc<Service>,
+        role: Role,
+        body: Body,
+        max_request_bytes: usize,
+    ) -> Self {
         Self {
-            reader: MessageReader::new(body, service.budget.clone(), MAX_FRAME_BYTES)
-                .with_backpressure(),
+            reader: MessageReader::new(
+                body,
+                service.budget.clone(),
+                max_request_bytes + EXTRA_FRAME_BYTES,
+            )
+            .with_backpressure(),
             shutdown: service.shutdown.child_token().cancelled_owned().boxed(),
             service,
             role,
+            max_request_bytes,
             splitting: None,
             frame_tail: None,
             queued: GroupQueue::default(),
@@ -155,7 +166,12 @@ impl MultiplexStream {
         }
         let deadline = Instant::now() + TIME_SLICE;
         while let Some(group) = self.queued.pop_group() {
-            group.start(&self.service, self.role, &self.pending);
+            group.start(
+                &self.service,
+                self.role,
+                self.max_request_bytes,
+                &self.pending,
+            );
             if !self.queued.is_empty() && Instant::now() > deadline {
                 self.must_yield = true;
                 return;

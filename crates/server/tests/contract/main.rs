@@ -2,6 +2,7 @@
 
 mod batches;
 mod deletes;
+mod forwarding;
 mod grpc;
 mod harness;
 mod http2;
