@@ -167,7 +167,7 @@ impl Step {
         let (generator, collection) = (&context.generator, self.caller.collection);
         let keys = generator.draw_keys(collection, &mut self.rng);
         let previous_version = generator.get_latest_version(collection, keys[0]);
-        let cluster_version = *self.context.recorder.version.read();
+        let cluster_version = self.context.recorder.get_version(Uuid::max());
         let mut changes = generator.draw_changes(collection, &keys, cluster_version, &mut self.rng);
         let new_version = changes
             .upserts

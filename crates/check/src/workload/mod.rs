@@ -180,7 +180,7 @@ async fn detect_version(context: &Context) {
             version = version.min(ClusterVersion::from_number(number as u32).unwrap_or(version));
         }
     }
-    *context.recorder.version.write() = version;
+    context.recorder.set_version(version);
 }
 
 async fn load_collection(context: &Arc<Context>, collection: u8) -> Result<()> {

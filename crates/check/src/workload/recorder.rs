@@ -63,8 +63,8 @@ struct Attempt {
 pub(super) struct Recorder {
     options: WorkloadOptions,
     targets: RwLock<Vec<Arc<Target>>>,
-    /// The cluster version of the oldest release among the nodes, whose promises are checked.
-    pub version: RwLock<ClusterVersion>,
+    /// The cluster version of the oldest release among the nodes, from each request id on.
+    versions: RwLock<Vec<(Uuid, ClusterVersion)>>,
     sessions: Vec<Mutex<SessionState>>,
     operations: Mutex<Vec<Operation>>,
     /// Times are read from the monotonic clock and offset to Unix time once.
@@ -78,7 +78,7 @@ impl Recorder {
     pub(super) fn new(options: WorkloadOptions) -> Result<Self> {
         Ok(Self {
             sessions: (0..options.sessions).map(|_| Mutex::default()).collect(),
-            version: RwLock::new(ClusterVersion::V1),
+            versions: RwLock::default(),
             options,
             targets: RwLock::default(),
             operations: Mutex::default(),
@@ -101,6 +101,20 @@ impl Recorder {
         });
         let targets = futures::future::join_all(targets).await;
         *self.targets.write() = targets;
+    }
+
+    /// Applies the promises of `version` to the writes that are first sent from now on.
+    pub(super) fn set_version(&self, version: ClusterVersion) {
+        self.versions.write().push((Uuid::now_v7(), version));
+    }
+
+    /// Returns the version whose promises hold for all copies of the write `request_id`.
+    pub(super) fn get_version(&self, request_id: Uuid) -> ClusterVersion {
+        let versions = self.versions.read();
+        let latest = versions
+            .iter()
+            .rfind(|(first_id, _)| *first_id <= request_id);
+        latest.map_or(ClusterVersion::V1, |&(_, version)| version)
     }
 
     pub(super) fn list_targets(&self) -> Vec<Arc<Target>> {
@@ -165,7 +179,7 @@ impl Recorder {
         let unanswered =
             self.create_operation(caller, route, create_exchange(Err(Failure::NoResponse)));
         let index = self.append_operation(unanswered);
-        let version = *self.version.read();
+        let version = self.get_version(request_id);
         let mut attempt = self
             .send_request(caller, route, body, WRITE_TIMEOUT_MS)
             .await;

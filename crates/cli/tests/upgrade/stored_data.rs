@@ -129,13 +129,16 @@ async fn checkpoints_index_files_the_log_and_tokens_give_the_same_state() -> Res
     .await?;
     save_files(&mut cluster).await?;
 
-    // These writes are only in the log. The released build compares the times as text.
+    // These writes are only in the log. Release 0.1.0 compares the times as text, and lets an update
+    // restore a row that the filter deletes.
     let node = &cluster.nodes[0];
+    let is_first_release = node.endpoint.get_status().await?["build"].is_null();
+    let updated_id = if is_first_release { "5" } else { "11" };
     for (name, ..) in COLLECTIONS {
         for write in [
             json!({"delete_filter": {"group": {"$in": [3, 4]}}}),
             json!({"delete_filter": {"time": {"$lt": "2026-01-01T03:00:00Z"}}}),
-            json!({"delete_filter": {"group": 5}, "updates": [{"id": "5", "attributes": {"a": 1}}]}),
+            json!({"delete_filter": {"group": 5}, "updates": [{"id": updated_id, "attributes": {"a": 1}}]}),
             json!({"deletes": ["6"], "updates": [{"id": "7", "attributes": {"time": null}}]}),
         ] {
             post_request(node, name, "write", write).await?;
