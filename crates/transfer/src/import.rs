@@ -4,12 +4,14 @@ use std::path::PathBuf;
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
-use tidegate_core::validation::{quote, validate_collection_name, validate_vector_for_collection};
+use tidegate_core::validation::{quote, validate_collection_name};
 use tidegate_core::{CollectionSettings, Metric};
 use tidegate_proto::{CreateCollectionRequest, Upsert};
 
 use crate::cluster::{Cluster, ClusterArgs, parse_settings};
-use crate::formats::{Format, InputArgs, InputFile, RowSource, list_input_files, open_source};
+use crate::formats::{
+    Format, InputArgs, InputFile, RowSource, VectorValidator, list_input_files, open_source,
+};
 use crate::generated_ids::check_generated_ids;
 use crate::progress::{create_progress_bar, report_progress};
 use crate::staging::clean_up_abandoned_directories;
@@ -50,21 +52,13 @@ struct Importer<'a> {
     args: &'a ImportArgs,
     /// Absent in a dry run.
     cluster: Option<(&'a Cluster, Uploader<'a>)>,
-    /// Absent until the first valid row, if the collection is new.
-    settings: Option<CollectionSettings>,
+    validator: VectorValidator,
+    has_collection: bool,
     row_count: u64,
     skipped_count: u64,
 }
 
 impl Importer<'_> {
-    fn get_settings_for(&self, row: &Upsert) -> CollectionSettings {
-        let metric = self.args.metric.unwrap_or(Metric::Cosine);
-        self.settings.unwrap_or(CollectionSettings {
-            dimension: row.vector.len(),
-            metric,
-        })
-    }
-
     /// Returns the description of the invalid row that stopped the import, if any.
     fn import_file(
         &mut self,
@@ -72,15 +66,13 @@ impl Importer<'_> {
         mut source: Box<dyn RowSource>,
     ) -> Result<Option<String>> {
         let progress = create_progress_bar(source.get_length());
-        let may_collide =
-            source.has_generated_ids() && self.settings.is_some() && !self.args.overwrite;
+        let may_collide = source.has_generated_ids() && self.has_collection && !self.args.overwrite;
         if may_collide && let Some((_, uploader)) = &mut self.cluster {
             uploader.flush()?;
         }
-        while let Some(rows) = source
-            .read_rows()
-            .with_context(|| format!("cannot read {}", path.display()))?
-        {
+        let describe_failure = || format!("cannot read {}", path.display());
+        (source.infer_column_types(self.validator)).with_context(describe_failure)?;
+        while let Some(rows) = source.read_rows().with_context(describe_failure)? {
             if may_collide && let Some((cluster, _)) = &self.cluster {
                 let name = self.args.collection.as_deref().unwrap_or_default();
                 let valid_rows: Vec<_> = rows.iter().flat_map(|(_, row)| row).collect();
@@ -88,15 +80,7 @@ impl Importer<'_> {
                     .with_context(|| format!("cannot import {}", path.display()))?;
             }
             for (position, row) in rows {
-                let row = row.and_then(|row| {
-                    validate_vector_for_collection(
-                        "vector",
-                        row.vector.iter().copied(),
-                        self.get_settings_for(&row),
-                    )?;
-                    Ok(row)
-                });
-                match row {
+                match row.and_then(|row| self.validator.validate_row(row)) {
                     Ok(row) => self.import_row(row)?,
                     Err(error) => {
                         let description =
@@ -115,17 +99,15 @@ impl Importer<'_> {
     }
 
     fn import_row(&mut self, row: Upsert) -> Result<()> {
-        let settings = self.get_settings_for(&row);
-        let is_first_row = self.settings.replace(settings).is_none();
         self.row_count += 1;
         let Some((cluster, uploader)) = &mut self.cluster else {
             return Ok(());
         };
-        if is_first_row {
+        if !std::mem::replace(&mut self.has_collection, true) {
             cluster.write(CreateCollectionRequest {
                 collection: self.args.collection.clone().unwrap_or_default(),
-                dimension: settings.dimension as u32,
-                metric: settings.metric.to_string(),
+                dimension: row.vector.len() as u32,
+                metric: self.validator.metric.to_string(),
                 ..CreateCollectionRequest::default()
             })?;
         }
@@ -191,11 +173,17 @@ pub fn run_import(args: ImportArgs) -> Result<()> {
     let cluster = (!args.dry_run)
         .then(|| Cluster::connect(&args.cluster))
         .transpose()?;
+    let settings = (cluster.as_ref()).map_or(Ok(None), |cluster| {
+        find_settings(cluster, name, args.metric)
+    })?;
+    let metric = settings.map(|settings| settings.metric).or(args.metric);
     let mut importer = Importer {
         args: &args,
-        settings: cluster.as_ref().map_or(Ok(None), |cluster| {
-            find_settings(cluster, name, args.metric)
-        })?,
+        validator: VectorValidator {
+            dimension: settings.map(|settings| settings.dimension),
+            metric: metric.unwrap_or(Metric::Cosine),
+        },
+        has_collection: settings.is_some(),
         cluster: cluster
             .as_ref()
             .map(|cluster| (cluster, Uploader::new(cluster, name))),

@@ -2,6 +2,7 @@
 
 mod restore;
 mod round_trip;
+mod skipped_rows;
 
 use std::collections::BTreeSet;
 use std::fs;

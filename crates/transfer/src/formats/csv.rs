@@ -1,34 +1,33 @@
 //! CSV with a header line. The file is read twice, first for the types of its columns.
 
 use std::collections::HashSet;
-use std::io::BufRead;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use csv::{ByteRecord, Reader, ReaderBuilder};
+use csv::{ByteRecord, Reader, ReaderBuilder, StringRecord};
 use rayon::prelude::*;
 use tidegate_core::Error;
 use tidegate_core::validation::quote;
 use tidegate_proto::Upsert;
 
 use super::csv_columns::{ColumnProfile, is_absent};
+use super::csv_quoting::{QUOTING_HINT, QuotingValidator};
 use super::fields::Record;
 use super::json_lines::open_text;
 use super::text_values::TextType;
-use super::{CHUNK_BYTES, InputArgs, InputRow, Position, RowSource};
+use super::{CHUNK_BYTES, InputArgs, InputRow, Position, RowSource, VectorValidator};
 
 const DELIMITERS: &[u8] = b",;\t|";
 
-type CsvReader = Reader<Box<dyn BufRead>>;
-
 pub(super) struct CsvSource {
     path: PathBuf,
-    reader: CsvReader,
+    reader: Reader<QuotingValidator>,
+    delimiter: u8,
     file_bytes: Option<u64>,
     names: Vec<String>,
     /// Whether a space follows each delimiter of the header, in which case cells are trimmed.
     is_padded: bool,
-    /// Empty until the first rows are read.
+    /// Empty until they are inferred.
     column_types: Vec<TextType>,
     next_index: u64,
     args: InputArgs,
@@ -41,16 +40,22 @@ impl CsvSource {
             path.metadata()?.is_file(),
             "CSV is read twice, so it must be a regular file"
         );
-        let mut first_line = None;
+        let (mut most_names, mut header_error) = (Vec::new(), None);
         for &delimiter in DELIMITERS {
             let (text, file_bytes) = open_text(path)?;
             let mut reader = ReaderBuilder::new()
                 .delimiter(delimiter)
                 .flexible(true)
-                .from_reader(text);
-            let header = reader
-                .headers()
-                .context("its first line is not UTF-8 text")?;
+                .from_reader(QuotingValidator::new(text, delimiter));
+            let header = match reader.byte_headers() {
+                Ok(header) => StringRecord::from_byte_record(header.clone())
+                    .context("its first line is not UTF-8 text")?,
+                // Quoted names are valid only with the right delimiter.
+                Err(error) => {
+                    header_error = Some(error);
+                    continue;
+                }
+            };
             let names: Vec<_> = header.iter().map(|name| name.trim().to_owned()).collect();
             if names.contains(&args.vector_field) {
                 let mut seen_names = HashSet::new();
@@ -67,6 +72,7 @@ impl CsvSource {
                     is_padded: header.iter().skip(1).all(|name| name.starts_with(' ')),
                     path: path.to_owned(),
                     reader,
+                    delimiter,
                     file_bytes,
                     names,
                     column_types: Vec::new(),
@@ -74,12 +80,17 @@ impl CsvSource {
                     args: args.clone(),
                 });
             }
-            first_line.get_or_insert(names.join(","));
+            if names.len() > most_names.len() {
+                most_names = names;
+            }
+        }
+        if let Some(error) = header_error.filter(|_| most_names.len() < 2) {
+            return Err(error.into());
         }
         bail!(
             "its first line must be a header with the column {}, got {}; name another column with --vector-field",
             quote(&args.vector_field),
-            quote(&first_line.unwrap_or_default())
+            quote(&most_names.join(","))
         )
     }
 
@@ -97,30 +108,35 @@ impl CsvSource {
         Ok(None)
     }
 
-    fn infer_column_types(mut self) -> Result<Vec<TextType>> {
-        let args = &self.args;
-        let is_text = |name| {
-            [&args.id_field, &args.vector_field].contains(&name) || args.text_fields.contains(name)
-        };
-        let names = self.names.iter();
-        let mut profiles: Vec<_> = names
-            .map(|name| (!is_text(name)).then(ColumnProfile::default))
-            .collect();
-        while let Some(record) = self.read_record()? {
-            // An invalid record must not change the types of the valid ones.
-            let cells = split_cells(&record, &self.names).unwrap_or_default();
-            for (profile, cell) in profiles.iter_mut().zip(cells) {
-                if let Some(profile) = profile {
-                    profile.add_cell(self.next_index, cell);
-                }
-            }
+    /// Returns the next records with their row indexes, or none at the end.
+    fn read_chunk(&mut self) -> Result<Option<Vec<(u64, ByteRecord)>>> {
+        let (mut records, end) = (Vec::new(), self.get_position() + CHUNK_BYTES as u64);
+        while self.get_position() < end
+            && let Some(record) = self.read_record()?
+        {
+            records.push((self.next_index, record));
             self.next_index += 1;
         }
-        (profiles.into_iter().zip(&self.names))
-            .map(|(profile, name)| {
-                profile.map_or(Ok(TextType::String), |profile| profile.choose_type(name))
-            })
-            .collect()
+        Ok(Some(records).filter(|records| !records.is_empty()))
+    }
+
+    /// Returns whether several lines of `record` are rows if its quotes are ignored. A cell that
+    /// starts with a quote and a later one that ends with a quote give such a record.
+    fn has_merged_rows(&self, record: &ByteRecord) -> bool {
+        let is_line_end = |byte: &u8| matches!(byte, b'\r' | b'\n');
+        if !record.as_slice().iter().any(is_line_end) {
+            return false;
+        }
+        let is_row = |line: &&[u8]| {
+            let cells = line.split(|&byte| byte == self.delimiter);
+            cells.clone().count() == self.names.len()
+                && cells.zip(&self.names).any(|(cell, name)| {
+                    *name == self.args.vector_field
+                        && parse_vector(name, &String::from_utf8_lossy(cell)).is_ok()
+                })
+        };
+        let text = Vec::from_iter(record).join(&self.delimiter);
+        text.split(is_line_end).filter(is_row).count() > 1
     }
 }
 
@@ -169,26 +185,26 @@ fn parse_vector(field: &str, cell: &str) -> tidegate_core::Result<Vec<f32>> {
     })
 }
 
+/// `get_type` receives the index and the text of a cell.
 fn convert_record(
     record: &ByteRecord,
     names: &[String],
-    types: &[TextType],
     args: &InputArgs,
+    get_type: impl Fn(usize, &str) -> TextType,
 ) -> tidegate_core::Result<Upsert> {
     let (mut vector, mut fields) = (None, Vec::new());
-    for ((cell, name), column_type) in split_cells(record, names)?
-        .into_iter()
-        .zip(names)
-        .zip(types)
-    {
+    for (index, cell) in split_cells(record, names)?.into_iter().enumerate() {
+        let (name, column_type) = (&names[index], get_type(index, cell));
         // pandas writes an unnamed index as a column without a name.
-        if is_absent(cell, *column_type) || (name.is_empty() && *name != args.id_field) {
+        if is_absent(cell, column_type) || (name.is_empty() && *name != args.id_field) {
             continue;
         }
         if *name == args.vector_field {
             vector = Some(parse_vector(name, cell)?);
         } else {
-            fields.push((name, column_type.encode_value(cell)));
+            // The cell of an invalid row may not have the type of its column.
+            let cell_type = TextType::widen_column(Some(column_type), cell);
+            fields.push((name, cell_type.encode_value(cell)));
         }
     }
     let fields = fields
@@ -198,32 +214,75 @@ fn convert_record(
     Record { vector, fields }.into_row(args)
 }
 
+/// Converts a record before the column types are known. A cell like `1e999` is valid only as text,
+/// and `null` in the attributes column only with a type.
+fn convert_untyped_record(
+    record: &ByteRecord,
+    names: &[String],
+    args: &InputArgs,
+) -> tidegate_core::Result<Upsert> {
+    let get_own_type = |index: usize, cell: &str| match &names[index] {
+        name if *name == args.id_field => TextType::String,
+        name if *name == args.attributes_field => TextType::Container,
+        _ => TextType::from_value(cell),
+    };
+    convert_record(record, names, args, |_, _| TextType::String)
+        .or_else(|_| convert_record(record, names, args, get_own_type))
+}
+
 impl RowSource for CsvSource {
+    fn infer_column_types(&mut self, mut validator: VectorValidator) -> Result<()> {
+        let Self { names, args, .. } = &*self;
+        let is_text = |name: &String| *name == args.vector_field || args.text_fields.contains(name);
+        let mut profiles: Vec<_> = (names.iter())
+            .map(|name| (!is_text(name)).then(ColumnProfile::default))
+            .collect();
+        let mut source = Self::open(&self.path, args)?;
+        while let Some(records) = source.read_chunk()? {
+            let rows: Vec<_> = (records.par_iter())
+                .map(|(_, record)| convert_untyped_record(record, names, args))
+                .collect();
+            for ((row_index, record), row) in records.iter().zip(rows) {
+                ensure!(
+                    !self.has_merged_rows(record),
+                    "row index {row_index}: a cell starts with a quote and spans lines that look like complete rows; {QUOTING_HINT}, or use JSON Lines"
+                );
+                if row.and_then(|row| validator.validate_row(row)).is_err() {
+                    continue;
+                }
+                for (profile, cell) in profiles.iter_mut().zip(split_cells(record, names)?) {
+                    if let Some(profile) = profile {
+                        profile.add_cell(*row_index, cell);
+                    }
+                }
+            }
+        }
+        let choose_type = |(profile, name): (Option<ColumnProfile>, &String)| match profile {
+            None => Ok(TextType::String),
+            Some(profile) if *name == args.id_field => profile.choose_id_type(name),
+            Some(profile) => profile.choose_type(name),
+        };
+        self.column_types = (profiles.into_iter().zip(names))
+            .map(choose_type)
+            .collect::<Result<_>>()?;
+        Ok(())
+    }
+
     fn read_rows(&mut self) -> Result<Option<Vec<InputRow>>> {
-        if self.column_types.is_empty() {
-            self.column_types = Self::open(&self.path, &self.args)?.infer_column_types()?;
-        }
-        let (mut records, end) = (Vec::new(), self.get_position() + CHUNK_BYTES as u64);
-        while self.get_position() < end
-            && let Some(record) = self.read_record()?
-        {
-            records.push(record);
-        }
-        let first_index = self.next_index;
-        self.next_index += records.len() as u64;
+        let records = self.read_chunk()?;
         let Self {
             names,
             column_types,
             args,
             ..
         } = &*self;
-        let create_row = |(index, record)| {
+        let create_row = |(row_index, record): &(u64, ByteRecord)| {
             (
-                Position::RowIndex(first_index + index as u64),
-                convert_record(record, names, column_types, args),
+                Position::RowIndex(*row_index),
+                convert_record(record, names, args, |index, _| column_types[index]),
             )
         };
-        Ok((!records.is_empty()).then(|| records.par_iter().enumerate().map(create_row).collect()))
+        Ok(records.map(|records| records.par_iter().map(create_row).collect()))
     }
 
     fn get_length(&self) -> Option<u64> {

@@ -21,6 +21,17 @@ pub(super) fn is_absent(cell: &str, column_type: TextType) -> bool {
     cell.is_empty() || (column_type != TextType::String && is_missing_marker(cell))
 }
 
+/// Accepts `17`, `17.0` and R's `1e+05`, but not `12e4`, which is more likely a hash.
+fn is_whole_number(cell: &str) -> bool {
+    match TextType::from_value(cell) {
+        TextType::Integer => true,
+        TextType::Float if cell.contains(['.', '+']) => {
+            (cell.trim_ascii().parse()).is_ok_and(|number: f64| number.fract() == 0.0)
+        }
+        _ => false,
+    }
+}
+
 /// Describes the cells of one column.
 #[derive(Default)]
 pub(super) struct ColumnProfile {
@@ -31,15 +42,22 @@ pub(super) struct ColumnProfile {
     word_count: u64,
     /// The row index and text of the first cell that is neither a number nor digits like `007`.
     first_text: Option<(u64, String)>,
+    whole_number_count: u64,
+    /// The row index of the first `\N`.
+    first_database_null: Option<u64>,
 }
 
 impl ColumnProfile {
     pub fn add_cell(&mut self, row_index: u64, cell: &str) {
+        if cell == "\\N" {
+            self.first_database_null.get_or_insert(row_index);
+        }
         if is_missing_marker(cell) {
             return;
         }
         self.column_type = Some(TextType::widen_column(self.column_type, cell));
         self.cell_count += 1;
+        self.whole_number_count += u64::from(is_whole_number(cell));
         if matches!(
             TextType::from_value(cell),
             TextType::Integer | TextType::Float
@@ -55,16 +73,37 @@ impl ColumnProfile {
     /// Refuses numbers among which some are spelled like `1,5` or `$3`: as text they would match no
     /// range filter, and their values are ambiguous.
     pub fn choose_type(self, name: &str) -> Result<TextType> {
-        if let Some((row_index, cell)) = self.first_text
+        if let Some((row_index, cell)) = &self.first_text
             && self.has_number
             && 2 * self.word_count < self.cell_count
         {
             let name = quote(name);
             bail!(
                 "column {name} has numbers, but row index {row_index} has {}; write numbers like 1234.5, or pass --text-field {name}",
-                quote(&cell)
+                quote(cell)
             );
         }
-        Ok(self.column_type.unwrap_or(TextType::String))
+        match self.column_type {
+            None | Some(TextType::String) => self.choose_text_type(name),
+            Some(column_type) => Ok(column_type),
+        }
+    }
+
+    /// Ids are numbers only if all are whole, so `1.0` stays text beside `1.10`.
+    pub fn choose_id_type(self, name: &str) -> Result<TextType> {
+        (self.column_type)
+            .filter(|_| self.whole_number_count == self.cell_count)
+            .map_or_else(|| self.choose_text_type(name), Ok)
+    }
+
+    /// Refuses `\N`: it is either a value, or a null in a file whose text has backslash escapes.
+    fn choose_text_type(&self, name: &str) -> Result<TextType> {
+        if let Some(row_index) = self.first_database_null {
+            let name = quote(name);
+            bail!(
+                "column {name} is text, but row index {row_index} has \\N, which is null in a database's text format; export the table as CSV, or pass --text-field {name} to keep it as text"
+            );
+        }
+        Ok(TextType::String)
     }
 }

@@ -18,7 +18,8 @@ use super::{
     is_gzip_path,
 };
 
-const MAX_LINE_BYTES: usize = MAX_REQUEST_BYTES;
+pub(super) const MAX_LINE_BYTES: usize = MAX_REQUEST_BYTES;
+pub(super) const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 /// Rows that one task formats.
 const ROWS_PER_TASK: usize = 64;
@@ -102,6 +103,9 @@ impl LineReader {
                     number: self.line_count,
                     bytes: None,
                 }));
+            }
+            if bytes.starts_with(BYTE_ORDER_MARK) {
+                bytes.drain(..BYTE_ORDER_MARK.len());
             }
             bytes.truncate(bytes.trim_ascii_end().len());
             if !bytes.is_empty() {

@@ -2,6 +2,7 @@
 
 mod csv;
 mod csv_columns;
+mod csv_quoting;
 mod fields;
 mod infinity;
 mod json_lines;
@@ -19,6 +20,8 @@ use std::fmt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
+use tidegate_core::validation::validate_vector_for_collection;
+use tidegate_core::{CollectionSettings, Metric};
 use tidegate_proto::{Row, Upsert};
 
 pub(crate) use self::partitions::{InputFile, list_input_files};
@@ -129,7 +132,32 @@ impl fmt::Display for Position {
 /// A row that passed every check that needs no collection, or the reason why it is invalid.
 pub(crate) type InputRow = (Position, tidegate_core::Result<Upsert>);
 
+/// Checks vectors against the settings of the target collection.
+#[derive(Clone, Copy)]
+pub(crate) struct VectorValidator {
+    /// For a new collection, absent until the first valid row.
+    pub dimension: Option<usize>,
+    pub metric: Metric,
+}
+
+impl VectorValidator {
+    pub fn validate_row(&mut self, row: Upsert) -> tidegate_core::Result<Upsert> {
+        let settings = CollectionSettings {
+            dimension: self.dimension.unwrap_or(row.vector.len()),
+            metric: self.metric,
+        };
+        validate_vector_for_collection("vector", row.vector.iter().copied(), settings)?;
+        self.dimension = Some(settings.dimension);
+        Ok(row)
+    }
+}
+
 pub(crate) trait RowSource {
+    /// Must precede the first read. Rows that `validator` refuses do not affect the types.
+    fn infer_column_types(&mut self, _validator: VectorValidator) -> Result<()> {
+        Ok(())
+    }
+
     /// Returns the next rows, or `None` at the end. An error means that the file is unreadable.
     fn read_rows(&mut self) -> Result<Option<Vec<InputRow>>>;
 

@@ -1,5 +1,6 @@
 //! Round trips, ordinary variations, invalid rows and mutated files.
 
+mod csv_files;
 mod foreign_files;
 
 use std::fs;
@@ -37,6 +38,10 @@ fn read_file(path: &Path, flags: &[&str]) -> Result<Vec<Result<Upsert, String>>>
     let mut rows = Vec::new();
     for file in list_input_files(&[path.to_owned()], None)? {
         let mut source = open_source(&file, &args, 0)?;
+        source.infer_column_types(VectorValidator {
+            dimension: None,
+            metric: Metric::L2,
+        })?;
         while let Some(chunk) = source.read_rows()? {
             rows.extend(chunk.into_iter().map(|(position, row)| {
                 row.map_err(|error| format!("{position}: {}", error.message))

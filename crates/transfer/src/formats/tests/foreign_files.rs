@@ -11,14 +11,14 @@ use super::*;
 
 const CLEAN_CSV: &str = "id,vector,open,team\n1,\"[0.5, -2.0]\",True,é\n2,\"[0.1, 3.0]\",,\n";
 
-fn compress_text(text: &str) -> Vec<u8> {
+pub(super) fn compress_text(text: &str) -> Vec<u8> {
     let mut encoder = GzEncoder::new(Vec::new(), flate2::Compression::fast());
     encoder.write_all(text.as_bytes()).unwrap();
     encoder.finish().unwrap()
 }
 
 /// Returns the id and the attributes of each row.
-fn describe_rows(rows: Result<Vec<Result<Upsert, String>>>) -> Vec<String> {
+pub(super) fn describe_rows(rows: Result<Vec<Result<Upsert, String>>>) -> Vec<String> {
     let rows = rows.unwrap().into_iter().map(Result::unwrap);
     rows.map(|row| format!("{} {}", row.id, row.attributes))
         .collect()
@@ -109,7 +109,7 @@ fn invalid_csv_is_named_by_row_and_cause() {
     assert!(error.to_string().contains("got \"Title\""), "{error}");
 }
 
-fn encode_npz(arrays: &[(&str, &Vec<u8>)]) -> Vec<u8> {
+pub(super) fn encode_npz(arrays: &[(&str, &Vec<u8>)]) -> Vec<u8> {
     let mut writer = ZipWriter::new(Cursor::new(Vec::new()));
     for (name, bytes) in arrays {
         writer
@@ -155,7 +155,7 @@ fn npz_arrays_become_vectors_ids_and_attributes() {
 }
 
 /// Returns a Parquet file with two rows and the given pandas metadata.
-fn encode_data_frame(ids: Option<[i64; 2]>, pandas: &Value) -> Vec<u8> {
+pub(super) fn encode_data_frame(ids: Option<[i64; 2]>, pandas: &Value) -> Vec<u8> {
     let vectors = ListArray::from_iter_primitive::<Float64Type, _, _>([Some([Some(1.0)]); 2]);
     let mut columns: Vec<(_, ArrayRef)> = vec![("vector", Arc::new(vectors))];
     columns.extend(ids.map(|ids| ("id", Arc::new(Int64Array::from(ids.to_vec())) as _)));

@@ -1,0 +1,143 @@
+//! CSV files whose quoting, ids or invalid rows could change other rows.
+
+use super::foreign_files::{compress_text, describe_rows};
+use super::*;
+
+#[test]
+fn stray_quote_is_refused_with_its_line() {
+    for (rows, expected) in [
+        ("2,\"open,[2]\n3,c,[3]\n", "has no closing quote"),
+        ("2,b,\"[2", "has no closing quote"),
+        ("2,\"open,[2]\n3,27\" monitor,[3]\n", "quote in line 4"),
+        ("2,\"Save\" fails,[2]\n", "quote in line 3"),
+        ("2,\"a\" \"b\",[2]\n", "quote in line 3"),
+        ("2,\"say \\\"no\\\"\",[2]\n", "quote in line 3"),
+        ("2,\"open,[2]\n3,monitor 27\",[3]\n", "complete rows"),
+    ] {
+        for delimiter in [",", ";", "\t", "|"] {
+            for line_end in ["\n", "\r\n", "\r"] {
+                let text = format!("id,note,vector\n1,a,[1]\n{rows}")
+                    .replace(',', delimiter)
+                    .replace('\n', line_end);
+                let message = read_bytes("rows.csv", &text, &[]).unwrap_err().to_string();
+                assert!(
+                    (message.starts_with("line 3: ") || message.starts_with("row index 1: "))
+                        && message.contains(expected),
+                    "{text:?}: {message}"
+                );
+            }
+        }
+    }
+    let error = read_bytes("rows.csv", "id;vector;\"note\n1;[1];a\n", &[]).unwrap_err();
+    assert!(error.to_string().starts_with("line 1: "), "{error}");
+}
+
+#[test]
+fn unclosed_quote_does_not_buffer_the_rest_of_the_file() {
+    let text = format!("id,vector,note\n1,[1],\"{}", "2,[1],text\n".repeat(4 << 20));
+    let message = read_bytes("rows.csv", text, &[]).err().unwrap().to_string();
+    assert!(message.contains("no closing quote within"), "{message}");
+}
+
+#[test]
+fn correctly_quoted_cells_are_unchanged() {
+    let mut random = StdRng::seed_from_u64(3);
+    for delimiter in *b",;\t|" {
+        for style in [::csv::QuoteStyle::Always, ::csv::QuoteStyle::Necessary] {
+            let mut writer = ::csv::WriterBuilder::new()
+                .delimiter(delimiter)
+                .quote_style(style)
+                .from_writer(Vec::new());
+            writer.write_record(["id", "note", "vector"]).unwrap();
+            let mut expected = Vec::new();
+            for id in 0..500 {
+                let characters = ['"', '\\', ',', ';', '\t', '|', '\r', '\n', ' ', '\u{feff}'];
+                let mut note: String = (0..6)
+                    .map(|_| characters.choose(&mut random).unwrap())
+                    .collect();
+                note.insert(if id % 2 == 0 { 0 } else { note.len() }, 'é');
+                writer
+                    .write_record([&id.to_string(), &note, "[1, 2]"])
+                    .unwrap();
+                expected.push(format!("{id} {}", serde_json::json!({"note": note})));
+            }
+            let rows = read_bytes("rows.csv", writer.into_inner().unwrap(), &[]);
+            assert_eq!(describe_rows(rows), expected);
+        }
+    }
+    let rows = read_bytes("rows.tsv", "id\tvector\tnote\n1\t[1]\t27\" wide", &[]);
+    assert_eq!(describe_rows(rows), [r#"1 {"note":"27\" wide"}"#]);
+}
+
+#[test]
+fn column_of_whole_float_ids_gives_their_digits() {
+    let read_ids = |[first, second]: [&str; 2], flags: &[&str]| -> Vec<_> {
+        let text = format!("id,vector\n{first},[1]\n{second},[1]\n");
+        let rows = read_bytes("rows.csv", text, flags).unwrap().into_iter();
+        rows.map(|row| row.map_or("invalid".to_owned(), |row| row.id))
+            .collect()
+    };
+    for (cells, expected) in [
+        (["17.0", "-19.0"], ["17", "-19"]),
+        (["99999", "1e+05"], ["99999", "100000"]),
+        (["17.0", "1e+17"], ["17", "invalid"]),
+        (["17.0", "NaN"], ["17", "invalid"]),
+    ] {
+        assert_eq!(read_ids(cells, &[]), expected);
+        assert_eq!(read_ids(cells, &["--text-field", "id"]), cells);
+    }
+    for cells in [
+        ["1.0", "1.10"],
+        ["1.0", "beta"],
+        ["1234", "12e4"],
+        ["NA", "DE"],
+        ["1", "123456789012345678901234567890"],
+    ] {
+        assert_eq!(read_ids(cells, &[]), cells);
+    }
+}
+
+#[test]
+fn invalid_row_does_not_change_the_column_types() {
+    const HEADER: &str = "id,vector,open,teams,attributes";
+    for line in [
+        HEADER,
+        ",[1],x,x,",
+        "2,[nan],x,x,",
+        "2,[1],x,x,{",
+        &format!("2,[1],x,{},", "x".repeat(70_000)),
+    ] {
+        let text = format!("{HEADER}\n1.0,[1],True,,{{}}\n{line}\n3.0,[1],,[7],null\n");
+        let mut rows = read_bytes("rows.csv", text, &[]).unwrap();
+        rows.remove(1).unwrap_err();
+        assert_eq!(
+            describe_rows(Ok(rows)),
+            [r#"1 {"open":true}"#, r#"3 {"teams":[7]}"#]
+        );
+    }
+}
+
+#[test]
+fn byte_order_mark_of_an_appended_part_is_removed() {
+    let csv = "id,vector,open,team\n1,[.5 -2],true,é\n\"2\",[.1 3],,\n";
+    for (name, text) in [("rows.csv.gz", csv), ("rows.jsonl.gz", CLEAN_LINES)] {
+        let bytes: Vec<_> = (text.lines())
+            .flat_map(|line| compress_text(&format!("\u{feff}{line}\n")))
+            .collect();
+        assert_eq!(read_bytes(name, bytes, &[]).unwrap(), read_clean_rows());
+    }
+}
+
+#[test]
+fn database_null_among_text_is_refused_unless_declared_as_text() {
+    for (line, name, expected) in [
+        (r"b,[1],\N", "note", r#"b {"note":"\\N"}"#),
+        (r"\N,[1],y", "id", r#"\N {"note":"y"}"#),
+    ] {
+        let text = format!("id,vector,note\na,[1],x\n{line}\n");
+        let message = read_bytes("rows.csv", &text, &[]).unwrap_err().to_string();
+        assert!(message.contains(r"row index 1 has \N"), "{message}");
+        let rows = read_bytes("rows.csv", &text, &["--text-field", name]);
+        assert_eq!(describe_rows(rows)[1], expected);
+    }
+}
