@@ -18,11 +18,11 @@ groups:
           summary: The cluster has no leader, so it accepts no writes.
 
       - alert: TidegateQuorumAtRisk
-        expr: sum(tidegate_voter) <= floor(max(tidegate_members) / 2) + 1 and sum(tidegate_voter) < max(tidegate_members)
+        expr: (sum(tidegate_voter * (1 - tidegate_space_alarm)) <= floor(max(tidegate_members) / 2) + 1) < max(tidegate_members)
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: "Only {{ $value }} replicas vote. One more failure stops writes."
+          summary: "Only {{ $value }} replicas can commit rows. One more failure stops writes."
 
       - alert: TidegateShardUnavailable
         expr: max(tidegate_unavailable_shards and tidegate_has_leader == 1) > 0

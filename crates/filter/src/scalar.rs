@@ -5,6 +5,9 @@ use std::cmp::Ordering;
 use std::hash::{Hash, Hasher};
 use std::mem::discriminant;
 
+use num_bigint::BigInt;
+use num_traits::FromPrimitive;
+
 use crate::typed_value::TypedValue;
 
 /// A JSON number that compares exactly, whether it was written as an integer or not.
@@ -40,9 +43,9 @@ impl Number {
         self.remainder == 0 && (self.nearest >= u64::MAX as f64 || self.nearest <= i64::MIN as f64)
     }
 
-    /// Returns all decimal digits of a [large](Self::is_large) number.
-    pub(crate) fn format_integer(self) -> String {
-        format!("{:.0}", self.nearest)
+    /// Returns the exact value of a [large](Self::is_large) number.
+    pub(crate) fn to_integer(self) -> BigInt {
+        BigInt::from_f64(self.nearest).expect("the number is finite")
     }
 
     /// Returns bytes whose lexicographic order is the numeric order.

@@ -3,7 +3,12 @@
 //! A delete filter in the log must mean the same in every build. The grammar is therefore defined
 //! here, not by a library, and changing it requires a new cluster version.
 
+use std::cmp::Ordering;
+
 use chrono::NaiveDate;
+use num_bigint::BigInt;
+
+use crate::scalar::Number;
 
 /// A UUID, a date-time or a large integer. Values of one variant order by what they denote.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -149,22 +154,32 @@ fn parse_digits(digits: &[u8]) -> Option<u64> {
 /// An integer of any length.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LargeInteger {
-    /// The number of digits, negated for a negative integer.
-    signed_length: isize,
-    /// Complemented for a negative integer, so that the derived order is numeric.
-    digits: Box<[u8]>,
+    nearest: Number,
+    /// How the integer compares with `nearest`. With it, the derived order is numeric.
+    direction: Ordering,
+    /// Absent if it equals `nearest`, so that a short float is not expanded to hundreds of digits.
+    exact: Option<Box<BigInt>>,
 }
 
 impl LargeInteger {
-    /// Parses a JSON number, or returns `None` if it has a fraction or an exponent.
-    pub(crate) fn parse(text: &str) -> Option<Self> {
-        let (digits, sign, mask) = match text.as_bytes() {
-            [b'-', digits @ ..] => (digits, -1, u8::MAX),
-            digits => (digits, 1, 0),
-        };
-        digits.iter().all(u8::is_ascii_digit).then(|| Self {
-            signed_length: sign * digits.len() as isize,
-            digits: digits.iter().map(|digit| digit ^ mask).collect(),
+    /// Returns the value of the [large](Number::is_large) float `nearest`.
+    pub(crate) fn from_float(nearest: Number) -> Self {
+        Self {
+            nearest,
+            direction: Ordering::Equal,
+            exact: None,
+        }
+    }
+
+    /// Parses a JSON number that rounds to `nearest`. Returns `None` if it has a fraction or an exponent.
+    pub(crate) fn parse(text: &str, nearest: Number) -> Option<Self> {
+        let exact: BigInt = text.parse().ok()?;
+        let direction = exact.cmp(&nearest.to_integer());
+        let exact = direction.is_ne().then(|| Box::new(exact));
+        Some(Self {
+            nearest,
+            direction,
+            exact,
         })
     }
 }

@@ -26,9 +26,12 @@ impl Operand {
         let scalar = text.to_scalar()?;
         let typed = match &scalar {
             _ if version < ClusterVersion::V2 => None,
-            Scalar::Number(number) if number.is_large() => LargeInteger::parse(text.as_str())
-                .or_else(|| LargeInteger::parse(&number.format_integer()))
-                .map(TypedValue::LargeInteger),
+            Scalar::Number(number) if number.is_large() => {
+                let integer = LargeInteger::parse(text.as_str(), *number);
+                Some(TypedValue::LargeInteger(
+                    integer.unwrap_or(LargeInteger::from_float(*number)),
+                ))
+            }
             Scalar::String(string) => TypedValue::parse_string(string),
             _ => None,
         };
@@ -67,7 +70,7 @@ impl<'a> RowValue<'a> {
     pub fn get_key(&self) -> &Scalar<'a> {
         let parse_typed_value = || match &self.scalar {
             Scalar::Number(number) if number.is_large() => {
-                LargeInteger::parse(self.text.as_str()).map(TypedValue::LargeInteger)
+                LargeInteger::parse(self.text.as_str(), *number).map(TypedValue::LargeInteger)
             }
             Scalar::String(string) => TypedValue::parse_string(string),
             _ => None,

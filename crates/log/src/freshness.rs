@@ -46,7 +46,8 @@ impl Freshness {
         self.find_proof_since(read_boot_time().saturating_sub(max_staleness))
     }
 
-    pub(crate) fn get_newest(&self) -> Option<(Timestamp, Duration)> {
+    /// See [`crate::ReplicatedLog::get_newest_confirmation`].
+    pub fn get_newest(&self) -> Option<(Timestamp, Duration)> {
         let proof = *self.proofs.load().last()?;
         let age = read_boot_time().saturating_sub(proof.requested_at);
         Some((proof.timestamp, age))

@@ -140,6 +140,15 @@ impl Node {
         }
     }
 
+    /// Returns the time since a quorum last confirmed the commit timestamp, if one has.
+    pub fn get_confirmation_age(&self) -> Option<std::time::Duration> {
+        let newest = match self {
+            Self::Log(node) => node.replica.log.get_newest_confirmation(),
+            Self::Index(node) => node.get_newest_confirmation(),
+        };
+        newest.map(|(_, age)| age)
+    }
+
     /// Returns the read counts and queue lengths.
     pub fn get_metrics(&self) -> NodeMetrics {
         dispatch!(self, node => node.reader.get_metrics())

@@ -8,6 +8,7 @@ mod freshness;
 mod guards;
 mod index_nodes;
 mod liveness;
+mod monitoring;
 mod purge;
 mod restarts;
 mod shards;

@@ -62,6 +62,10 @@ impl IndexNode {
         }
     }
 
+    pub(crate) fn get_newest_confirmation(&self) -> Option<(Timestamp, Duration)> {
+        self.cluster.freshness.get_newest()
+    }
+
     pub(crate) fn get_lag_ms(&self) -> u32 {
         let newest = self.cluster.get_newest_commit();
         let lag = newest.saturating_duration_since(self.get_serving_watermark().0);

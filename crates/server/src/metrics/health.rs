@@ -1,8 +1,20 @@
-//! The gauges that describe the results of checksum comparisons and the state of the shards.
+//! The gauges that describe the results of checksum comparisons, the quorum and the state of the shards.
+
+use std::time::Duration;
 
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
+use tidegate_node::Node;
 use tidegate_proto::{NodeRole, StatusResponse};
+
+/// A connected node renews its confirmation twice within this time.
+const MAX_CONFIRMATION_AGE: Duration = Duration::from_secs(1);
+
+/// Returns how far `node` can be behind. One that is cut off cannot know what the cluster has committed.
+pub(super) fn measure_lag(node: &Node) -> Duration {
+    let age = (node.get_confirmation_age()).filter(|&age| age > MAX_CONFIRMATION_AGE);
+    Duration::from_millis(node.get_lag_ms().into()).max(age.unwrap_or_default())
+}
 
 pub(super) fn register_checksum_gauges(registry: &mut Registry, status: &StatusResponse) {
     let checksum = status.checksum.clone().unwrap_or_default();
@@ -21,12 +33,15 @@ pub(super) fn register_checksum_gauges(registry: &mut Registry, status: &StatusR
 }
 
 /// A gauge that does not apply to the node's role is absent, so no alert can match it.
-pub(super) fn register_role_gauges(registry: &mut Registry, status: &StatusResponse) {
+pub(super) fn register_role_gauges(registry: &mut Registry, node: &Node, status: &StatusResponse) {
     if status.role() != NodeRole::Index {
+        let has_space =
+            (node.get_log_node()).is_ok_and(|node| !node.get_space_status().is_exhausted);
+        let is_counted = status.is_voter && status.leader_id.is_some() && has_space;
         registry.register(
             "voter",
-            "1 if the node counts toward elections and commits",
-            ConstGauge::new(f64::from(status.is_voter)),
+            "1 if the node counts toward commits: it may vote, has a leader and has space",
+            ConstGauge::new(f64::from(is_counted)),
         );
     }
     if status.role() != NodeRole::Combined {

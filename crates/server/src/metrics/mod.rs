@@ -30,7 +30,7 @@ pub(crate) fn encode_metrics(service: &Service) -> String {
     register_gate_metrics(&mut registry, service.node.get_metrics());
     register_index_gauges(&mut registry, &status);
     health::register_checksum_gauges(&mut registry, &status);
-    health::register_role_gauges(&mut registry, &status);
+    health::register_role_gauges(&mut registry, &service.node, &status);
     register_versions(&mut registry, &status);
     if let Ok(node) = service.node.get_log_node() {
         register_space_gauges(&mut registry, &node.get_space_status());
@@ -69,7 +69,7 @@ fn register_node_gauges(registry: &mut Registry, service: &Service, status: &Sta
         (
             "watermark_lag_seconds",
             "How far the lowest watermark is behind the cluster's commit position",
-            f64::from(service.node.get_lag_ms()) / 1e3,
+            health::measure_lag(&service.node).as_secs_f64(),
         ),
         (
             "request_memory_bytes",

@@ -116,9 +116,8 @@ impl Acceptor {
         if self.connections.is_closed() || registration.count_established() >= limit {
             return Err(io::ErrorKind::ConnectionRefused.into());
         }
-        // Frees the buffered response of a client that has vanished or stopped reading.
         #[cfg(target_os = "linux")]
-        socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(IDLE_TIMEOUT))?;
+        configure_client_socket(&stream)?;
         let is_tls = first_byte == [TLS_HANDSHAKE_BYTE];
         let connection =
             self.clone()
@@ -245,6 +244,16 @@ impl Acceptor {
     }
 }
 
+#[cfg(target_os = "linux")]
+fn configure_client_socket(stream: &TcpStream) -> io::Result<()> {
+    let socket = socket2::SockRef::from(stream);
+    // The send timeout measures writes, which otherwise resume only after the client has read a
+    // third of a buffer of megabytes.
+    socket.set_tcp_notsent_lowat(128 << 10)?;
+    // Frees the buffered response of a client that has vanished or stopped reading.
+    socket.set_tcp_user_timeout(Some(IDLE_TIMEOUT))
+}
+
 fn create_builder(executor: InlineExecutor) -> Builder<InlineExecutor> {
     let mut builder = Builder::new(executor);
     builder
@@ -263,4 +272,25 @@ fn create_builder(executor: InlineExecutor) -> Builder<InlineExecutor> {
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
     builder
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use tokio::net::TcpSocket;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_socket_takes_less_than_a_chunk_ahead_of_its_reader() -> io::Result<()> {
+        let listener = TcpListener::bind("127.0.0.1:0").await?;
+        let client = TcpSocket::new_v4()?;
+        client.set_recv_buffer_size(16 << 10)?;
+        let _client = client.connect(listener.local_addr()?).await?;
+        let (stream, _) = listener.accept().await?;
+        configure_client_socket(&stream)?;
+        stream.writable().await?;
+        let written_bytes: usize = std::iter::from_fn(|| stream.try_write(&[0; 4096]).ok()).sum();
+        assert!(written_bytes < 256 << 10, "{written_bytes} bytes");
+        Ok(())
+    }
 }
