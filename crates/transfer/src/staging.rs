@@ -5,7 +5,7 @@
 //! `journal/import-export.md`.
 
 use std::ffi::OsString;
-use std::fs::{self, File, Permissions};
+use std::fs::{self, File, Permissions, TryLockError};
 use std::io::{self, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
@@ -97,6 +97,14 @@ impl StagedFile {
     /// This file's destination is absent while the companion changes, so the two always match.
     /// After a failure, or a kill and the next cleanup, both old files are back.
     pub fn commit_pair(self, companion: Self) -> Result<Vec<PathBuf>> {
+        let _lock = lock_parent(&self.destination)?;
+        list_staging_directories(&self.destination)
+            .for_each(|directory| clean_up_if_abandoned(&directory));
+        // This consumes the files, so a rollback also precedes the release of the lock.
+        self.rename_pair(companion)
+    }
+
+    fn rename_pair(self, companion: Self) -> Result<Vec<PathBuf>> {
         for (source, target) in self.prepare_pair(&companion)? {
             rename_durably(&source, &target)?;
         }
@@ -129,6 +137,20 @@ impl Drop for StagedFile {
 
 fn get_parent(path: &Path) -> PathBuf {
     path.with_file_name(".")
+}
+
+/// Excludes other commands that rename a pair beside `path`, or roll one back.
+fn lock_parent(path: &Path) -> io::Result<File> {
+    let parent_path = get_parent(path);
+    let parent = File::open(&parent_path)?;
+    match parent.try_lock() {
+        Err(TryLockError::WouldBlock) => {
+            eprintln!("waiting for the lock on {}", parent_path.display());
+            parent.lock()?;
+        }
+        result => result?,
+    }
+    Ok(parent)
 }
 
 fn create_locked_directory(destination: &Path) -> io::Result<(PathBuf, File)> {
@@ -172,8 +194,8 @@ fn roll_back_renames(directory: &Path) -> io::Result<()> {
         result => result?,
     };
     let renames = list_renames(directory, serde_json::from_slice(&journal)?);
-    let (output, _) = &renames[0];
-    if output.try_exists()? {
+    let (staged_output, output) = &renames[3];
+    if output.try_exists()? || !staged_output.try_exists()? {
         return Ok(());
     }
     for (source, target) in renames.iter().rev() {
@@ -194,36 +216,48 @@ fn clean_up_directory(directory: &Path, lock: Option<File>) {
     }
 }
 
-/// Cleans up what this user's killed commands left beside `path`.
-pub(crate) fn clean_up_abandoned_directories(path: &Path) {
-    for entry in fs::read_dir(get_parent(path))
+/// Returns this user's staging directories beside `path`.
+fn list_staging_directories(path: &Path) -> impl Iterator<Item = PathBuf> {
+    let is_staging_directory = |entry: &fs::DirEntry| {
+        let name = entry.file_name().into_string().unwrap_or_default();
+        name.starts_with(DIRECTORY_PREFIX)
+            && name.ends_with(DIRECTORY_SUFFIX)
+            && entry.metadata().is_ok_and(|metadata| {
+                metadata.is_dir() && metadata.uid() == rustix::process::geteuid().as_raw()
+            })
+    };
+    let entries = fs::read_dir(get_parent(path))
         .into_iter()
         .flatten()
-        .flatten()
+        .flatten();
+    entries
+        .filter(is_staging_directory)
+        .map(|entry| entry.path())
+}
+
+/// The caller must hold the lock of [`lock_parent`].
+fn clean_up_if_abandoned(directory: &Path) {
+    let lock = File::options()
+        .write(true)
+        .open(directory.join(LOCK_NAME))
+        .ok();
+    let get_age = || directory.metadata().ok()?.modified().ok()?.elapsed().ok();
+    let is_abandoned = match &lock {
+        Some(lock) => lock.try_lock().is_ok(),
+        None => get_age() > Some(UNLOCKED_DIRECTORY_TIMEOUT),
+    };
+    if is_abandoned {
+        clean_up_directory(directory, lock);
+    }
+}
+
+/// Cleans up what this user's killed commands left beside `path`. It does not wait for a command
+/// that holds the lock of [`lock_parent`], because that command does the same.
+pub(crate) fn clean_up_abandoned_directories(path: &Path) {
+    if let Ok(parent) = File::open(get_parent(path))
+        && parent.try_lock().is_ok()
     {
-        let name = entry.file_name().into_string().unwrap_or_default();
-        if name.starts_with(DIRECTORY_PREFIX)
-            && name.ends_with(DIRECTORY_SUFFIX)
-            && let Ok(metadata) = entry.metadata()
-            && metadata.is_dir()
-            && metadata.uid() == rustix::process::geteuid().as_raw()
-        {
-            let lock = File::options()
-                .write(true)
-                .open(entry.path().join(LOCK_NAME))
-                .ok();
-            let age = metadata
-                .modified()
-                .ok()
-                .and_then(|time| time.elapsed().ok());
-            let is_abandoned = match &lock {
-                Some(lock) => lock.try_lock().is_ok(),
-                None => age > Some(UNLOCKED_DIRECTORY_TIMEOUT),
-            };
-            if is_abandoned {
-                clean_up_directory(&entry.path(), lock);
-            }
-        }
+        list_staging_directories(path).for_each(|directory| clean_up_if_abandoned(&directory));
     }
 }
 
@@ -315,5 +349,63 @@ mod tests {
                 assert_eq!(file_count, expected.iter().flatten().count());
             }
         }
+    }
+
+    fn create_pair_paths(directory: &TempDir) -> [PathBuf; 2] {
+        ["a.npy", "a.jsonl"].map(|name| {
+            let path = directory.path().join(name);
+            fs::write(&path, "old").unwrap();
+            path
+        })
+    }
+
+    fn stage_pair(paths: &[PathBuf; 2], text: &str) -> [StagedFile; 2] {
+        paths.each_ref().map(|path| stage_text(path, true, text))
+    }
+
+    fn kill_after_renames(files: [StagedFile; 2], rename_count: usize) {
+        for (source, target) in &files[0].prepare_pair(&files[1]).unwrap()[..rename_count] {
+            rename_durably(source, target).unwrap();
+        }
+        files.into_iter().for_each(simulate_kill);
+    }
+
+    #[test]
+    fn concurrent_commands_leave_the_pair_of_one() {
+        let directory = TempDir::new().unwrap();
+        let (paths, barrier) = (create_pair_paths(&directory), &std::sync::Barrier::new(3));
+        for _ in 0..20 {
+            std::thread::scope(|scope| {
+                for [file, companion] in ["a", "b", "c"].map(|text| stage_pair(&paths, text)) {
+                    scope.spawn(move || {
+                        barrier.wait();
+                        file.commit_pair(companion).unwrap();
+                    });
+                }
+            });
+            assert_eq!(fs::read(&paths[0]).unwrap(), fs::read(&paths[1]).unwrap());
+        }
+    }
+
+    #[test]
+    fn pair_that_a_killed_command_moved_aside_counts_as_existing() {
+        let directory = TempDir::new().unwrap();
+        let [file, companion] =
+            ["a.npy", "a.jsonl"].map(|name| stage_text(&directory.path().join(name), false, "new"));
+        let paths = create_pair_paths(&directory);
+        kill_after_renames(stage_pair(&paths, "killed"), 2);
+        file.commit_pair(companion).unwrap_err();
+        assert_eq!(paths.map(|path| fs::read(path).unwrap()), [b"old"; 2]);
+    }
+
+    #[test]
+    fn complete_pair_is_not_rolled_back_after_its_array_was_moved() {
+        let directory = TempDir::new().unwrap();
+        let paths = create_pair_paths(&directory);
+        kill_after_renames(stage_pair(&paths, "new"), 4);
+        fs::remove_file(&paths[0]).unwrap();
+        clean_up_abandoned_directories(&paths[0]);
+        assert!(!paths[0].exists());
+        assert_eq!(fs::read(&paths[1]).unwrap(), b"new");
     }
 }

@@ -175,6 +175,18 @@ pub(super) fn encode_string(text: &str) -> String {
     serde_json::to_string(text).expect("a string always serializes")
 }
 
+/// ISO 8601 gives any other year a sign, with which filters would order it before all dates.
+pub(super) fn has_four_digit_year(time: &str) -> bool {
+    !time.starts_with(['+', '-'])
+}
+
+pub(super) fn create_time_error(field: &str) -> Error {
+    Error::invalid_argument(format!(
+        "{} has a time that is infinite or out of range; a date must be in the years 0 to 9999",
+        quote(field)
+    ))
+}
+
 /// An integer becomes its decimal digits, also when a data frame stored it as a float.
 fn parse_id(field: &str, json: &str) -> Result<String> {
     if let Ok(id) = serde_json::from_str::<String>(json) {

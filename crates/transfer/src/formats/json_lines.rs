@@ -42,28 +42,37 @@ impl Line {
     }
 }
 
-/// Opens UTF-8 text, or UTF-16 with a byte-order mark. Also returns its size, if that is known.
-pub(super) fn open_text(path: &Path) -> Result<(Box<dyn BufRead>, Option<u64>)> {
-    let (input, file_bytes): (Box<dyn Read>, _) = if path == Path::new(STANDARD_STREAM) {
-        (Box::new(io::stdin()), None)
+/// UTF-8 text, and the size of its file if that is known.
+type TextInput = (Box<dyn BufRead>, Option<u64>);
+
+/// Opens UTF-8 text, or UTF-16 with a byte-order mark.
+pub(super) fn open_text(path: &Path) -> Result<TextInput> {
+    if path == Path::new(STANDARD_STREAM) {
+        return Ok((decode_text(io::stdin()), None));
+    }
+    decode_file(File::open(path)?, path)
+}
+
+/// `path` only selects the compression.
+pub(super) fn decode_file(file: File, path: &Path) -> Result<TextInput> {
+    let metadata = file.metadata()?;
+    ensure!(!metadata.is_dir(), "it is a directory");
+    Ok(if is_gzip_path(path) {
+        (decode_text(MultiGzDecoder::new(file)), None)
     } else {
-        let file = File::open(path)?;
-        let metadata = file.metadata()?;
-        ensure!(!metadata.is_dir(), "it is a directory");
-        if is_gzip_path(path) {
-            (Box::new(MultiGzDecoder::new(file)), None)
-        } else {
-            (Box::new(file), metadata.is_file().then_some(metadata.len()))
-        }
-    };
+        (
+            decode_text(file),
+            metadata.is_file().then_some(metadata.len()),
+        )
+    })
+}
+
+fn decode_text(input: impl Read + 'static) -> Box<dyn BufRead> {
     let decoder = DecodeReaderBytesBuilder::new()
         .utf8_passthru(true)
         .strip_bom(true)
         .build(input);
-    Ok((
-        Box::new(BufReader::with_capacity(256 << 10, decoder)),
-        file_bytes,
-    ))
+    Box::new(BufReader::with_capacity(256 << 10, decoder))
 }
 
 pub(super) struct LineReader {
@@ -74,14 +83,13 @@ pub(super) struct LineReader {
 }
 
 impl LineReader {
-    pub fn open(path: &Path) -> Result<Self> {
-        let (reader, file_bytes) = open_text(path)?;
-        Ok(Self {
+    pub fn new((reader, file_bytes): TextInput) -> Self {
+        Self {
             reader,
             file_bytes,
             read_bytes: 0,
             line_count: 0,
-        })
+        }
     }
 
     pub fn read_line(&mut self) -> io::Result<Option<Line>> {
@@ -126,7 +134,7 @@ pub(super) struct JsonLinesSource {
 impl JsonLinesSource {
     pub fn open(path: &Path, args: &InputArgs) -> Result<Self> {
         Ok(Self {
-            lines: LineReader::open(path)?,
+            lines: LineReader::new(open_text(path)?),
             args: args.clone(),
         })
     }

@@ -3,13 +3,17 @@
 mod csv;
 mod csv_columns;
 mod csv_quoting;
+mod directories;
 mod fields;
 mod infinity;
 mod json_lines;
 mod npy;
 mod npz;
+mod npz_columns;
 mod pandas;
 mod parquet;
+mod parquet_schema;
+mod parquet_times;
 mod partitions;
 #[cfg(test)]
 mod tests;

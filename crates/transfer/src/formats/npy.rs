@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, BufReader, BufWriter, Read, Seek, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -13,7 +14,7 @@ use tidegate_core::limits::MAX_DIMENSION;
 use tidegate_core::validation::{validate_range, validate_vector};
 use tidegate_proto::{Row, Upsert};
 
-use super::json_lines::{JsonLinesSink, Line, LineReader};
+use super::json_lines::{JsonLinesSink, Line, LineReader, decode_file};
 use super::{CHUNK_BYTES, InputArgs, InputRow, Output, Position, RowSink, RowSource};
 
 /// The header of a two-dimensional array of floats is far shorter. The limit keeps a damaged one
@@ -77,10 +78,24 @@ impl NpySource {
         Self::from_file(File::open(path)?, path, args, first_row_number)
     }
 
-    /// `path` only locates the metadata file.
+    /// `file` was opened at `path`.
     pub fn from_file(
-        mut file: File,
+        file: File,
         path: &Path,
+        args: &InputArgs,
+        first_row_number: u64,
+    ) -> Result<Self> {
+        let metadata = MetadataFile::open(path, args)?;
+        // An export moves the array aside while it changes the metadata file, and a failed one moves
+        // it back last. The order of these checks covers both.
+        check_file_identity(path, Some(&file))?;
+        check_file_identity(&metadata.path, metadata.file.as_ref())?;
+        Self::from_pair(file, metadata, args, first_row_number)
+    }
+
+    pub fn from_pair(
+        mut file: File,
+        metadata: MetadataFile,
         args: &InputArgs,
         first_row_number: u64,
     ) -> Result<Self> {
@@ -116,13 +131,7 @@ impl NpySource {
             row_count.saturating_mul(dimension * value_bytes) < file_bytes,
             "it is truncated: {file_bytes} bytes cannot hold the shape ({row_count}, {dimension})"
         );
-        let metadata_path = args
-            .metadata
-            .clone()
-            .or_else(|| Some(get_metadata_path(path)).filter(|path| path.exists()));
-        let metadata = metadata_path
-            .map(|path| open_metadata(path, row_count))
-            .transpose()?;
+        let metadata = metadata.into_reader(row_count)?;
         let dimension = dimension as usize;
         Ok(Self {
             read_values,
@@ -159,21 +168,57 @@ impl NpySource {
     }
 }
 
-/// The lines are counted first, because one missing line would give every later vector a wrong id.
-fn open_metadata(path: PathBuf, row_count: u64) -> Result<(PathBuf, LineReader)> {
-    let open =
-        || LineReader::open(&path).with_context(|| format!("cannot read {}", path.display()));
-    let (mut lines, mut line_count) = (open()?, 0);
-    while lines.read_line()?.is_some() {
-        line_count += 1;
-    }
+/// Fails unless `path` still names `file`, or is still absent.
+fn check_file_identity(path: &Path, file: Option<&File>) -> Result<()> {
+    let [opened, current] = [file.map(File::metadata).transpose()?, path.metadata().ok()]
+        .map(|metadata| metadata.map(|metadata| (metadata.dev(), metadata.ino())));
     ensure!(
-        line_count == row_count,
-        "it has {row_count} rows, but {} describes {line_count}",
+        opened == current,
+        "{} was replaced while it was being opened; repeat the command",
         path.display()
     );
-    let lines = open()?;
-    Ok((path, lines))
+    Ok(())
+}
+
+/// The metadata file of an array, if it has one. It is opened once, because its path can be replaced.
+#[derive(Default)]
+pub(super) struct MetadataFile {
+    pub path: PathBuf,
+    pub file: Option<File>,
+}
+
+impl MetadataFile {
+    pub fn open(array_path: &Path, args: &InputArgs) -> Result<Self> {
+        let path = (args.metadata.clone()).unwrap_or_else(|| get_metadata_path(array_path));
+        let file = match File::open(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound && args.metadata.is_none() => {
+                None
+            }
+            result => Some(result.with_context(|| format!("cannot read {}", path.display()))?),
+        };
+        Ok(Self { path, file })
+    }
+
+    /// The lines are counted first, because one missing line would give every later vector a wrong id.
+    fn into_reader(self, row_count: u64) -> Result<Option<(PathBuf, LineReader)>> {
+        let (path, Some(mut file)) = (self.path, self.file) else {
+            return Ok(None);
+        };
+        let describe_failure = || format!("cannot read {}", path.display());
+        let text = decode_file(file.try_clone()?, &path).with_context(describe_failure)?;
+        let (mut lines, mut line_count) = (LineReader::new(text), 0);
+        while lines.read_line().with_context(describe_failure)?.is_some() {
+            line_count += 1;
+        }
+        ensure!(
+            line_count == row_count,
+            "it has {row_count} rows, but {} describes {line_count}",
+            path.display()
+        );
+        file.rewind().with_context(describe_failure)?;
+        let lines = LineReader::new(decode_file(file, &path)?);
+        Ok(Some((path, lines)))
+    }
 }
 
 fn combine_row(

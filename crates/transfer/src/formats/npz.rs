@@ -1,21 +1,20 @@
 //! NumPy archives: one array of vectors, and one-dimensional arrays that are columns.
 
 use std::fs::File;
-use std::io::{self, BufReader, Seek};
+use std::io::{self, Seek};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use npyz::{NpyFile, NpyHeader};
-use serde::Serialize;
+use npyz::NpyHeader;
+use tidegate_core::Error;
 use tidegate_core::validation::quote;
+use tidegate_proto::Upsert;
 use zip::ZipArchive;
 
-use super::fields::{Record, encode_string};
-use super::npy::{NpySource, check_header};
+use super::fields::{Record, create_time_error, encode_string};
+use super::npy::{MetadataFile, NpySource, check_header};
+use super::npz_columns::{ColumnReader, open_column};
 use super::{InputArgs, InputRow, RowSource};
-
-/// Yields the JSON text of each value of a column.
-type ColumnReader = Box<dyn Iterator<Item = io::Result<String>>>;
 
 struct ArrayEntry {
     /// The position in the archive.
@@ -27,6 +26,8 @@ struct ArrayEntry {
 pub(super) struct NpzSource {
     vectors: NpySource,
     columns: Vec<(String, ColumnReader)>,
+    /// Name the arrays that are not columns. The first read prints them.
+    notices: Vec<String>,
     args: InputArgs,
 }
 
@@ -64,35 +65,20 @@ fn extract_array(archive: &mut ZipArchive<File>, entry: &ArrayEntry) -> Result<F
     Ok(file)
 }
 
-/// NaN becomes null, and an infinity a number that the validation of its row refuses.
-fn encode_float(value: impl Into<f64> + Serialize + Copy) -> serde_json::Result<String> {
-    if value.into().is_infinite() {
-        return Ok("1e999".to_owned());
+/// `NAME.metadata.jsonl` describes rows by position, and may belong to an export `NAME.npy`.
+fn open_metadata(path: &Path, entries: &[ArrayEntry], args: &InputArgs) -> Result<MetadataFile> {
+    let is_named = args.metadata.is_some();
+    if !is_named && entries.iter().any(|entry| entry.name == args.id_field) {
+        return Ok(MetadataFile::default());
     }
-    encode_value(value)
-}
-
-fn encode_value(value: impl Serialize) -> serde_json::Result<String> {
-    serde_json::to_string(&value)
-}
-
-fn open_column(file: File, name: &str) -> Result<ColumnReader> {
-    let mut array = NpyFile::new(BufReader::new(file))?;
-    macro_rules! try_types {
-        ($encode:ident: $($type:ty),*) => {$(
-            array = match array.try_data::<$type>() {
-                Ok(values) => return Ok(Box::new(values.map(|value| Ok($encode(value?)?)))),
-                Err(array) => array,
-            };
-        )*};
-    }
-    try_types!(encode_value: String, bool, i8, i16, i32, i64, u8, u16, u32, u64);
-    try_types!(encode_float: f32, f64);
-    bail!(
-        "array {} must hold integers, float32, float64, booleans or text, got {}",
-        quote(name),
-        array.dtype().descr()
-    )
+    let (metadata, array_path) = (MetadataFile::open(path, args)?, path.with_extension("npy"));
+    ensure!(
+        is_named || metadata.file.is_none() || !array_path.exists(),
+        "{} may describe the rows of {} instead; name it with --metadata, or rename the archive",
+        metadata.path.display(),
+        array_path.display()
+    );
+    Ok(metadata)
 }
 
 impl NpzSource {
@@ -121,22 +107,36 @@ impl NpzSource {
             .or_else(|| (matrices.len() == 1).then(|| matrices[0]))
             .with_context(|| describe_absence(&args.vector_field, "--vector-field"))?;
         let vector_file = extract_array(&mut archive, vector_entry)?;
+        let metadata = open_metadata(path, &entries, args)?;
         let mut source = Self {
-            vectors: NpySource::from_file(vector_file, path, args, first_row_number)?,
+            vectors: NpySource::from_pair(vector_file, metadata, args, first_row_number)?,
             columns: Vec::new(),
+            notices: Vec::new(),
             args: args.clone(),
         };
         let row_count = vector_entry.shape[0];
-        for entry in &entries {
-            if entry.shape == [row_count] {
-                let reader = open_column(extract_array(&mut archive, entry)?, &entry.name)?;
+        for entry in entries
+            .iter()
+            .filter(|entry| entry.index != vector_entry.index)
+        {
+            let is_id = entry.name == args.id_field;
+            let value_count = entry.shape.iter().copied().fold(1, u64::saturating_mul);
+            if value_count == row_count && entry.shape.contains(&row_count) {
+                let reader = open_column(extract_array(&mut archive, entry)?, &entry.name, is_id)?;
                 source.columns.push((entry.name.clone(), reader));
-            } else if entry.name == args.id_field {
+            } else if is_id {
                 bail!(
                     "array {} must have the shape ({row_count},), got {:?}",
                     quote(&entry.name),
                     entry.shape
                 );
+            } else {
+                source.notices.push(format!(
+                    "{}: array {} is left out, because its shape {:?} is not one value for each of the {row_count} rows",
+                    path.display(),
+                    quote(&entry.name),
+                    entry.shape
+                ));
             }
         }
         ensure!(
@@ -146,38 +146,59 @@ impl NpzSource {
         );
         Ok(source)
     }
+
+    /// `values` has one element for each column.
+    fn add_columns(&self, row: Upsert, values: &[Option<String>]) -> tidegate_core::Result<Upsert> {
+        let (args, id) = (&self.args, encode_string(&row.id));
+        let mut record = Record {
+            vector: Some(row.vector),
+            fields: [((&args.id_field).into(), &*id)].into(),
+        };
+        // A column with the name of the id replaces the row number.
+        for ((name, _), value) in self.columns.iter().zip(values) {
+            let json = value.as_ref().ok_or_else(|| create_time_error(name))?;
+            record.fields.insert(name.into(), json);
+        }
+        if row.attributes != "{}"
+            && (record.fields)
+                .insert((&args.attributes_field).into(), &row.attributes)
+                .is_some()
+        {
+            return Err(Error::invalid_argument(format!(
+                "both array {} and the metadata file have attributes",
+                quote(&args.attributes_field)
+            )));
+        }
+        let merged_row = record.into_row(args)?;
+        if !self.vectors.has_generated_ids() && merged_row.id != row.id {
+            return Err(Error::invalid_argument(format!(
+                "the id is {} in the archive, but {} in the metadata file",
+                quote(&merged_row.id),
+                quote(&row.id)
+            )));
+        }
+        Ok(merged_row)
+    }
 }
 
 impl RowSource for NpzSource {
     fn read_rows(&mut self) -> Result<Option<Vec<InputRow>>> {
+        for notice in self.notices.drain(..) {
+            eprintln!("{notice}");
+        }
         let Some(rows) = self.vectors.read_rows()? else {
             return Ok(None);
         };
-        let Self { columns, args, .. } = self;
-        let add_columns = |(position, row): InputRow| {
-            let values = columns.iter_mut().flat_map(|(_, reader)| reader.next());
+        let complete_row = |(position, row): InputRow| {
+            let values = self
+                .columns
+                .iter_mut()
+                .flat_map(|(_, reader)| reader.next());
             let values = values.collect::<io::Result<Vec<_>>>()?;
-            let row = row.and_then(|row| {
-                let id = encode_string(&row.id);
-                // A column with the name of the id replaces the row number.
-                let fields = [
-                    (&args.id_field, &id),
-                    (&args.attributes_field, &row.attributes),
-                ]
-                .into_iter()
-                .chain(columns.iter().map(|(name, _)| name).zip(&values))
-                .map(|(name, json)| (name.into(), json.as_str()))
-                .collect();
-                Record {
-                    vector: Some(row.vector),
-                    fields,
-                }
-                .into_row(args)
-            });
-            Ok((position, row))
+            Ok((position, row.and_then(|row| self.add_columns(row, &values))))
         };
         rows.into_iter()
-            .map(add_columns)
+            .map(complete_row)
             .collect::<Result<_>>()
             .map(Some)
     }

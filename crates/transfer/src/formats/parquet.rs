@@ -26,6 +26,8 @@ use uuid::Uuid;
 use super::fields::Record;
 use super::infinity::InfinityEncoderFactory;
 use super::pandas::{PandasMetadata, RangeIndex};
+use super::parquet_schema::create_reader_builder;
+use super::parquet_times::{TimeEncoderFactory, check_times};
 use super::partitions::Partition;
 use super::uuid_text::UuidEncoderFactory;
 use super::{InputArgs, InputRow, Output, Position, RowSink, RowSource};
@@ -38,6 +40,27 @@ const PANDAS_INDEX_PREFIX: &str = "__index_level_";
 
 fn create_component_field(is_nullable: bool) -> FieldRef {
     Arc::new(Field::new_list_field(DataType::Float32, is_nullable))
+}
+
+fn create_export_schema(dimension: i32) -> Schema {
+    let vector_type = DataType::FixedSizeList(create_component_field(false), dimension);
+    Schema::new(vec![
+        Field::new("id", DataType::Utf8, false),
+        Field::new("vector", vector_type, false),
+        Field::new("attributes", DataType::Utf8, false),
+    ])
+}
+
+/// Recognizes the exports of all releases by their writer and schema. A mark in the metadata would
+/// survive when another program partitions an export.
+fn is_export(builder: &ParquetRecordBatchReaderBuilder<File>) -> bool {
+    let fields = builder.schema().fields();
+    let writer = builder.metadata().file_metadata().created_by();
+    writer.is_some_and(|writer| writer.starts_with("parquet-rs "))
+        && matches!(
+            fields.get(1).map(|field| field.data_type()),
+            Some(&DataType::FixedSizeList(_, dimension)) if fields == create_export_schema(dimension).fields()
+        )
 }
 
 pub(super) struct ParquetSource {
@@ -70,7 +93,7 @@ fn find_column(schema: &Schema, name: &str, flag: &str) -> Result<usize> {
 
 impl ParquetSource {
     pub fn open(path: &Path, partitions: &[Partition], args: &InputArgs) -> Result<Self> {
-        let builder = ParquetRecordBatchReaderBuilder::try_new(File::open(path)?)?;
+        let builder = create_reader_builder(File::open(path)?)?;
         let schema = builder.schema();
         let row_count = builder.metadata().file_metadata().num_rows().max(0) as u64;
         let pandas = PandasMetadata::from_schema(schema);
@@ -80,14 +103,15 @@ impl ParquetSource {
             .filter(|index| is_absent(&index.name));
         // Each file of a partitioned data frame repeats the range of the whole frame.
         if let Some(index) = range_index.take_if(|index| index.get_length() != row_count)
-            && index.name == args.id_field
+            && row_count > 0
         {
             bail!(
-                "it has only a part of the pandas range index {}, so its ids are unknown; write it with index=True",
+                "it has only a part of the pandas range index {}, so its values are unknown; write it with index=True",
                 quote(&index.name)
             );
         }
         let partition_fields: Vec<_> = (partitions.iter())
+            .filter(|partition| partition.is_inside_input || !is_export(&builder))
             .filter(|partition| is_absent(&partition.name))
             .map(|partition| (partition.name.clone(), partition.encode_value(&pandas)))
             .collect();
@@ -138,6 +162,8 @@ fn select_fields(batch: &RecordBatch, indexes: &[usize], id_field: &str) -> Resu
                     column.as_fixed_size_binary().iter().map(format_uuid),
                 ))
             }
+            // The shortest text of a large float32 has other digits than its value.
+            DataType::Float32 if name == id_field => arrow_cast::cast(column, &DataType::Float64)?,
             data_type if name == id_field && data_type.is_binary() => {
                 let options = CastOptions {
                     safe: false,
@@ -183,8 +209,9 @@ impl RowSource for ParquetSource {
         let vectors = arrow_cast::cast(batch.column(self.vector_column), &vector_type)?;
         let vectors = vectors.as_list::<i64>();
         let components = vectors.values().as_primitive::<Float32Type>();
+        let encoder_factory = TimeEncoderFactory(UuidEncoderFactory(InfinityEncoderFactory));
         let mut writer = WriterBuilder::new()
-            .with_encoder_factory(Arc::new(UuidEncoderFactory(InfinityEncoderFactory)))
+            .with_encoder_factory(Arc::new(encoder_factory))
             .build::<_, LineDelimited>(Vec::new());
         let fields = select_fields(&batch, &self.other_columns, &self.args.id_field);
         writer
@@ -209,6 +236,7 @@ impl RowSource for ParquetSource {
                     range.get_value(first_index + index as u64).to_string(),
                 )
             });
+            check_times(line)?;
             let mut record = Record::parse(line, args)?;
             // Of two directories with one column name, the nearer one comes first.
             for (name, json) in range_field.iter().chain(partition_fields) {
@@ -259,15 +287,7 @@ pub(super) struct ParquetSink {
 
 impl ParquetSink {
     pub fn new(output: Output, dimension: i32) -> Result<Self> {
-        let schema = Arc::new(Schema::new(vec![
-            Field::new("id", DataType::Utf8, false),
-            Field::new(
-                "vector",
-                DataType::FixedSizeList(create_component_field(false), dimension),
-                false,
-            ),
-            Field::new("attributes", DataType::Utf8, false),
-        ]));
+        let schema = Arc::new(create_export_schema(dimension));
         // Ids and vector components rarely repeat, and no query prunes by them.
         let properties = WriterProperties::builder()
             .set_compression(Compression::SNAPPY)

@@ -3,11 +3,11 @@
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use percent_encoding::percent_decode_str;
-use walkdir::{DirEntry, WalkDir};
 
 use super::Format;
+use super::directories::{check_table_formats, list_directory};
 use super::pandas::PandasMetadata;
 use super::text_values::TextType;
 
@@ -23,6 +23,8 @@ pub(crate) struct InputFile {
 /// The value that one column has in all rows of a file.
 pub(super) struct Partition {
     pub name: String,
+    /// Whether its directory is below one that the command names.
+    pub is_inside_input: bool,
     text: String,
     /// Inferred from the column's values in all files of the command.
     text_type: TextType,
@@ -55,16 +57,19 @@ pub(crate) fn list_input_files(
     format: Option<Format>,
 ) -> Result<Vec<InputFile>> {
     let mut files = Vec::new();
-    for path in paths {
+    for input_path in paths {
         let (format, paths) =
-            if path.is_dir() && format.is_none_or(|format| format == Format::Parquet) {
-                (Format::Parquet, list_directory(path)?)
+            if input_path.is_dir() && format.is_none_or(|format| format == Format::Parquet) {
+                (Format::Parquet, list_directory(input_path)?)
             } else {
-                (Format::resolve(format, path)?, vec![path.clone()])
+                (
+                    Format::resolve(format, input_path)?,
+                    vec![input_path.clone()],
+                )
             };
         for path in paths {
             let partitions = match format {
-                Format::Parquet => parse_partitions(&path)?,
+                Format::Parquet => parse_partitions(&path, input_path)?,
                 _ => Vec::new(),
             };
             files.push(InputFile {
@@ -74,6 +79,8 @@ pub(crate) fn list_input_files(
             });
         }
     }
+    let parquet_files = files.iter().filter(|file| file.format == Format::Parquet);
+    check_table_formats(parquet_files.map(|file| &*file.path))?;
     let mut column_types = HashMap::new();
     for Partition { name, text, .. } in files.iter().flat_map(|file| &file.partitions) {
         let previous = column_types.get(name).copied();
@@ -85,51 +92,23 @@ pub(crate) fn list_input_files(
     Ok(files)
 }
 
-/// Leaves out the markers and checksums that writers name with a leading `_` or `.`.
-fn list_directory(directory: &Path) -> Result<Vec<PathBuf>> {
-    ensure!(
-        !directory.join("_delta_log").exists(),
-        "{} is a Delta table, whose files also hold deleted rows; write its rows as plain Parquet first",
-        directory.display()
-    );
-    let is_data = |entry: &DirEntry| {
-        let name = entry.file_name().to_string_lossy();
-        entry.depth() == 0
-            || !name.starts_with(['_', '.'])
-            || (entry.file_type().is_dir() && name.contains('='))
-    };
-    let walker = WalkDir::new(directory)
-        .follow_links(true)
-        .sort_by_file_name();
-    let mut paths = Vec::new();
-    for entry in walker.into_iter().filter_entry(is_data) {
-        let entry = entry?;
-        if !entry.file_type().is_dir() {
-            paths.push(entry.into_path());
-        }
-    }
-    ensure!(
-        !paths.is_empty(),
-        "{} has no Parquet file",
-        directory.display()
-    );
-    Ok(paths)
-}
-
 /// Reads the directories above `path`, up to the first whose name has no `=`.
-fn parse_partitions(path: &Path) -> Result<Vec<Partition>> {
+fn parse_partitions(path: &Path, input_path: &Path) -> Result<Vec<Partition>> {
+    let depth = path.strip_prefix(input_path)?.components().count();
     let path = std::path::absolute(path)?;
     let pairs = (path.ancestors().skip(1))
         .map_while(|directory| directory.file_name()?.to_str()?.split_once('='));
-    let decode_pair = |(name, text)| {
+    let decode_pair = |((name, text), level): ((&str, &str), usize)| {
         Ok(Partition {
             name: percent_decode_str(name).decode_utf8()?.into_owned(),
+            is_inside_input: level < depth,
             text: percent_decode_str(text).decode_utf8()?.into_owned(),
             text_type: TextType::String,
         })
     };
     pairs
-        .filter(|&(_, text)| text != NULL_VALUE)
+        .zip(1..)
+        .filter(|&((_, text), _)| text != NULL_VALUE)
         .map(decode_pair)
         .collect()
 }

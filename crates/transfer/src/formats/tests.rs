@@ -2,6 +2,8 @@
 
 mod csv_files;
 mod foreign_files;
+mod numpy_files;
+mod parquet_files;
 
 use std::fs;
 use std::sync::Arc;

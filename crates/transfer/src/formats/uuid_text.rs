@@ -6,6 +6,8 @@ use arrow_json::writer::{Encoder, EncoderFactory, EncoderOptions, NullableEncode
 use arrow_schema::{ArrowError, DataType, FieldRef};
 use uuid::Uuid;
 
+use super::parquet_schema::get_value_field;
+
 /// Encodes UUIDs, and leaves other values to the factory that it wraps.
 #[derive(Debug)]
 pub(super) struct UuidEncoderFactory<F>(pub F);
@@ -25,16 +27,6 @@ impl Encoder for UuidEncoder<'_> {
     }
 }
 
-/// For the elements of a list, Arrow passes the field of the list.
-fn has_uuid_values(field: &FieldRef) -> bool {
-    match field.data_type() {
-        DataType::List(item) | DataType::LargeList(item) | DataType::FixedSizeList(item, _) => {
-            has_uuid_values(item)
-        }
-        _ => field.extension_type_name() == Some("arrow.uuid"),
-    }
-}
-
 impl<F: EncoderFactory> EncoderFactory for UuidEncoderFactory<F> {
     fn make_default_encoder<'a>(
         &self,
@@ -42,7 +34,9 @@ impl<F: EncoderFactory> EncoderFactory for UuidEncoderFactory<F> {
         array: &'a dyn Array,
         options: &'a EncoderOptions,
     ) -> Result<Option<NullableEncoder<'a>>, ArrowError> {
-        if *array.data_type() != DataType::FixedSizeBinary(16) || !has_uuid_values(field) {
+        if *array.data_type() != DataType::FixedSizeBinary(16)
+            || get_value_field(field).extension_type_name() != Some("arrow.uuid")
+        {
             return self.0.make_default_encoder(field, array, options);
         }
         let encoder = Box::new(UuidEncoder(array.as_fixed_size_binary()));

@@ -1,0 +1,262 @@
+//! Parquet types and directories that Arrow's defaults misread.
+
+use ::parquet::data_type::{self, Int96};
+use ::parquet::file::metadata::KeyValue;
+use ::parquet::file::properties::WriterProperties;
+use ::parquet::file::writer::SerializedFileWriter;
+use ::parquet::schema::parser::parse_message_type;
+use arrow_array::{
+    Date32Array, DictionaryArray, DurationSecondArray, Float32Array, Int8Array,
+    Time64MicrosecondArray, TimestampMicrosecondArray,
+};
+use serde_json::json;
+
+use super::foreign_files::{describe_rows, encode_data_frame};
+use super::*;
+
+/// Reads one row with `value` in the only leaf of `declaration`, from a file without an Arrow schema.
+fn read_physical_value<T: data_type::DataType>(
+    declaration: &str,
+    value: T::T,
+    metadata_key: &str,
+) -> Result<String, String> {
+    let schema = format!("message m {{ required float id; repeated float vector; {declaration} }}");
+    let schema = Arc::new(parse_message_type(&schema).unwrap());
+    let metadata = vec![KeyValue::new(metadata_key.to_owned(), "4".to_owned())];
+    let properties = WriterProperties::builder().set_key_value_metadata(Some(metadata));
+    let mut writer =
+        SerializedFileWriter::new(Vec::new(), schema, properties.build().into()).unwrap();
+    let mut group = writer.next_row_group().unwrap();
+    for _ in 0..2 {
+        let mut column = group.next_column().unwrap().unwrap();
+        let floats = column.typed::<data_type::FloatType>();
+        floats.write_batch(&[1.0], Some(&[1]), Some(&[0])).unwrap();
+        column.close().unwrap();
+    }
+    let mut column = group.next_column().unwrap().unwrap();
+    let values = column.typed::<T>();
+    values
+        .write_batch(&[value], Some(&[1]), Some(&[0]))
+        .unwrap();
+    column.close().unwrap();
+    group.close().unwrap();
+    let mut rows = read_bytes("rows.parquet", writer.into_inner().unwrap(), &[]).unwrap();
+    rows.remove(0).map(|row| row.attributes)
+}
+
+/// Reads a file with one row.
+fn read_row(id: impl arrow_array::Array + 'static, value: ArrayRef) -> Result<Upsert, String> {
+    let vectors = ListArray::from_iter_primitive::<Float64Type, _, _>([Some([Some(1.0)])]);
+    let bytes = encode_parquet([
+        ("id", Arc::new(id)),
+        ("vector", Arc::new(vectors)),
+        ("x", value),
+    ]);
+    read_bytes("rows.parquet", bytes, &[]).unwrap().remove(0)
+}
+
+fn write_file(path: &Path, bytes: impl AsRef<[u8]>) {
+    fs::create_dir_all(path.parent().unwrap()).unwrap();
+    fs::write(path, bytes).unwrap();
+}
+
+/// `fixtures/generate.py` writes these files.
+fn read_fixture(name: &str) -> Result<Vec<Result<Upsert, String>>> {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("src/formats/tests/fixtures");
+    read_bytes(name, fs::read(directory.join(name)).unwrap(), &[])
+}
+
+#[test]
+fn int96_timestamp_keeps_its_year_and_nanoseconds() {
+    let read_time = |declaration, julian_day, nanoseconds, metadata_key| {
+        let value = Int96::from(vec![nanoseconds, 0, julian_day]);
+        read_physical_value::<data_type::Int96Type>(declaration, value, metadata_key)
+    };
+    for (julian_day, nanoseconds, expected) in [
+        (5_373_484, 0, "9999-12-31T00:00:00"),
+        (1_721_426, 0, "0001-01-01T00:00:00"),
+        (2_440_588, 1, "1970-01-01T00:00:00.000000001"),
+    ] {
+        for (declaration, metadata_key, value) in [
+            ("optional int96 x;", "other", json!(expected)),
+            ("repeated int96 x;", "other", json!([expected])),
+            (
+                "required group x { optional int96 y; }",
+                "other",
+                json!({"y": expected}),
+            ),
+            (
+                "optional int96 x;",
+                "org.apache.spark.version",
+                json!(format!("{expected}Z")),
+            ),
+        ] {
+            assert_eq!(
+                read_time(declaration, julian_day, nanoseconds, metadata_key),
+                Ok(json!({"x": value}).to_string())
+            );
+        }
+    }
+    read_time("optional int96 x;", 5_373_485, 0, "other").unwrap_err();
+}
+
+#[test]
+fn interval_keeps_its_months() {
+    for (parts, expected) in [
+        ([24, 0, 0], "24 mons"),
+        ([1, 3, 0], "1 mons 3 days"),
+        ([0, 3, 0], "3 days"),
+    ] {
+        let attributes = read_physical_value::<data_type::FixedLenByteArrayType>(
+            "optional fixed_len_byte_array(12) x (INTERVAL);",
+            parts.map(u32::to_le_bytes).concat().into(),
+            "other",
+        );
+        assert_eq!(attributes, Ok(json!({"x": expected}).to_string()));
+    }
+}
+
+#[test]
+fn enum_is_text() {
+    let declaration = "optional binary x (ENUM);";
+    let attributes =
+        read_physical_value::<data_type::ByteArrayType>(declaration, "OPEN".into(), "other");
+    assert_eq!(attributes.unwrap(), r#"{"x":"OPEN"}"#);
+}
+
+#[test]
+fn time_out_of_range_makes_its_row_invalid() {
+    let dates = [Some([Some(i32::MAX)])];
+    let columns: [ArrayRef; 7] = [
+        Arc::new(TimestampMicrosecondArray::from(vec![i64::MAX])),
+        Arc::new(TimestampMicrosecondArray::from(vec![-i64::MAX]).with_timezone("UTC")),
+        // The year 10000 would sort before all others.
+        Arc::new(TimestampMicrosecondArray::from(vec![
+            253_402_300_800_000_000,
+        ])),
+        Arc::new(Date32Array::from(vec![i32::MAX])),
+        Arc::new(Time64MicrosecondArray::from(vec![86_400_000_000])),
+        Arc::new(DurationSecondArray::from(vec![i64::MAX])),
+        Arc::new(ListArray::from_iter_primitive::<
+            arrow_array::types::Date32Type,
+            _,
+            _,
+        >(dates)),
+    ];
+    for column in columns {
+        let message = read_row(Int64Array::from(vec![1]), column).unwrap_err();
+        assert!(
+            message.starts_with("row index 0: \"x\" has ") && message.contains("out of range"),
+            "{message}"
+        );
+    }
+}
+
+#[test]
+fn id_keeps_its_value_as_float32_and_in_a_dictionary() {
+    let dates = Arc::new(Date32Array::from(vec![1]));
+    let row = read_row(Float32Array::from(vec![123_456_792.0]), dates.clone()).unwrap();
+    assert_eq!(
+        (&*row.id, &*row.attributes),
+        ("123456792", r#"{"x":"1970-01-02"}"#)
+    );
+    let values = Arc::new(BinaryArray::from_vec(vec![b"a"]));
+    let ids = DictionaryArray::new(Int8Array::from(vec![0]), values);
+    assert_eq!(read_row(ids, dates).unwrap().id, "a");
+}
+
+#[test]
+fn categorical_columns_give_their_values() {
+    let expected: Vec<_> = (0..200)
+        .map(|id| format!(r#"{id} {{"open":{},"team":"t{id}"}}"#, id % 2 == 0))
+        .collect();
+    assert_eq!(describe_rows(read_fixture("categorical.parquet")), expected);
+}
+
+#[test]
+fn uuid_in_a_map_has_hyphens() {
+    assert_eq!(
+        describe_rows(read_fixture("uuid-map.parquet")),
+        [r#"1 {"x":{"owner":"abababab-abab-abab-abab-abababababab"}}"#]
+    );
+}
+
+#[test]
+fn page_with_a_wrong_checksum_is_refused() {
+    let error = read_fixture("damaged-page.parquet").unwrap_err();
+    assert!(format!("{error:#}").contains("checksum"), "{error:#}");
+}
+
+#[test]
+fn pandas_period_is_refused() {
+    let error = read_fixture("period.parquet").unwrap_err();
+    assert!(
+        error.to_string().contains("\"x\" has pandas periods"),
+        "{error}"
+    );
+}
+
+#[test]
+fn partial_range_index_is_refused_under_any_name() {
+    let index = json!({"kind": "range", "name": "ticket", "start": 10, "stop": 14, "step": 1});
+    let bytes = encode_data_frame(Some([1, 2]), &json!({"index_columns": [index]}));
+    let error = read_bytes("rows.parquet", bytes, &[]).unwrap_err();
+    assert!(error.to_string().contains("\"ticket\""), "{error}");
+}
+
+#[test]
+fn files_of_a_directory_are_read_in_numeric_order() {
+    for names in [
+        ["part-2.parquet", "part-10.parquet", "part-011.parquet"],
+        ["day=9/9.parquet", "day=9/10.parquet", "day=10/0.parquet"],
+        // Time-ordered identifiers have a fixed width, and their digits are not decimal numbers.
+        ["a/01919.parquet", "a/0191a.parquet", "bb/0.parquet"],
+    ] {
+        let directory = TempDir::new().unwrap();
+        for (id, name) in (0..).zip(names) {
+            write_file(
+                &directory.path().join(name),
+                encode_data_frame(Some([id; 2]), &json!({})),
+            );
+        }
+        let rows = read_file(directory.path(), &[]).unwrap().into_iter();
+        let ids: String = rows.map(|row| row.unwrap().id).collect();
+        assert_eq!(ids, "001122", "{names:?}");
+    }
+}
+
+#[test]
+fn every_path_into_a_table_with_a_transaction_log_is_refused() {
+    for marker in [
+        "_delta_log/0.json",
+        ".hoodie/hoodie.properties",
+        "metadata/snap-1.avro",
+    ] {
+        let [directory, other_directory] = [(); 2].map(|()| TempDir::new().unwrap());
+        let path = directory.path().join("notes/data/tenant=a/0.parquet");
+        write_file(&path, encode_data_frame(Some([1, 2]), &json!({})));
+        write_file(&directory.path().join("notes").join(marker), "");
+        let link = other_directory.path().join("link");
+        std::os::unix::fs::symlink(path.parent().unwrap(), &link).unwrap();
+        for path in path.ancestors().take(5).chain([&*link]) {
+            let error = read_file(path, &[]).unwrap_err();
+            assert!(
+                error.to_string().contains("deleted rows"),
+                "{path:?}: {error}"
+            );
+        }
+    }
+}
+
+#[test]
+fn export_has_partition_columns_only_as_part_of_a_named_directory() {
+    let directory = TempDir::new().unwrap();
+    let path = directory.path().join("a=1/date=2027-01-08/rows.parquet");
+    fs::create_dir_all(path.parent().unwrap()).unwrap();
+    let expected = export_random_rows(&path, 1);
+    for path in path.ancestors().take(2) {
+        assert_eq!(read_file(path, &[]).unwrap(), expected);
+    }
+    let rows = describe_rows(read_file(&directory.path().join("a=1"), &[]));
+    assert!(rows[0].ends_with(r#","date":"2027-01-08"}"#), "{rows:?}");
+}
