@@ -67,8 +67,8 @@ remove it. A test stops after each of the four renames, with and without old fil
 
 A second `.npy` started at 0 again and overwrote the first. Continuing after the collection's row count
 would make a repeated import add duplicates. Instead each chunk is compared with the stored rows, unless
-the collection is new: equal rows pass, and a different one stops the import. The comparison is not
-atomic with the write, so two concurrent imports need distinct `--first-id` values.
+the collection is new: equal rows pass, and a different one stops the import. The write has since
+become [conditional](bug-concurrent-npy-imports-overwrite.md).
 
 ## Types of text values
 

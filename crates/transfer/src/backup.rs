@@ -55,25 +55,32 @@ fn read_message(reader: &mut FileReader) -> Result<Option<DumpResponse>> {
     Ok(Some(DumpResponse::decode(&bytes[..])?))
 }
 
-/// Passes each message with rows to `consume`, and returns the header if the file is complete.
-pub(crate) fn read_backup(
-    path: &Path,
-    mut consume: impl FnMut(DumpResponse) -> Result<()>,
-) -> Result<DumpHeader> {
-    let mut reader = FileReader::open(path, BACKUP_FORMAT).context("cannot open the backup")?;
-    let header = read_message(&mut reader)?
-        .and_then(|message| message.header)
-        .context("the backup has no header")?;
-    let mut validator = DumpValidator::new(&header);
-    let (progress, mut row_count) = (create_progress_bar(Some(count_rows(&header))), 0);
-    while let Some(message) = read_message(&mut reader)? {
-        validator.check_message(&message)?;
-        row_count += message.rows.len() as u64;
-        consume(message)?;
-        report_progress(&progress, row_count, row_count);
+pub(crate) struct BackupReader {
+    pub header: DumpHeader,
+    reader: FileReader,
+}
+
+impl BackupReader {
+    pub fn open(path: &Path) -> Result<Self> {
+        let mut reader = FileReader::open(path, BACKUP_FORMAT).context("cannot open the backup")?;
+        let header = read_message(&mut reader)?
+            .and_then(|message| message.header)
+            .context("the backup has no header")?;
+        Ok(Self { header, reader })
     }
-    validator.check_end()?;
-    Ok(header)
+
+    /// Passes each message with rows to `consume`, and fails unless the file is complete.
+    pub fn read_rows(mut self, mut consume: impl FnMut(DumpResponse) -> Result<()>) -> Result<()> {
+        let mut validator = DumpValidator::new(&self.header);
+        let (progress, mut row_count) = (create_progress_bar(Some(count_rows(&self.header))), 0);
+        while let Some(message) = read_message(&mut self.reader)? {
+            validator.check_message(&message)?;
+            row_count += message.rows.len() as u64;
+            consume(message)?;
+            report_progress(&progress, row_count, row_count);
+        }
+        validator.check_end()
+    }
 }
 
 /// Writes all collections, at one watermark that covers every acknowledged write, to one file.

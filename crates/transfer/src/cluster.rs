@@ -98,7 +98,7 @@ impl Cluster {
     }
 
     pub fn read<R: ReadOperation>(&self, request: R) -> Result<R::Response> {
-        let response = retry_until_timeout(|| self.client.read(request.clone(), &Route::Any));
+        let response = read_with_retries(&self.client, request);
         Ok(self.run_until_interrupt(response)??)
     }
 
@@ -123,6 +123,13 @@ pub(crate) fn parse_settings(collection: &Collection) -> Result<CollectionSettin
         dimension: collection.dimension as usize,
         metric: collection.metric.parse()?,
     })
+}
+
+pub(crate) async fn read_with_retries<R: ReadOperation>(
+    client: &Client,
+    request: R,
+) -> tidegate_core::Result<R::Response> {
+    retry_until_timeout(move || client.read(request.clone(), &Route::Any)).await
 }
 
 /// All attempts share one `request_id`, so a late copy cannot overwrite a later batch.

@@ -1,48 +1,100 @@
 //! Keeps rows whose ids are row numbers from overwriting the rows of another file.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
-use anyhow::{Result, bail};
+use anyhow::Result;
+use tidegate_client::Client;
+use tidegate_core::ErrorCode;
 use tidegate_core::validation::quote;
-use tidegate_proto::{CountRequest, GetRequest, Row, Upsert};
+use tidegate_proto::{Condition, GetRequest, ScanRequest, Upsert, WriteRequest};
 
-use crate::cluster::{Cluster, create_strong_read_options};
+use crate::cluster::{Cluster, create_strong_read_options, read_with_retries, write_with_retries};
 
 /// This many rows of the largest size fit in one response.
 const IDS_PER_REQUEST: usize = 3000;
 
-/// Fails if `collection` has a different row with the id of one of `rows`. An equal row is accepted,
-/// so an interrupted import can be repeated.
-pub(crate) fn check_generated_ids(
-    cluster: &Cluster,
+#[derive(Debug, thiserror::Error)]
+#[error("its ids are row numbers, and collection {} has a different row with the id {}", quote(.collection), quote(.id))]
+pub(crate) struct IdConflict {
+    collection: String,
+    id: String,
+}
+
+impl IdConflict {
+    /// Returns the number after the largest that is an id in the collection.
+    pub fn find_next_id(&self, cluster: &Cluster) -> Result<i64> {
+        let (mut next_id, mut cursor) = (0, String::new());
+        loop {
+            let page = cluster.read(ScanRequest {
+                collection: self.collection.clone(),
+                limit: Some(IDS_PER_REQUEST as u32),
+                cursor,
+                include_vectors: Some(false),
+                options: Some(create_strong_read_options()),
+                ..ScanRequest::default()
+            })?;
+            next_id = (page.rows.iter())
+                .filter_map(|row| row.id.parse::<i64>().ok()?.checked_add(1))
+                .fold(next_id, i64::max);
+            cursor = page.next_cursor;
+            if cursor.is_empty() {
+                return Ok(next_id);
+            }
+        }
+    }
+}
+
+/// Returns the ids of those `rows` that `collection` already has, so that an interrupted import can
+/// be repeated. A different row with such an id gives an [`IdConflict`].
+pub(crate) async fn find_stored_ids(
+    client: &Client,
     collection: &str,
-    rows: &[&Upsert],
-) -> Result<()> {
+    rows: Vec<&Upsert>,
+) -> Result<HashSet<String>> {
+    let mut stored_ids = HashSet::new();
     for rows in rows.chunks(IDS_PER_REQUEST) {
-        let response = cluster.read(GetRequest {
+        let request = GetRequest {
             collection: collection.to_owned(),
             ids: rows.iter().map(|row| row.id.clone()).collect(),
             options: Some(create_strong_read_options()),
-        })?;
+        };
+        let response = read_with_retries(client, request).await?;
         let rows: HashMap<_, _> = rows
             .iter()
             .map(|row| (&row.id, (&row.vector, &row.attributes)))
             .collect();
-        let is_different = |row: &&Row| rows.get(&row.id) != Some(&(&row.vector, &row.attributes));
-        if let Some(row) = response.rows.iter().find(is_different) {
-            let row_count = cluster
-                .read(CountRequest {
+        for row in response.rows {
+            if rows.get(&row.id) != Some(&(&row.vector, &row.attributes)) {
+                return Err(IdConflict {
                     collection: collection.to_owned(),
-                    options: Some(create_strong_read_options()),
-                    ..CountRequest::default()
-                })?
-                .count;
-            bail!(
-                "its ids are row numbers, and collection {} has a different row with the id {}; pass --first-id {row_count} to continue after its {row_count} rows, or --overwrite to replace them",
-                quote(collection),
-                quote(&row.id)
-            );
+                    id: row.id,
+                }
+                .into());
+            }
+            stored_ids.insert(row.id);
         }
+    }
+    Ok(stored_ids)
+}
+
+/// Writes the upserts of `request` without replacing a row. See [`find_stored_ids`].
+pub(crate) async fn insert_rows(client: Client, mut request: WriteRequest) -> Result<()> {
+    while !request.upserts.is_empty() {
+        let require_absence = |row: &Upsert| Condition {
+            id: row.id.clone(),
+            commit_timestamp: 0,
+        };
+        request.conditions = request.upserts.iter().map(require_absence).collect();
+        let error = match write_with_retries(client.clone(), request.clone()).await {
+            Err(error) if error.code == ErrorCode::FailedPrecondition => error,
+            result => return Ok(result.map(drop)?),
+        };
+        let rows = request.upserts.iter().collect();
+        let stored_ids = find_stored_ids(&client, &request.collection, rows).await?;
+        if stored_ids.is_empty() {
+            return Err(error.into());
+        }
+        request.upserts.retain(|row| !stored_ids.contains(&row.id));
     }
     Ok(())
 }

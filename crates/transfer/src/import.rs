@@ -1,9 +1,10 @@
 //! `tidegate import`.
 
-use std::path::PathBuf;
+use std::collections::HashSet;
+use std::path::{Path, PathBuf};
 use std::time::Instant;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use tidegate_core::validation::{quote, validate_collection_name};
 use tidegate_core::{CollectionSettings, Metric};
 use tidegate_proto::{CreateCollectionRequest, Upsert};
@@ -12,7 +13,7 @@ use crate::cluster::{Cluster, ClusterArgs, parse_settings};
 use crate::formats::{
     Format, InputArgs, InputFile, RowSource, VectorValidator, list_input_files, open_source,
 };
-use crate::generated_ids::check_generated_ids;
+use crate::generated_ids::{IdConflict, find_stored_ids};
 use crate::progress::{create_progress_bar, report_progress};
 use crate::staging::clean_up_abandoned_directories;
 use crate::upload::Uploader;
@@ -62,25 +63,30 @@ impl Importer<'_> {
     /// Returns the description of the invalid row that stopped the import, if any.
     fn import_file(
         &mut self,
-        path: &std::path::Path,
+        path: &Path,
         mut source: Box<dyn RowSource>,
     ) -> Result<Option<String>> {
         let progress = create_progress_bar(source.get_length());
-        let may_collide = source.has_generated_ids() && self.has_collection && !self.args.overwrite;
-        if may_collide && let Some((_, uploader)) = &mut self.cluster {
-            uploader.flush()?;
-        }
+        let is_insert_only = source.has_generated_ids() && !self.args.overwrite;
+        // Comparing first stops the import before it sends the batches that follow a conflict.
+        let may_collide = is_insert_only && self.has_collection;
+        self.set_insert_only(is_insert_only)?;
         let describe_failure = || format!("cannot read {}", path.display());
         (source.infer_column_types(self.validator)).with_context(describe_failure)?;
         while let Some(rows) = source.read_rows().with_context(describe_failure)? {
+            let mut stored_ids = HashSet::new();
             if may_collide && let Some((cluster, _)) = &self.cluster {
                 let name = self.args.collection.as_deref().unwrap_or_default();
-                let valid_rows: Vec<_> = rows.iter().flat_map(|(_, row)| row).collect();
-                check_generated_ids(cluster, name, &valid_rows)
-                    .with_context(|| format!("cannot import {}", path.display()))?;
+                let valid_rows = rows.iter().flat_map(|(_, row)| row).collect();
+                stored_ids = cluster.run_until_interrupt(find_stored_ids(
+                    &cluster.client,
+                    name,
+                    valid_rows,
+                ))??;
             }
             for (position, row) in rows {
                 match row.and_then(|row| self.validator.validate_row(row)) {
+                    Ok(row) if stored_ids.contains(&row.id) => self.row_count += 1,
                     Ok(row) => self.import_row(row)?,
                     Err(error) => {
                         let description =
@@ -96,6 +102,27 @@ impl Importer<'_> {
             report_progress(&progress, source.get_position(), self.row_count);
         }
         Ok(None)
+    }
+
+    fn set_insert_only(&mut self, is_insert_only: bool) -> Result<()> {
+        (self.cluster.as_mut()).map_or(Ok(()), |(_, uploader)| {
+            uploader.set_insert_only(is_insert_only)
+        })
+    }
+
+    /// Adds `path` and the remedies to an [`IdConflict`].
+    fn explain_error(&self, path: &Path, error: anyhow::Error) -> anyhow::Error {
+        let (Some(conflict), Some((cluster, _))) =
+            (error.downcast_ref::<IdConflict>(), &self.cluster)
+        else {
+            return error;
+        };
+        let next_id =
+            (conflict.find_next_id(cluster)).map_or("NUMBER".to_owned(), |id| id.to_string());
+        anyhow!(
+            "cannot import {}: {conflict}; pass --first-id {next_id} to continue after its largest id, or --overwrite to replace its rows",
+            path.display()
+        )
     }
 
     fn import_row(&mut self, row: Upsert) -> Result<()> {
@@ -193,7 +220,11 @@ pub fn run_import(args: ImportArgs) -> Result<()> {
     let mut result = Ok(None);
     for file in &files {
         let source = open_file(file, importer.row_count + importer.skipped_count);
-        result = source.and_then(|source| importer.import_file(&file.path, source));
+        result = source
+            .and_then(|source| importer.import_file(&file.path, source))
+            // A conflict must be reported for the file that has it.
+            .and_then(|invalid_row| importer.set_insert_only(false).map(|()| invalid_row))
+            .map_err(|error| importer.explain_error(&file.path, error));
         if !matches!(result, Ok(None)) {
             break;
         }

@@ -11,11 +11,13 @@ mod export;
 mod formats;
 mod generated_ids;
 mod import;
+mod keepalive;
 mod output;
 mod progress;
 mod restore;
 mod staging;
 mod upload;
+mod upload_window;
 
 pub use backup::{BackupArgs, run_backup};
 pub use export::{ExportArgs, run_export};

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use tidegate_core::ErrorCode;
 use tidegate_core::command::restore::format_staging_name;
 use tidegate_core::validation::quote;
@@ -17,8 +17,9 @@ use tidegate_proto::{
 };
 use uuid::Uuid;
 
-use crate::backup::read_backup;
-use crate::cluster::{Cluster, ClusterArgs, create_strong_read_options};
+use crate::backup::BackupReader;
+use crate::cluster::{Cluster, ClusterArgs, create_strong_read_options, read_with_retries};
+use crate::keepalive::Keepalive;
 use crate::upload::Uploader;
 
 const UNCHANGED_MESSAGE: &str = "nothing was restored";
@@ -55,7 +56,8 @@ pub fn run_restore(args: RestoreArgs) -> Result<()> {
     let cluster = (!args.dry_run)
         .then(|| Cluster::connect(&args.cluster))
         .transpose()?;
-    let header = read_backup(&args.file, |_| Ok(())).context(UNCHANGED_MESSAGE)?;
+    let backup = open_verified_backup(&args.file).context(UNCHANGED_MESSAGE)?;
+    let header = backup.header.clone();
     let is_absent = |name: &&String| header.collections.iter().all(|other| other.name != **name);
     if let Some(name) = args.collections.iter().find(is_absent) {
         bail!(
@@ -93,7 +95,8 @@ pub fn run_restore(args: RestoreArgs) -> Result<()> {
     }
     check_cluster(&cluster, &staged, args.replace).context(UNCHANGED_MESSAGE)?;
     cluster.catch_interrupts()?;
-    fill_collections(&cluster, &args.file, &staged)
+    let keepalive_name = format_staging_name(restore_id, header.collections.len());
+    fill_collections(&cluster, backup, &staged, keepalive_name)
         .context(UNCHANGED_MESSAGE)
         .and_then(|()| commit_collections(&cluster, &staged, args.replace))
         .inspect_err(|_| delete_staging_collections(&cluster, &staged))?;
@@ -106,6 +109,18 @@ pub fn run_restore(args: RestoreArgs) -> Result<()> {
         start.elapsed()
     );
     Ok(())
+}
+
+/// Opens the file for both passes at the start, because a later backup may replace it at any time.
+fn open_verified_backup(path: &Path) -> Result<BackupReader> {
+    let (first_pass, second_pass) = (BackupReader::open(path)?, BackupReader::open(path)?);
+    ensure!(
+        first_pass.header == second_pass.header,
+        "{} was replaced while it was being opened; repeat the command",
+        path.display()
+    );
+    first_pass.read_rows(|_| Ok(()))?;
+    Ok(second_pass)
 }
 
 /// Finds out before the upload whether the commit would be refused.
@@ -134,15 +149,21 @@ fn check_cluster(
     Ok(())
 }
 
-fn fill_collections(cluster: &Cluster, path: &Path, staged: &StagedCollections<'_>) -> Result<()> {
+fn fill_collections(
+    cluster: &Cluster,
+    backup: BackupReader,
+    staged: &StagedCollections<'_>,
+    keepalive_name: String,
+) -> Result<()> {
     for collection in staged.values() {
         create_collection(cluster, collection)?;
     }
     let mut uploader: Option<(usize, Uploader<'_>)> = None;
-    read_backup(path, |message| {
+    let mut keepalive = Keepalive::new(cluster, keepalive_name);
+    backup.read_rows(|message| {
         let index = message.collection_index as usize;
         let Some(collection) = staged.get(&index) else {
-            return Ok(());
+            return Ok(keepalive.send_if_due()?);
         };
         if let Some((_, mut previous)) = uploader.take_if(|(other_index, _)| *other_index != index)
         {
@@ -158,9 +179,12 @@ fn fill_collections(cluster: &Cluster, path: &Path, staged: &StagedCollections<'
             })
         })
     })?;
-    uploader.map_or(Ok(()), |(_, mut uploader)| uploader.flush())?;
+    if let Some((_, mut uploader)) = uploader {
+        uploader.flush()?;
+    }
+    keepalive.record_progress();
     for collection in staged.values() {
-        wait_for_index(cluster, collection)?;
+        wait_for_index(cluster, collection, &mut keepalive)?;
     }
     Ok(())
 }
@@ -201,15 +225,30 @@ fn create_collection(
 }
 
 /// Returns once a replica can search all rows, so that the others can forward searches to it.
-fn wait_for_index(cluster: &Cluster, collection: &StagedCollection<'_>) -> Result<()> {
-    cluster.read(SearchRequest {
+fn wait_for_index(
+    cluster: &Cluster,
+    collection: &StagedCollection<'_>,
+    keepalive: &mut Keepalive<'_>,
+) -> Result<()> {
+    let request = SearchRequest {
         collection: collection.staging_name.clone(),
         vector: vec![1.0; collection.source.dimension as usize],
         k: 1,
         options: Some(create_strong_read_options()),
         ..SearchRequest::default()
-    })?;
-    Ok(())
+    };
+    loop {
+        keepalive.send_if_due()?;
+        match cluster.run_until_interrupt(read_with_retries(&cluster.client, request.clone()))? {
+            Err(error) if error.code == ErrorCode::NotReady => {
+                eprintln!(
+                    "waiting for the index of {}: {error}",
+                    quote(&collection.source.name)
+                );
+            }
+            result => return Ok(result.map(drop)?),
+        }
+    }
 }
 
 fn commit_collections(

@@ -2,22 +2,28 @@
 
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use tidegate_core::RowKey;
 use tidegate_core::limits::MAX_IDS_PER_REQUEST;
-use tidegate_proto::{Upsert, WriteRequest, WriteResponse};
+use tidegate_proto::{Upsert, WriteRequest};
 use tokio::task::JoinHandle;
 
 use crate::cluster::{Cluster, write_with_retries};
+use crate::generated_ids::insert_rows;
+use crate::upload_window::UploadWindow;
 
-const BATCH_BYTES: usize = 512 << 10;
 const MAX_PENDING_BATCHES: usize = 32;
 
 struct PendingBatch {
     number: u64,
     keys: Vec<RowKey>,
-    response: JoinHandle<tidegate_core::Result<WriteResponse>>,
+    size_bytes: usize,
+    /// The size of this batch and of those that were pending when it was sent.
+    queue_bytes: usize,
+    /// Yields the latency of the batch.
+    response: JoinHandle<Result<Duration>>,
 }
 
 pub(crate) struct Uploader<'a> {
@@ -32,6 +38,8 @@ pub(crate) struct Uploader<'a> {
     /// The batch number and index of the last row with each unacknowledged key.
     positions: HashMap<RowKey, (u64, usize)>,
     pending_batches: VecDeque<PendingBatch>,
+    window: UploadWindow,
+    is_insert_only: bool,
 }
 
 impl<'a> Uploader<'a> {
@@ -45,7 +53,18 @@ impl<'a> Uploader<'a> {
             dependency_number: 0,
             positions: HashMap::new(),
             pending_batches: VecDeque::new(),
+            window: UploadWindow::new(),
+            is_insert_only: false,
         }
+    }
+
+    /// Sets whether the following rows must not replace stored ones, the earlier rows included.
+    pub fn set_insert_only(&mut self, is_insert_only: bool) -> Result<()> {
+        if is_insert_only || self.is_insert_only {
+            self.flush()?;
+        }
+        self.is_insert_only = is_insert_only;
+        Ok(())
     }
 
     /// Blocks while too many batches are unacknowledged.
@@ -71,7 +90,9 @@ impl<'a> Uploader<'a> {
                 self.upserts.push(row);
             }
         }
-        if self.batch_bytes >= BATCH_BYTES || self.upserts.len() == MAX_IDS_PER_REQUEST {
+        if self.batch_bytes >= self.window.get_batch_bytes()
+            || self.upserts.len() == MAX_IDS_PER_REQUEST
+        {
             self.send_batch()?;
         }
         Ok(())
@@ -85,9 +106,21 @@ impl<'a> Uploader<'a> {
         self.wait_for_batches(self.batch_number)
     }
 
+    fn get_pending_bytes(&self) -> usize {
+        self.pending_batches
+            .iter()
+            .map(|batch| batch.size_bytes)
+            .sum()
+    }
+
     fn send_batch(&mut self) -> Result<()> {
         let oldest_number = self.batch_number.saturating_sub(MAX_PENDING_BATCHES as u64);
         self.wait_for_batches(oldest_number.max(self.dependency_number))?;
+        while let Some(batch) = self.pending_batches.front()
+            && (batch.response.is_finished() || self.window.is_full(self.get_pending_bytes()))
+        {
+            self.wait_for_batches(batch.number)?;
+        }
         let keys = self
             .upserts
             .iter()
@@ -99,13 +132,21 @@ impl<'a> Uploader<'a> {
             upserts,
             ..WriteRequest::default()
         };
-        let response = self
-            .cluster
-            .runtime
-            .spawn(write_with_retries(self.cluster.client.clone(), request));
+        let (client, is_insert_only) = (self.cluster.client.clone(), self.is_insert_only);
+        let response = self.cluster.runtime.spawn(async move {
+            let start = Instant::now();
+            if is_insert_only {
+                insert_rows(client, request).await?;
+            } else {
+                write_with_retries(client, request).await?;
+            }
+            Ok(start.elapsed())
+        });
         self.pending_batches.push_back(PendingBatch {
             number: self.batch_number,
             keys,
+            size_bytes: self.batch_bytes,
+            queue_bytes: self.get_pending_bytes() + self.batch_bytes,
             response,
         });
         self.batch_number += 1;
@@ -118,7 +159,8 @@ impl<'a> Uploader<'a> {
             .pending_batches
             .pop_front_if(|batch| batch.number <= last_number)
         {
-            self.cluster.run_until_interrupt(batch.response)???;
+            let latency = self.cluster.run_until_interrupt(batch.response)???;
+            (self.window).record_acknowledgement(batch.size_bytes, batch.queue_bytes, latency);
             for key in batch.keys {
                 if let Entry::Occupied(entry) = self.positions.entry(key)
                     && entry.get().0 == batch.number

@@ -1,5 +1,7 @@
 //! `import`, `export`, `backup` and `restore` against running nodes.
 
+mod interleaving;
+mod proxy;
 mod restore;
 mod round_trip;
 mod skipped_rows;

@@ -60,7 +60,7 @@ async fn search_generation(connection: &Connection, token: &str, exact: bool) ->
 }
 
 /// Returns the number of collections on a log node, staging collections included.
-fn count_indexed_collections(url: &str) -> usize {
+pub fn count_indexed_collections(url: &str) -> usize {
     let status = get_status(url);
     let indexes = status["indexes"].as_array().unwrap().iter();
     indexes

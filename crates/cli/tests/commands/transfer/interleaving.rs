@@ -1,0 +1,141 @@
+//! Commands during which another command runs, the file changes or the link is slow.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::Duration;
+
+use super::proxy::{UploadHook, contains_bytes, start_proxied_server};
+use super::*;
+
+/// Runs `action` before the node receives the first request that contains `pattern`.
+fn run_before_request(hook: &UploadHook, pattern: Vec<u8>, action: impl FnOnce() + Send + 'static) {
+    let action = Mutex::new(Some(action));
+    hook.get_or_init(|| {
+        Box::new(move |bytes| {
+            let action = (action.lock().unwrap()).take_if(|_| contains_bytes(bytes, &pattern));
+            if let Some(action) = action {
+                action();
+            }
+        })
+    });
+}
+
+/// Writes `row_count` vectors of 64 components that all have `value`.
+fn write_npy(path: &Path, row_count: usize, value: f32) {
+    let header = format!("{{'descr': '<f4', 'fortran_order': False, 'shape': ({row_count}, 64)}}");
+    let header = format!("{header:<117}\n");
+    let values = value.to_le_bytes().repeat(64 * row_count);
+    fs::write(
+        path,
+        [b"\x93NUMPY\x01\0\x76\0", header.as_bytes(), &values].concat(),
+    )
+    .unwrap();
+}
+
+#[test]
+fn row_numbers_do_not_overwrite_a_concurrent_import() {
+    for (first_value, is_equal) in [(1.0, false), (2.0, true)] {
+        let directory = tempfile::tempdir().unwrap();
+        let (server, hook) = start_proxied_server(directory.path());
+        write_npy(&directory.path().join("first.npy"), 2, first_value);
+        write_npy(&directory.path().join("second.npy"), 3, 2.0);
+        let mut first_import = server.create_command("import first.npy --collection notes");
+        run_before_request(&hook, 2_f32.to_le_bytes().repeat(8), move || {
+            expect_success(&mut first_import);
+        });
+        if is_equal {
+            server.run("import second.npy --collection notes");
+            server.run("import second.npy --collection expected");
+        } else {
+            server.expect_failure("import second.npy --collection notes", "--first-id 2 ");
+            server.run("import first.npy --collection expected");
+        }
+        assert_eq!(
+            server.export_lines("notes"),
+            server.export_lines("expected")
+        );
+    }
+}
+
+#[test]
+fn suggested_first_id_follows_the_largest_stored_number() {
+    let directory = tempfile::tempdir().unwrap();
+    let server = Server::start(directory.path());
+    write_npy(&directory.path().join("first.npy"), 4000, 1.0);
+    write_npy(&directory.path().join("second.npy"), 10, 2.0);
+    server.run("import first.npy --collection notes --first-id 5");
+    server.expect_failure("import second.npy --collection notes", "--first-id 4005 ");
+    assert_eq!(server.export_lines("notes").len(), 4000);
+}
+
+#[test]
+fn import_saves_rows_before_a_slow_link_has_carried_a_full_batch() {
+    let directory = tempfile::tempdir().unwrap();
+    let (server, hook) = start_proxied_server(directory.path());
+    write_npy(&directory.path().join("rows.npy"), 10_000, 2.0);
+    let (vector_bytes, resumption) = (AtomicUsize::new(0), Arc::new(OnceLock::new()));
+    let hook_resumption = Arc::clone(&resumption);
+    hook.get_or_init(|| {
+        Box::new(move |bytes| {
+            if contains_bytes(bytes, &2_f32.to_le_bytes().repeat(8))
+                && vector_bytes.fetch_add(bytes.len(), Ordering::Relaxed) > 256 << 10
+            {
+                hook_resumption.wait();
+            }
+        })
+    });
+    let mut import = server.create_command("import rows.npy --collection notes");
+    let import = std::thread::spawn(move || expect_success(&mut import));
+    let mut export = server.create_command("export - --collection notes");
+    wait_until(|| !export.output().unwrap().stdout.is_empty());
+    resumption.set(()).unwrap();
+    import.join().unwrap();
+    assert_eq!(server.export_lines("notes").len(), 10_000);
+}
+
+#[test]
+fn restore_reads_the_verified_backup_after_its_path_was_replaced() {
+    let directory = tempfile::tempdir().unwrap();
+    let (server, hook) = start_proxied_server(directory.path());
+    for (name, value) in [("notes", 1), ("secrets", 2)] {
+        let source = Server::start(directory.path());
+        fs::write(directory.path().join("input.jsonl"), format_line(1, value)).unwrap();
+        source.run(&format!("import input.jsonl --collection {name}"));
+        source.run(&format!("backup {name}.backup"));
+    }
+    let [source, target] =
+        ["secrets.backup", "notes.backup"].map(|name| directory.path().join(name));
+    run_before_request(&hook, b".restore-".into(), || {
+        fs::rename(source, target).unwrap()
+    });
+    server.run("restore notes.backup");
+    assert_eq!(server.export_lines("notes"), [format_line(1, 1)].into());
+}
+
+/// The leader abandons a restore whose staging collections and row counts do not change.
+#[test]
+fn restore_shows_progress_while_it_waits_for_indexes() {
+    let directory = tempfile::tempdir().unwrap();
+    let source = Server::start(directory.path());
+    write_npy(&directory.path().join("rows.npy"), 1, 2.0);
+    source.run("import rows.npy --collection first");
+    source.run("import rows.npy --collection second");
+    source.run("backup all.backup");
+
+    let (target, hook) = start_proxied_server(directory.path());
+    let (url, counts) = (target.url.clone(), Arc::new(Mutex::new(BTreeSet::new())));
+    let hook_counts = Arc::clone(&counts);
+    hook.get_or_init(|| {
+        Box::new(move |bytes| {
+            // Each search is delayed for the keepalive interval.
+            if contains_bytes(bytes, &1_f32.to_le_bytes().repeat(8)) {
+                std::thread::sleep(Duration::from_secs(2));
+                let count = restore::count_indexed_collections(&url);
+                hook_counts.lock().unwrap().insert(count);
+            }
+        })
+    });
+    target.run("restore all.backup");
+    assert_eq!(counts.lock().unwrap().last(), Some(&3));
+    wait_until(|| restore::count_indexed_collections(&target.url) == 2);
+}
