@@ -15,3 +15,6 @@ answer `NOT_READY`.
 
 **Test.** `restore_shows_progress_while_it_waits_for_indexes` failed before the fix. The tester's script
 passes.
+
+The longer wait has no quick test. With `index_delay_ms` 200,000 on a node of 0.2.0, the old command failed
+with `NOT_READY`, and the new one succeeded after 215 s.

@@ -7,7 +7,7 @@
 use std::ffi::OsString;
 use std::fs::{self, File, Permissions, TryLockError};
 use std::io::{self, Write};
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -70,13 +70,19 @@ impl StagedFile {
         self.directory.join(OUTPUT_NAME)
     }
 
-    /// Gives the file mode 0600, or that of the file which it replaces. Returns whether there is one.
+    /// Gives the file mode 0600, or the mode, owner and group of the file which it replaces. Returns
+    /// whether there is one.
     fn prepare_commit(&self) -> Result<bool> {
         check_destination(&self.destination, self.is_overwriting)?;
         let replaced = self.destination.metadata().ok();
-        let permissions =
-            (replaced.as_ref()).map_or(Permissions::from_mode(0o600), fs::Metadata::permissions);
-        fs::set_permissions(self.get_path(), permissions)?;
+        let (path, mut mode) = (self.get_path(), 0o600);
+        if let Some(replaced) = &replaced {
+            // Only root can set another owner. A different group must not get the old one's access.
+            let result = chown(&path, Some(replaced.uid()), Some(replaced.gid()))
+                .or_else(|_| chown(&path, None, Some(replaced.gid())));
+            mode = result.map_or(replaced.mode() & !0o070, |()| replaced.mode());
+        }
+        fs::set_permissions(path, Permissions::from_mode(mode))?;
         Ok(replaced.is_some())
     }
 
@@ -349,6 +355,30 @@ mod tests {
                 assert_eq!(file_count, expected.iter().flatten().count());
             }
         }
+    }
+
+    #[test]
+    fn replaced_file_keeps_its_owner_and_group() {
+        let directory = TempDir::new().unwrap();
+        let [path, _] = create_pair_paths(&directory);
+        let (owner, group) = match rustix::process::geteuid().is_root() {
+            true => (Some(1), Some(2)),
+            false => (
+                None,
+                rustix::process::getgroups()
+                    .unwrap()
+                    .last()
+                    .map(|group| group.as_raw()),
+            ),
+        };
+        std::os::unix::fs::chown(&path, owner, group).unwrap();
+        let old = path.metadata().unwrap();
+        stage_text(&path, true, "new").commit().unwrap();
+        let new = path.metadata().unwrap();
+        assert_eq!(
+            (new.uid(), new.gid(), new.mode()),
+            (old.uid(), old.gid(), old.mode())
+        );
     }
 
     fn create_pair_paths(directory: &TempDir) -> [PathBuf; 2] {

@@ -1,7 +1,9 @@
 //! CSV with a header line. The file is read twice, first for the types of its columns.
 
-use std::collections::HashSet;
+use std::cell::OnceCell;
+use std::collections::{BTreeMap, HashSet};
 use std::path::{Path, PathBuf};
+use std::rc::Rc;
 
 use anyhow::{Context, Result, bail, ensure};
 use csv::{ByteRecord, Reader, ReaderBuilder, StringRecord};
@@ -19,13 +21,30 @@ use super::{CHUNK_BYTES, InputArgs, InputRow, Position, RowSource, VectorValidat
 
 const DELIMITERS: &[u8] = b",;\t|";
 
+/// The CSV files of one command. A column has one type in all of them.
+#[derive(Default)]
+pub(super) struct CsvTable {
+    paths: Vec<PathBuf>,
+    column_types: OnceCell<BTreeMap<String, TextType>>,
+}
+
+impl CsvTable {
+    pub fn new(paths: Vec<PathBuf>) -> Self {
+        Self {
+            paths,
+            column_types: OnceCell::new(),
+        }
+    }
+}
+
 pub(super) struct CsvSource {
+    table: Rc<CsvTable>,
     path: PathBuf,
     reader: Reader<QuotingValidator>,
     delimiter: u8,
     file_bytes: Option<u64>,
     names: Vec<String>,
-    /// Whether a space follows each delimiter of the header, in which case cells are trimmed.
+    /// Whether cells are trimmed. See [`has_padding`].
     is_padded: bool,
     /// Empty until they are inferred.
     column_types: Vec<TextType>,
@@ -33,9 +52,17 @@ pub(super) struct CsvSource {
     args: InputArgs,
 }
 
+/// Returns whether spaces separate or align the columns. One attribute name with a space does not count.
+fn has_padding(header: &StringRecord, id_field: &str) -> bool {
+    let padded_names: Vec<_> = header.iter().filter(|name| name.trim() != *name).collect();
+    header.iter().skip(1).all(|name| name.starts_with(' '))
+        || padded_names.len() > 1
+        || padded_names.iter().any(|name| name.trim() == id_field)
+}
+
 impl CsvSource {
     /// Uses the delimiter with which the header names the vector column.
-    pub fn open(path: &Path, args: &InputArgs) -> Result<Self> {
+    pub fn open(path: &Path, table: &Rc<CsvTable>, args: &InputArgs) -> Result<Self> {
         ensure!(
             path.metadata()?.is_file(),
             "CSV is read twice, so it must be a regular file"
@@ -69,7 +96,8 @@ impl CsvSource {
                     bail!("it has no column {} for --text-field", quote(name));
                 }
                 return Ok(Self {
-                    is_padded: header.iter().skip(1).all(|name| name.starts_with(' ')),
+                    is_padded: has_padding(&header, &args.id_field),
+                    table: Rc::clone(table),
                     path: path.to_owned(),
                     reader,
                     delimiter,
@@ -99,6 +127,13 @@ impl CsvSource {
         let mut record = ByteRecord::new();
         while self.reader.read_byte_record(&mut record)? {
             if self.is_padded {
+                let is_quoted_late =
+                    |cell: &[u8]| cell.starts_with(b" ") && cell.trim_ascii().starts_with(b"\"");
+                ensure!(
+                    !record.iter().any(is_quoted_late),
+                    "row index {}: a space precedes the opening quote of a cell; remove the padding",
+                    self.next_index
+                );
                 record.trim();
             }
             if !record.as_slice().trim_ascii().is_empty() {
@@ -118,6 +153,63 @@ impl CsvSource {
             self.next_index += 1;
         }
         Ok(Some(records).filter(|records| !records.is_empty()))
+    }
+
+    /// Adds the cells of all valid rows to the profiles of their columns.
+    fn profile_columns(
+        mut self,
+        profiles: &mut BTreeMap<String, ColumnProfile>,
+        validator: &mut VectorValidator,
+    ) -> Result<()> {
+        while let Some(records) = self.read_chunk()? {
+            let Self { names, args, .. } = &self;
+            let rows: Vec<_> = (records.par_iter())
+                .map(|(_, record)| convert_untyped_record(record, names, args))
+                .collect();
+            let mut valid_rows = Vec::new();
+            for ((row_index, record), row) in records.iter().zip(rows) {
+                ensure!(
+                    !self.has_merged_rows(record),
+                    "row index {row_index}: a cell starts with a quote and spans lines that look like complete rows; {QUOTING_HINT}, or use JSON Lines"
+                );
+                if row.and_then(|row| validator.validate_row(row)).is_ok() {
+                    valid_rows.push((*row_index, split_cells(record, names)?));
+                }
+            }
+            for (index, name) in names.iter().enumerate() {
+                if *name != args.vector_field && !args.text_fields.contains(name) {
+                    let profile = profiles.entry(name.clone()).or_default();
+                    for (row_index, cells) in &valid_rows {
+                        profile.add_cell(&self.path, *row_index, cells[index]);
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn infer_table_types(
+        &self,
+        mut validator: VectorValidator,
+    ) -> Result<BTreeMap<String, TextType>> {
+        let mut profiles = BTreeMap::new();
+        for path in &self.table.paths {
+            let result = Self::open(path, &self.table, &self.args)
+                .and_then(|source| source.profile_columns(&mut profiles, &mut validator));
+            match *path == self.path {
+                true => result?,
+                false => result
+                    .with_context(|| format!("its column types depend on {}", path.display()))?,
+            }
+        }
+        let choose_type = |(name, profile): (String, ColumnProfile)| {
+            let column_type = match name == self.args.id_field {
+                true => profile.choose_id_type(&name)?,
+                false => profile.choose_type(&name)?,
+            };
+            Ok((name, column_type))
+        };
+        profiles.into_iter().map(choose_type).collect()
     }
 
     /// Returns whether several lines of `record` are rows if its quotes are ignored. A cell that
@@ -201,6 +293,11 @@ fn convert_record(
         }
         if *name == args.vector_field {
             vector = Some(parse_vector(name, cell)?);
+        } else if *name == args.id_field
+            && (column_type, TextType::from_value(cell)) == (TextType::Float, TextType::Float)
+        {
+            // It stays a float, so that one which may have been rounded is refused.
+            fields.push((name, cell.trim_ascii().to_owned()));
         } else {
             // The cell of an invalid row may not have the type of its column.
             let cell_type = TextType::widen_column(Some(column_type), cell);
@@ -231,40 +328,16 @@ fn convert_untyped_record(
 }
 
 impl RowSource for CsvSource {
-    fn infer_column_types(&mut self, mut validator: VectorValidator) -> Result<()> {
-        let Self { names, args, .. } = &*self;
-        let is_text = |name: &String| *name == args.vector_field || args.text_fields.contains(name);
-        let mut profiles: Vec<_> = (names.iter())
-            .map(|name| (!is_text(name)).then(ColumnProfile::default))
-            .collect();
-        let mut source = Self::open(&self.path, args)?;
-        while let Some(records) = source.read_chunk()? {
-            let rows: Vec<_> = (records.par_iter())
-                .map(|(_, record)| convert_untyped_record(record, names, args))
-                .collect();
-            for ((row_index, record), row) in records.iter().zip(rows) {
-                ensure!(
-                    !self.has_merged_rows(record),
-                    "row index {row_index}: a cell starts with a quote and spans lines that look like complete rows; {QUOTING_HINT}, or use JSON Lines"
-                );
-                if row.and_then(|row| validator.validate_row(row)).is_err() {
-                    continue;
-                }
-                for (profile, cell) in profiles.iter_mut().zip(split_cells(record, names)?) {
-                    if let Some(profile) = profile {
-                        profile.add_cell(*row_index, cell);
-                    }
-                }
+    fn infer_column_types(&mut self, validator: VectorValidator) -> Result<()> {
+        let types = match self.table.column_types.get() {
+            Some(types) => types,
+            None => {
+                let types = self.infer_table_types(validator)?;
+                self.table.column_types.get_or_init(|| types)
             }
-        }
-        let choose_type = |(profile, name): (Option<ColumnProfile>, &String)| match profile {
-            None => Ok(TextType::String),
-            Some(profile) if *name == args.id_field => profile.choose_id_type(name),
-            Some(profile) => profile.choose_type(name),
         };
-        self.column_types = (profiles.into_iter().zip(names))
-            .map(choose_type)
-            .collect::<Result<_>>()?;
+        let get_type = |name| types.get(name).copied().unwrap_or(TextType::String);
+        self.column_types = self.names.iter().map(get_type).collect();
         Ok(())
     }
 

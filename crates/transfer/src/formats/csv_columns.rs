@@ -1,5 +1,7 @@
 //! Chooses the type of a CSV column from all its cells.
 
+use std::path::Path;
+
 use anyhow::{Result, bail};
 use tidegate_core::validation::quote;
 
@@ -40,17 +42,18 @@ pub(super) struct ColumnProfile {
     cell_count: u64,
     /// The cells that have a letter and are no number.
     word_count: u64,
-    /// The row index and text of the first cell that is neither a number nor digits like `007`.
-    first_text: Option<(u64, String)>,
+    /// The location and text of the first cell that is neither a number nor digits like `007`.
+    first_text: Option<(String, String)>,
     whole_number_count: u64,
-    /// The row index of the first `\N`.
-    first_database_null: Option<u64>,
+    /// The location of the first `\N`.
+    first_database_null: Option<String>,
 }
 
 impl ColumnProfile {
-    pub fn add_cell(&mut self, row_index: u64, cell: &str) {
+    pub fn add_cell(&mut self, path: &Path, row_index: u64, cell: &str) {
+        let format_location = || format!("{}, row index {row_index}", path.display());
         if cell == "\\N" {
-            self.first_database_null.get_or_insert(row_index);
+            self.first_database_null.get_or_insert_with(format_location);
         }
         if is_missing_marker(cell) {
             return;
@@ -66,20 +69,20 @@ impl ColumnProfile {
         } else if !cell.bytes().all(|byte| byte.is_ascii_digit()) {
             self.word_count += u64::from(cell.contains(char::is_alphabetic));
             self.first_text
-                .get_or_insert_with(|| (row_index, cell.to_owned()));
+                .get_or_insert_with(|| (format_location(), cell.to_owned()));
         }
     }
 
     /// Refuses numbers among which some are spelled like `1,5` or `$3`: as text they would match no
     /// range filter, and their values are ambiguous.
     pub fn choose_type(self, name: &str) -> Result<TextType> {
-        if let Some((row_index, cell)) = &self.first_text
+        if let Some((location, cell)) = &self.first_text
             && self.has_number
             && 2 * self.word_count < self.cell_count
         {
             let name = quote(name);
             bail!(
-                "column {name} has numbers, but row index {row_index} has {}; write numbers like 1234.5, or pass --text-field {name}",
+                "column {name} has numbers, but {location} has {}; write numbers like 1234.5, or pass --text-field {name}",
                 quote(cell)
             );
         }
@@ -98,10 +101,10 @@ impl ColumnProfile {
 
     /// Refuses `\N`: it is either a value, or a null in a file whose text has backslash escapes.
     fn choose_text_type(&self, name: &str) -> Result<TextType> {
-        if let Some(row_index) = self.first_database_null {
+        if let Some(location) = &self.first_database_null {
             let name = quote(name);
             bail!(
-                "column {name} is text, but row index {row_index} has \\N, which is null in a database's text format; export the table as CSV, or pass --text-field {name} to keep it as text"
+                "column {name} is text, but {location} has \\N, which is null in a database's text format; export the table as CSV, or pass --text-field {name} to keep it as text"
             );
         }
         Ok(TextType::String)

@@ -187,6 +187,12 @@ pub(super) fn create_time_error(field: &str) -> Error {
     ))
 }
 
+/// Removes a fraction of zeros from a number that is too large for a float64, which it would become.
+pub(super) fn trim_large_integer(number: &str) -> &str {
+    let integer = number.trim_end_matches('0').strip_suffix('.');
+    (integer.filter(|integer| integer.len() > f64::DIGITS as usize)).unwrap_or(number)
+}
+
 /// An integer becomes its decimal digits, also when a data frame stored it as a float.
 fn parse_id(field: &str, json: &str) -> Result<String> {
     if let Ok(id) = serde_json::from_str::<String>(json) {
@@ -200,8 +206,10 @@ fn parse_id(field: &str, json: &str) -> Result<String> {
     {
         return Ok(json.to_owned());
     }
+    // Parsing would round a tiny fraction away.
+    let is_whole = json.contains(['e', 'E']) || json.trim_end_matches('0').ends_with('.');
     match json.parse::<f64>() {
-        Ok(number) if number.fract() == 0.0 && number.abs() < MAX_EXACT_INTEGER => {
+        Ok(number) if is_whole && number.fract() == 0.0 && number.abs() < MAX_EXACT_INTEGER => {
             Ok((number as i64).to_string())
         }
         _ => Err(Error::invalid_argument(format!(

@@ -3,6 +3,7 @@
 mod csv;
 mod csv_columns;
 mod csv_quoting;
+mod decimals;
 mod directories;
 mod fields;
 mod infinity;
@@ -202,7 +203,7 @@ pub(crate) fn open_source(
     Ok(match format {
         Format::Jsonl => Box::new(json_lines::JsonLinesSource::open(path, args)?),
         Format::Parquet => Box::new(parquet::ParquetSource::open(path, &file.partitions, args)?),
-        Format::Csv => Box::new(csv::CsvSource::open(path, args)?),
+        Format::Csv => Box::new(csv::CsvSource::open(path, &file.csv_table, args)?),
         Format::Npz => Box::new(npz::NpzSource::open(path, args, first_row_number)?),
         Format::Npy => Box::new(npy::NpySource::open(path, args, first_row_number)?),
     })
@@ -218,6 +219,11 @@ pub(crate) fn create_sink(
     ensure!(
         !is_gzip_path(path) || format != Format::Jsonl,
         "export does not compress {}; pipe the output of `tidegate export -` to gzip",
+        path.display()
+    );
+    ensure!(
+        format != Format::Npy || Format::resolve(None, path).ok() == Some(Format::Npy),
+        "{} must end in .npy, because the name of its metadata file omits the extension",
         path.display()
     );
     let output = Output::create(path, is_overwriting)?;

@@ -42,7 +42,8 @@ fn create_value_reader<T: npyz::Deserialize + 'static>(
     })
 }
 
-pub(super) fn check_header(file: impl Read) -> Result<()> {
+/// Returns the offset of the values.
+pub(super) fn check_header(file: impl Read) -> Result<u64> {
     let mut prefix = Vec::new();
     file.take(MAX_HEADER_BYTES.into())
         .read_to_end(&mut prefix)?;
@@ -59,7 +60,7 @@ pub(super) fn check_header(file: impl Read) -> Result<()> {
             .is_some_and(|text| count_brackets(text) <= MAX_HEADER_BRACKETS),
         "its header is truncated or does not describe a plain array"
     );
-    Ok(())
+    Ok((prefix.len() - text.len()) as u64 + u64::from(length))
 }
 
 pub(super) struct NpySource {
@@ -99,7 +100,7 @@ impl NpySource {
         args: &InputArgs,
         first_row_number: u64,
     ) -> Result<Self> {
-        check_header(&file)?;
+        let header_bytes = check_header(&file)?;
         file.rewind()?;
         let file_bytes = file.metadata()?.len();
         let array = NpyFile::new(BufReader::with_capacity(64 << 10, file))
@@ -127,8 +128,16 @@ impl NpySource {
                 dtype.descr()
             ),
         };
+        let array_bytes = row_count
+            .saturating_mul(dimension * value_bytes)
+            .saturating_add(header_bytes);
         ensure!(
-            row_count.saturating_mul(dimension * value_bytes) < file_bytes,
+            array_bytes >= file_bytes,
+            "it has {} bytes after its first array of {row_count} rows; save all rows as one array",
+            file_bytes - array_bytes
+        );
+        ensure!(
+            array_bytes == file_bytes,
             "it is truncated: {file_bytes} bytes cannot hold the shape ({row_count}, {dimension})"
         );
         let metadata = metadata.into_reader(row_count)?;

@@ -11,7 +11,7 @@ use tidegate_core::validation::quote;
 use tidegate_proto::Upsert;
 use zip::ZipArchive;
 
-use super::fields::{Record, create_time_error, encode_string};
+use super::fields::{Record, encode_string};
 use super::npy::{MetadataFile, NpySource, check_header};
 use super::npz_columns::{ColumnReader, open_column};
 use super::{InputArgs, InputRow, RowSource};
@@ -148,7 +148,11 @@ impl NpzSource {
     }
 
     /// `values` has one element for each column.
-    fn add_columns(&self, row: Upsert, values: &[Option<String>]) -> tidegate_core::Result<Upsert> {
+    fn add_columns(
+        &self,
+        row: Upsert,
+        values: &[tidegate_core::Result<String>],
+    ) -> tidegate_core::Result<Upsert> {
         let (args, id) = (&self.args, encode_string(&row.id));
         let mut record = Record {
             vector: Some(row.vector),
@@ -156,7 +160,7 @@ impl NpzSource {
         };
         // A column with the name of the id replaces the row number.
         for ((name, _), value) in self.columns.iter().zip(values) {
-            let json = value.as_ref().ok_or_else(|| create_time_error(name))?;
+            let json = value.as_ref().map_err(Error::clone)?;
             record.fields.insert(name.into(), json);
         }
         if row.attributes != "{}"

@@ -7,14 +7,15 @@ use anyhow::{Result, bail};
 use chrono::{DateTime, NaiveDate, TimeDelta};
 use npyz::{DType, NpyFile, TimeUnits, TypeChar};
 use serde::Serialize;
+use tidegate_core::Error;
 use tidegate_core::validation::quote;
 
-use super::fields::{encode_string, has_four_digit_year};
+use super::fields::{create_time_error, encode_string, has_four_digit_year};
 
 const NOT_A_TIME: i64 = i64::MIN;
 
-/// Yields the JSON text of each value of a column, or `None` for a time that is out of range.
-pub(super) type ColumnReader = Box<dyn Iterator<Item = io::Result<Option<String>>>>;
+/// Yields the JSON text of each value of a column, or the reason why its row is invalid.
+pub(super) type ColumnReader = Box<dyn Iterator<Item = io::Result<tidegate_core::Result<String>>>>;
 
 /// NaN becomes null, and an infinity a number that the validation of its row refuses.
 fn encode_float(value: impl Into<f64> + Serialize + Copy) -> serde_json::Result<String> {
@@ -79,20 +80,34 @@ pub(super) fn open_column(file: File, name: &str, is_id: bool) -> Result<ColumnR
             TypeChar::TimeDelta => format_duration,
             _ => format_date_time,
         };
+        let name = name.to_owned();
         let encode_time = move |count| match count {
-            NOT_A_TIME => Some("null".to_owned()),
-            _ => Some(encode_string(&format_time(count, unit)?)),
+            NOT_A_TIME => Ok("null".to_owned()),
+            _ => Ok(encode_string(
+                &format_time(count, unit).ok_or_else(|| create_time_error(&name))?,
+            )),
         };
         return Ok(Box::new(
             array
                 .data::<i64>()?
-                .map(move |count| count.map(encode_time)),
+                .map(move |count| count.map(&encode_time)),
+        ));
+    }
+    if matches!(array.dtype(), DType::Plain(scalar) if scalar.type_char() == TypeChar::ByteStr) {
+        let error = Error::invalid_argument(format!("array {} is not valid UTF-8", quote(name)));
+        let encode_bytes = move |bytes: Vec<u8>| {
+            str::from_utf8(&bytes)
+                .map(encode_string)
+                .map_err(|_| error.clone())
+        };
+        return Ok(Box::new(
+            array.data()?.map(move |bytes| bytes.map(&encode_bytes)),
         ));
     }
     macro_rules! try_types {
         ($encode:ident: $($type:ty),*) => {$(
             array = match array.try_data::<$type>() {
-                Ok(values) => return Ok(Box::new(values.map(|value| Ok(Some($encode(value?)?))))),
+                Ok(values) => return Ok(Box::new(values.map(|value| Ok(Ok($encode(value?)?))))),
                 Err(array) => array,
             };
         )*};

@@ -8,7 +8,7 @@ use serde_json::Value;
 pub(super) struct PandasMetadata(Value);
 
 /// A named index of evenly spaced integers, for which pandas writes no column.
-#[derive(Deserialize)]
+#[derive(Clone, PartialEq, Eq, Hash, Deserialize)]
 pub(super) struct RangeIndex {
     pub name: String,
     start: i64,

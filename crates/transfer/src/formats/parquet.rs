@@ -1,6 +1,7 @@
 //! Apache Parquet. Every column but the vector is encoded as JSON, so that the same rules apply as
 //! to JSON Lines.
 
+use std::collections::HashMap;
 use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
@@ -10,7 +11,6 @@ use anyhow::{Context, Result, bail};
 use arrow_array::cast::AsArray;
 use arrow_array::types::Float32Type;
 use arrow_array::{Array, ArrayRef, FixedSizeListArray, Float32Array, RecordBatch, StringArray};
-use arrow_cast::CastOptions;
 use arrow_json::writer::{LineDelimited, WriterBuilder};
 use arrow_schema::{DataType, Field, FieldRef, Schema, SchemaRef};
 use parquet::arrow::ArrowWriter;
@@ -23,6 +23,7 @@ use tidegate_core::validation::quote;
 use tidegate_proto::Row;
 use uuid::Uuid;
 
+use super::decimals::DecimalEncoderFactory;
 use super::fields::Record;
 use super::infinity::InfinityEncoderFactory;
 use super::pandas::{PandasMetadata, RangeIndex};
@@ -91,6 +92,36 @@ fn find_column(schema: &Schema, name: &str, flag: &str) -> Result<usize> {
     })
 }
 
+fn find_range_index(schema: &Schema) -> Option<RangeIndex> {
+    let index = PandasMetadata::from_schema(schema).find_range_index();
+    index.filter(|index| schema.column_with_name(&index.name).is_none())
+}
+
+/// Refuses the files of a data set if two have one range index. Arrow gives concatenated frames the
+/// range of the first, whose length each file may have.
+pub(super) fn check_range_indexes(paths: &[PathBuf]) -> Result<()> {
+    // An unreadable file is reported when it is opened.
+    let read_index = |path| {
+        let builder = create_reader_builder(File::open(path).ok()?).ok()?;
+        find_range_index(builder.schema())
+            .filter(|_| builder.metadata().file_metadata().num_rows() > 0)
+    };
+    let mut first_paths = HashMap::new();
+    for path in paths {
+        if let Some(index) = read_index(path)
+            && let Some(other_path) = first_paths.insert(index.clone(), path)
+        {
+            bail!(
+                "{} and {} have the same pandas range index {}; write them with index=True, or name each file if the values do repeat",
+                other_path.display(),
+                path.display(),
+                quote(&index.name)
+            );
+        }
+    }
+    Ok(())
+}
+
 impl ParquetSource {
     pub fn open(path: &Path, partitions: &[Partition], args: &InputArgs) -> Result<Self> {
         let builder = create_reader_builder(File::open(path)?)?;
@@ -98,9 +129,7 @@ impl ParquetSource {
         let row_count = builder.metadata().file_metadata().num_rows().max(0) as u64;
         let pandas = PandasMetadata::from_schema(schema);
         let is_absent = |name: &str| schema.column_with_name(name).is_none();
-        let mut range_index = pandas
-            .find_range_index()
-            .filter(|index| is_absent(&index.name));
+        let mut range_index = find_range_index(schema);
         // Each file of a partitioned data frame repeats the range of the whole frame.
         if let Some(index) = range_index.take_if(|index| index.get_length() != row_count)
             && row_count > 0
@@ -149,7 +178,7 @@ impl ParquetSource {
 }
 
 /// Returns the columns at `indexes`. A binary id column becomes text, since JSON would make it
-/// hexadecimal.
+/// hexadecimal, and an id that is not UTF-8 becomes null.
 fn select_fields(batch: &RecordBatch, indexes: &[usize], id_field: &str) -> Result<RecordBatch> {
     let select_field = |&index: &usize| {
         let field = batch.schema_ref().field(index);
@@ -164,20 +193,18 @@ fn select_fields(batch: &RecordBatch, indexes: &[usize], id_field: &str) -> Resu
             }
             // The shortest text of a large float32 has other digits than its value.
             DataType::Float32 if name == id_field => arrow_cast::cast(column, &DataType::Float64)?,
-            data_type if name == id_field && data_type.is_binary() => {
-                let options = CastOptions {
-                    safe: false,
-                    ..CastOptions::default()
-                };
-                arrow_cast::cast_with_options(column, &DataType::Utf8, &options).with_context(
-                    || format!("column {} must hold text, integers or UUIDs", quote(name)),
-                )?
-            }
+            data_type if name == id_field && data_type.is_binary() => arrow_cast::cast(
+                &arrow_cast::cast(column, &DataType::Binary)?,
+                &DataType::Utf8,
+            )?,
             _ => Arc::clone(column),
         };
         // The metadata of the field marks a UUID column.
         Ok((
-            field.clone().with_data_type(column.data_type().clone()),
+            field
+                .clone()
+                .with_data_type(column.data_type().clone())
+                .with_nullable(true),
             column,
         ))
     };
@@ -209,14 +236,16 @@ impl RowSource for ParquetSource {
         let vectors = arrow_cast::cast(batch.column(self.vector_column), &vector_type)?;
         let vectors = vectors.as_list::<i64>();
         let components = vectors.values().as_primitive::<Float32Type>();
-        let encoder_factory = TimeEncoderFactory(UuidEncoderFactory(InfinityEncoderFactory));
+        let encoder_factory = TimeEncoderFactory(UuidEncoderFactory(DecimalEncoderFactory(
+            InfinityEncoderFactory,
+        )));
         let mut writer = WriterBuilder::new()
             .with_encoder_factory(Arc::new(encoder_factory))
             .build::<_, LineDelimited>(Vec::new());
-        let fields = select_fields(&batch, &self.other_columns, &self.args.id_field);
-        writer
-            .write(&fields.with_context(describe_position)?)
+        let fields = select_fields(&batch, &self.other_columns, &self.args.id_field)
             .with_context(describe_position)?;
+        writer.write(&fields).with_context(describe_position)?;
+        let id_columns = [&batch, &fields].map(|batch| batch.column_by_name(&self.args.id_field));
         writer.finish()?;
         let text = writer.into_inner();
         let lines: Vec<_> = text
@@ -236,6 +265,15 @@ impl RowSource for ParquetSource {
                     range.get_value(first_index + index as u64).to_string(),
                 )
             });
+            if let [Some(stored_ids), Some(text_ids)] = id_columns
+                && stored_ids.is_valid(index)
+                && text_ids.is_null(index)
+            {
+                return Err(Error::invalid_argument(format!(
+                    "column {} is not valid UTF-8",
+                    quote(&args.id_field)
+                )));
+            }
             check_times(line)?;
             let mut record = Record::parse(line, args)?;
             // Of two directories with one column name, the nearer one comes first.

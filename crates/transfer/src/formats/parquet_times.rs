@@ -61,12 +61,25 @@ fn create_formatter<'a>(
 ) -> Result<Option<TimeFormatter<'a>>, ArrowError> {
     if array.data_type().is_temporal() {
         let formatter = ArrayFormatter::try_new(array, &FormatOptions::new())?;
+        // An instant can be in range although its local time is not.
+        let format_in_utc = move |index| {
+            let DataType::Timestamp(unit, Some(_)) = array.data_type() else {
+                return None;
+            };
+            let utc_type = DataType::Timestamp(*unit, Some("UTC".into()));
+            array_value_to_string(
+                &arrow_cast::cast(&array.slice(index, 1), &utc_type).ok()?,
+                0,
+            )
+            .ok()
+        };
         return Ok(Some(Box::new(move |index| {
-            let text = formatter.value(index).try_to_string().ok();
-            text.filter(|text| match array.data_type() {
-                DataType::Duration(_) => text != "<invalid>",
-                _ => has_four_digit_year(text),
-            })
+            let text = formatter.value(index).try_to_string().ok()?;
+            match array.data_type() {
+                DataType::Duration(_) => (text != "<invalid>").then_some(text),
+                _ if has_four_digit_year(&text) => Some(text),
+                _ => format_in_utc(index).filter(|text| has_four_digit_year(text)),
+            }
         })));
     }
     let Some(values) = array.as_fixed_size_binary_opt() else {

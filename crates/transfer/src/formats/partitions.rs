@@ -1,14 +1,17 @@
 //! Parquet data sets, whose partition columns exist only as directory names like `tenant=a`.
 
 use std::collections::HashMap;
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
+use std::rc::Rc;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use percent_encoding::percent_decode_str;
 
 use super::Format;
+use super::csv::CsvTable;
 use super::directories::{check_table_formats, list_directory};
 use super::pandas::PandasMetadata;
+use super::parquet::check_range_indexes;
 use super::text_values::TextType;
 
 const NULL_VALUE: &str = "__HIVE_DEFAULT_PARTITION__";
@@ -18,6 +21,7 @@ pub(crate) struct InputFile {
     pub path: PathBuf,
     pub(super) format: Format,
     pub(super) partitions: Vec<Partition>,
+    pub(super) csv_table: Rc<CsvTable>,
 }
 
 /// The value that one column has in all rows of a file.
@@ -67,20 +71,30 @@ pub(crate) fn list_input_files(
                     vec![input_path.clone()],
                 )
             };
+        check_range_indexes(&paths)?;
         for path in paths {
             let partitions = match format {
-                Format::Parquet => parse_partitions(&path, input_path)?,
+                Format::Parquet => parse_partitions(&path, input_path)
+                    .with_context(|| format!("cannot read {}", path.display()))?,
                 _ => Vec::new(),
             };
             files.push(InputFile {
                 path,
                 format,
                 partitions,
+                csv_table: Rc::default(),
             });
         }
     }
     let parquet_files = files.iter().filter(|file| file.format == Format::Parquet);
     check_table_formats(parquet_files.map(|file| &*file.path))?;
+    let csv_files = files.iter().filter(|file| file.format == Format::Csv);
+    let csv_table = Rc::new(CsvTable::new(
+        csv_files.map(|file| file.path.clone()).collect(),
+    ));
+    for file in &mut files {
+        file.csv_table = Rc::clone(&csv_table);
+    }
     let mut column_types = HashMap::new();
     for Partition { name, text, .. } in files.iter().flat_map(|file| &file.partitions) {
         let previous = column_types.get(name).copied();
@@ -92,10 +106,23 @@ pub(crate) fn list_input_files(
     Ok(files)
 }
 
+/// Returns an absolute path without `..`. Links after the last `..` keep their names.
+fn resolve_parent_components(path: &Path) -> Result<PathBuf> {
+    Ok(
+        match path
+            .ancestors()
+            .find(|prefix| prefix.ends_with(Component::ParentDir))
+        {
+            Some(prefix) => prefix.canonicalize()?.join(path.strip_prefix(prefix)?),
+            None => std::path::absolute(path)?,
+        },
+    )
+}
+
 /// Reads the directories above `path`, up to the first whose name has no `=`.
 fn parse_partitions(path: &Path, input_path: &Path) -> Result<Vec<Partition>> {
     let depth = path.strip_prefix(input_path)?.components().count();
-    let path = std::path::absolute(path)?;
+    let path = resolve_parent_components(path)?;
     let pairs = (path.ancestors().skip(1))
         .map_while(|directory| directory.file_name()?.to_str()?.split_once('='));
     let decode_pair = |((name, text), level): ((&str, &str), usize)| {

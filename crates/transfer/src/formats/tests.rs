@@ -36,9 +36,13 @@ struct Flags {
 
 /// Returns each row, or its position and the cause.
 fn read_file(path: &Path, flags: &[&str]) -> Result<Vec<Result<Upsert, String>>> {
+    read_files(&[path.to_owned()], flags)
+}
+
+fn read_files(paths: &[PathBuf], flags: &[&str]) -> Result<Vec<Result<Upsert, String>>> {
     let args = Flags::parse_from(["import"].iter().chain(flags)).input;
     let mut rows = Vec::new();
-    for file in list_input_files(&[path.to_owned()], None)? {
+    for file in list_input_files(paths, None)? {
         let mut source = open_source(&file, &args, 0)?;
         source.infer_column_types(VectorValidator {
             dimension: None,
@@ -314,13 +318,20 @@ fn binary_parquet_ids_are_text_or_uuids() {
     let read_id = |ids: ArrayRef| {
         let vectors = ListArray::from_iter_primitive::<Float64Type, _, _>([Some([Some(1.0)])]);
         let bytes = encode_parquet([("id", ids), ("vector", Arc::new(vectors))]);
-        read_bytes("rows.parquet", bytes, &[]).map(|mut rows| rows.remove(0).unwrap().id)
+        read_bytes("rows.parquet", bytes, &[])
+            .unwrap()
+            .remove(0)
+            .map(|row| row.id)
     };
     assert_eq!(
         read_id(Arc::new(BinaryArray::from_vec(vec![b"a"]))).unwrap(),
         "a"
     );
-    assert!(read_id(Arc::new(BinaryArray::from_vec(vec![b"\xff"]))).is_err());
+    let message = read_id(Arc::new(BinaryArray::from_vec(vec![b"\xff"]))).unwrap_err();
+    assert!(
+        message.starts_with("row index 0: ") && message.contains("UTF-8"),
+        "{message}"
+    );
     let uuids = FixedSizeBinaryArray::try_from_iter([[0xab; 16]].into_iter()).unwrap();
     assert_eq!(
         read_id(Arc::new(uuids)).unwrap(),

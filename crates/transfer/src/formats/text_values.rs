@@ -2,7 +2,7 @@
 
 use serde::de::IgnoredAny;
 
-use super::fields::encode_string;
+use super::fields::{encode_string, trim_large_integer};
 
 /// The type of a column. It is [`Self::String`] unless all its values have another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,7 +46,8 @@ impl TextType {
         match self {
             Self::String => encode_string(text),
             Self::Boolean => text.trim_ascii().to_ascii_lowercase(),
-            Self::Integer | Self::Float | Self::Container => text.trim_ascii().to_owned(),
+            Self::Float => trim_large_integer(text.trim_ascii()).to_owned(),
+            Self::Integer | Self::Container => text.trim_ascii().to_owned(),
         }
     }
 }

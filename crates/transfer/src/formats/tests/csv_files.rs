@@ -81,6 +81,8 @@ fn column_of_whole_float_ids_gives_their_digits() {
         (["17.0", "-19.0"], ["17", "-19"]),
         (["99999", "1e+05"], ["99999", "100000"]),
         (["17.0", "1e+17"], ["17", "invalid"]),
+        (["17.0", "9007199254740992.0"], ["17", "invalid"]),
+        (["17", "NA"], ["17", "invalid"]),
         (["17.0", "NaN"], ["17", "invalid"]),
     ] {
         assert_eq!(read_ids(cells, &[]), expected);
@@ -140,4 +142,48 @@ fn database_null_among_text_is_refused_unless_declared_as_text() {
         let rows = read_bytes("rows.csv", &text, &["--text-field", name]);
         assert_eq!(describe_rows(rows)[1], expected);
     }
+}
+
+#[test]
+fn column_has_one_type_in_all_files_of_a_command() {
+    let directory = TempDir::new().unwrap();
+    let paths = ["first.csv", "second.csv"].map(|name| directory.path().join(name));
+    fs::write(&paths[0], "id,vector,zip\na,[1],10115").unwrap();
+    fs::write(&paths[1], "zip;id;vector\n01067;b;[1]").unwrap();
+    assert_eq!(
+        describe_rows(read_files(&paths, &[])),
+        [r#"a {"zip":"10115"}"#, r#"b {"zip":"01067"}"#]
+    );
+    for (line, expected) in [
+        ("1,5;b;[1]", "second.csv, row index 0"),
+        ("\"1;b;[1]", "second.csv: line 2"),
+    ] {
+        fs::write(&paths[1], format!("zip;id;vector\n{line}")).unwrap();
+        let message = format!("{:#}", read_files(&paths, &[]).unwrap_err());
+        assert!(message.contains(expected), "{message}");
+    }
+}
+
+#[test]
+fn padding_does_not_become_part_of_a_value() {
+    for text in [
+        "id |vector|team\na  |[1]   |x   ",
+        "id|vector |team \na |[1]    |x    ",
+    ] {
+        assert_eq!(
+            describe_rows(read_bytes("rows.csv", text, &[])),
+            [r#"a {"team":"x"}"#]
+        );
+    }
+    let rows = read_bytes("rows.csv", "id,vector,team \na,[1], x ", &[]);
+    assert_eq!(describe_rows(rows), [r#"a {"team":" x "}"#]);
+    let error = read_bytes("rows.csv", "id, vector, team\na, [1], \"x\"", &[]).unwrap_err();
+    assert!(error.to_string().starts_with("row index 0: "), "{error}");
+}
+
+#[test]
+fn large_whole_number_with_a_zero_fraction_keeps_its_digits() {
+    let text = "id,vector,x\n1,[1],9007199254740993.00";
+    let rows = read_bytes("rows.csv", text, &[]);
+    assert_eq!(describe_rows(rows), [r#"1 {"x":9007199254740993}"#]);
 }

@@ -100,3 +100,40 @@ fn float32_id_of_an_archive_keeps_its_digits() {
     let rows = read_bytes("rows.npz", encode_archive("id", &ids), &[]);
     assert_eq!(describe_rows(rows), ["123456792 {}", "1 {}"]);
 }
+
+#[test]
+fn appended_arrays_are_refused() {
+    let bytes = encode_npy(&[1, 2], Order::C, vec![1.0_f32; 2]).repeat(2);
+    let error = read_bytes("rows.npy", bytes, &[]).unwrap_err();
+    assert!(
+        error.to_string().contains("after its first array"),
+        "{error}"
+    );
+}
+
+#[test]
+fn export_that_would_share_its_metadata_file_is_refused() {
+    let directory = TempDir::new().unwrap();
+    let result = create_sink(
+        Format::Npy,
+        &directory.path().join("rows.mon"),
+        true,
+        [0, 1],
+    );
+    let error = result.err().unwrap();
+    assert!(error.to_string().contains("must end in .npy"), "{error}");
+}
+
+#[test]
+fn archive_value_that_is_not_utf8_makes_only_its_row_invalid() {
+    let mut ids = Vec::new();
+    let options = WriteOptions::<[u8]>::new().dtype(npyz::DType::Plain("|S2".parse().unwrap()));
+    let mut writer = options.shape(&[2]).writer(&mut ids).begin_nd().unwrap();
+    for id in [b"\xe9a", b"bc"] {
+        writer.push(id).unwrap();
+    }
+    writer.finish().unwrap();
+    let mut rows = read_bytes("rows.npz", encode_archive("id", &ids), &[]).unwrap();
+    rows.remove(0).unwrap_err();
+    assert_eq!(describe_rows(Ok(rows)), ["bc {}"]);
+}

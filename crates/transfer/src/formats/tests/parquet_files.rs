@@ -260,3 +260,64 @@ fn export_has_partition_columns_only_as_part_of_a_named_directory() {
     let rows = describe_rows(read_file(&directory.path().join("a=1"), &[]));
     assert!(rows[0].ends_with(r#","date":"2027-01-08"}"#), "{rows:?}");
 }
+
+#[test]
+fn whole_decimal_keeps_its_digits() {
+    let create_decimal = |value| {
+        let array = arrow_array::Decimal128Array::from_iter_values([value]);
+        array.with_precision_and_scale(38, 18).unwrap()
+    };
+    let one = 10_i128.pow(18);
+    let tenants = Arc::new(create_decimal(((1 << 60) + 1) * one));
+    let row = read_row(create_decimal(17 * one), tenants.clone()).unwrap();
+    assert_eq!(
+        (&*row.id, &*row.attributes),
+        ("17", r#"{"x":1152921504606846977}"#)
+    );
+    let message = read_row(create_decimal(17 * one + 1), tenants).unwrap_err();
+    assert!(message.contains("exact integer"), "{message}");
+}
+
+#[test]
+fn instant_whose_local_year_is_10000_is_written_in_utc() {
+    let times = TimestampMicrosecondArray::from(vec![253_402_300_799_000_000]);
+    let row = read_row(
+        Int64Array::from(vec![1]),
+        Arc::new(times.with_timezone("Europe/Berlin")),
+    );
+    assert_eq!(row.unwrap().attributes, r#"{"x":"9999-12-31T23:59:59Z"}"#);
+}
+
+#[test]
+fn parent_component_in_a_path_keeps_the_partition_columns() {
+    let directory = TempDir::new().unwrap();
+    let root = directory.path().join("tenant=a");
+    write_file(
+        &root.join("month=2/0.parquet"),
+        encode_data_frame(Some([1, 2]), &json!({})),
+    );
+    fs::create_dir(root.join("month=1")).unwrap();
+    for path in ["month=1/../month=2", "month=1/.."] {
+        let rows = describe_rows(read_file(&root.join(path), &[]));
+        assert_eq!(rows[0], r#"1 {"month":2,"tenant":"a"}"#);
+    }
+}
+
+#[test]
+fn range_index_that_several_files_of_a_directory_repeat_is_refused() {
+    let directory = TempDir::new().unwrap();
+    let write_part = |day, start| {
+        let index = json!({"name": "id", "start": start, "stop": start + 2, "step": 1});
+        let bytes = encode_data_frame(None, &json!({"index_columns": [index]}));
+        write_file(
+            &directory.path().join(format!("day={day}/0.parquet")),
+            bytes,
+        );
+    };
+    write_part(1, 0);
+    write_part(2, 2);
+    assert_eq!(describe_rows(read_file(directory.path(), &[])).len(), 4);
+    write_part(3, 0);
+    let error = read_file(directory.path(), &[]).unwrap_err();
+    assert!(error.to_string().contains("index=True"), "{error}");
+}
