@@ -9,6 +9,7 @@ use openraft::Membership;
 use tidegate_core::{Error, ErrorCode, Result, Timestamp};
 use tokio::time::sleep;
 
+use crate::admission::{add_leaving_voters, rank_description};
 use crate::config::{Member, ReplicaId, format_node_id, parse_socket_address};
 use crate::consensus::Consensus;
 use crate::context::Context;
@@ -18,6 +19,7 @@ use crate::rejoin::{Waiver, get_epoch};
 use crate::status::{RecoveryCause, format_node_ids};
 use crate::transport::{NodeDescription, Peer, Request};
 use crate::version::raise_version;
+use crate::view::is_quorum;
 
 /// How long a command waits for nodes to start, and then for a leader.
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(30);
@@ -142,10 +144,10 @@ pub(crate) async fn proceed_without(
             "the cluster has a leader, {leader}, and needs no recovery"
         )));
     }
-    let newest = nodes.iter().max_by_key(|node| node.report.last_log);
-    let voters = newest
-        .map(|node| node.report.voters.clone())
-        .unwrap_or_default();
+    let Some(newest) = nodes.iter().max_by_key(|node| rank_description(node)) else {
+        return Err(Error::unavailable("no member answers"));
+    };
+    let voters = newest.report.voters.clone();
     let answering = nodes.iter().map(|node| node.member.replica).collect();
     let missing = &voters - &answering;
     if missing != replicas || missing.is_empty() {
@@ -155,7 +157,7 @@ pub(crate) async fn proceed_without(
             format_node_ids(&replicas)
         )));
     }
-    if missing.len() * 2 >= voters.len() {
+    if !is_quorum(&newest.membership, &answering) {
         return Err(make_precondition_error(format!(
             "{} of {} members do not answer, so the rest are not a quorum; start more members, or \
              restore a backup",
@@ -164,11 +166,18 @@ pub(crate) async fn proceed_without(
         )));
     }
     let highest_term = nodes.iter().map(|node| node.report.term).max();
+    // Only the missing members may know of an earlier recovery, so the clock keeps epochs distinct.
+    // The delay keeps two recoveries out of the same second.
+    let unix_seconds = u32::try_from(context.clock.read_local_ms() / 1000).unwrap_or(0);
+    sleep(Duration::from_secs(1)).await;
     let waiver = Waiver {
         members: missing,
-        epoch: get_epoch(highest_term.unwrap_or(0)) + 1,
+        epoch: (get_epoch(highest_term.unwrap_or(0)) + 1).max(unix_seconds),
     };
-    for node in &nodes {
+    for node in nodes
+        .iter()
+        .filter(|node| voters.contains(&node.member.replica))
+    {
         let peer = Peer::from_member(&context, &node.member);
         if let Err(error) = peer.call_control(Request::Waive(waiver.clone())).await {
             let node_id = format_node_id(node.member.replica);
@@ -191,14 +200,32 @@ async fn describe_members(context: &Arc<Context>) -> Result<Vec<NodeDescription>
             "the node is not a member: {cause}"
         )));
     }
-    let members = context.view.borrow().list_members();
-    let describe = async |member: &Member| Peer::from_member(context, member).describe().await;
-    let answers = join_all(members.iter().map(describe))
+    let mut members = context.view.borrow().list_members();
+    // A voter takes part until its removal is committed.
+    if let Ok((_, details)) = get_consensus(context)?.describe(context).await {
+        let leaving = details
+            .committed_membership
+            .nodes()
+            .map(|(_, member)| member.clone());
+        let leaving =
+            Vec::from_iter(leaving.filter(|old| members.iter().all(|m| m.replica != old.replica)));
+        members.extend(leaving);
+    }
+    let describe = async |member: &Member| {
+        let (mut node, details) = Peer::from_member(context, member)
+            .describe_with_details()
+            .await
+            .ok()?;
+        if let Some(details) = details {
+            add_leaving_voters(&mut node, &details.committed_membership);
+        }
+        (node.cluster_id.or(cluster_id) == cluster_id).then_some(node)
+    };
+    Ok(join_all(members.iter().map(describe))
         .await
         .into_iter()
-        .flatten();
-    let is_same_cluster = |node: &NodeDescription| node.cluster_id.or(cluster_id) == cluster_id;
-    Ok(answers.filter(is_same_cluster).collect())
+        .flatten()
+        .collect())
 }
 
 pub(crate) async fn hand_over_leadership(context: Arc<Context>) -> Result<()> {

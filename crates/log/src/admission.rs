@@ -1,9 +1,10 @@
 //! Gathers what [`crate::rejoin`] needs to admit this node after a start.
 //!
 //! It asks the seeds and members for their reports and, at the same time, the leader for a rejoin
-//! entry. A node with an empty directory also learns its cluster from these answers. If a
-//! quorum answers but neither source completes, a node with a current disk keeps its previous fence.
+//! entry. A node with an empty directory also learns its cluster from these answers. Without
+//! a leader, a node whose flush record a quorum confirms keeps its previous fence.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::io;
@@ -19,75 +20,116 @@ use tokio::time::Instant;
 use crate::config::{Member, ReplicaId};
 use crate::consensus::Consensus;
 use crate::context::Context;
-use crate::raft_types::to_position;
+use crate::history::{check_not_diverged, has_forked};
+use crate::markers::{Marker, MissingEntries, is_sole_copy};
+use crate::raft_types::{StoredMembership, Vote, VoteRequest, to_position};
 use crate::record_exchange::{fetch_record_report, report_record};
-use crate::rejoin::{Fence, LogPosition, RecordId, RecordReport, find_latest_records};
+use crate::rejoin::{
+    Fence, LogPosition, MemberReport, RecordId, RecordReport, RoundConditions, find_latest_records,
+    find_valid_confirmations,
+};
 use crate::status::RecoveryCause;
 use crate::transport::{
-    CONTROL_TIMEOUT, Lane, NodeDescription, Peer, PeerError, Request, Response,
+    CONTROL_TIMEOUT, Lane, NodeDescription, NodeDetails, Peer, PeerError, Request, Response,
 };
 use crate::{admin, view};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// How long a node prefers evidence from its peers to its own flush record. The record cannot show
+/// How long a node prefers a rejoin entry to its own flush record. The record cannot show
 /// how far behind the node is.
 const PEER_EVIDENCE_TIMEOUT: Duration = Duration::from_secs(1);
+
+struct PeerState {
+    node: NodeDescription,
+    details: Option<NodeDetails>,
+    record_report: Option<RecordReport>,
+}
 
 enum Answer {
     Description {
         round: u64,
         url: String,
-        description: Result<Box<NodeDescription>, PeerError>,
+        state: Result<Box<PeerState>, PeerError>,
     },
     RejoinEntry(Option<LogPosition>),
-    RecordReport(ReplicaId, Option<RecordReport>),
+    ForkReported,
 }
 
 struct Admission<'a> {
     context: &'a Arc<Context>,
     consensus: &'a Consensus,
+    own: Option<(NodeDescription, NodeDetails)>,
     /// The description with the newest log so far, whose members are taken to be current.
     newest: Option<NodeDescription>,
     /// Every member that this node's log or `newest` has named.
     members: BTreeMap<ReplicaId, Member>,
     requests: FuturesUnordered<BoxFuture<'a, Answer>>,
     pending_urls: BTreeSet<String>,
+    /// The URLs whose latest request failed.
+    failed_urls: BTreeSet<String>,
     warned_urls: BTreeSet<String>,
     is_rejoin_entry_pending: bool,
     /// Seeds that have neither answered nor failed yet.
     untried_seeds: BTreeSet<String>,
+    /// Seeds that have not answered. Any of them may know that the cluster has grown.
+    silent_seeds: BTreeSet<String>,
     has_seed_answered: bool,
     has_seed_named_cluster: bool,
+    has_peer_named_leader: bool,
+    /// What the log lacked at the start. `committed` also covers the peers' descriptions.
+    missing: MissingEntries,
+    was_sole_voter: bool,
+    started_at: Instant,
     quorum_reported_at: Option<Instant>,
     record_reports: BTreeMap<ReplicaId, RecordReport>,
-    pending_record_reports: BTreeSet<ReplicaId>,
-    /// The records that are proved to be the latest, if that gave this node its fence.
-    latest_records: BTreeMap<ReplicaId, RecordId>,
 }
 
-/// Returns once this node is admitted and has caught up with its fence.
-pub(crate) async fn run_admission(context: &Arc<Context>, consensus: &Consensus) {
+/// Adds the voters of `committed` to the report of `node`, because a voter leads, votes and counts
+/// acknowledgements until its removal is committed. A sole voter commits that by itself.
+pub(crate) fn add_leaving_voters(node: &mut NodeDescription, committed: &StoredMembership) {
+    if !node.report.voters.iter().eq([&node.member.replica]) {
+        node.report.voters.extend(committed.voter_ids());
+    }
+}
+
+/// Orders nodes by their logs. Among equal logs, fewer voters mean that more is known to be committed.
+pub(crate) fn rank_description(node: &NodeDescription) -> (Option<LogPosition>, Reverse<usize>) {
+    (node.report.last_log, Reverse(node.report.voters.len()))
+}
+
+/// Returns once this node is admitted and has caught up with its fence, or its disk has failed.
+pub(crate) async fn run_admission(context: &Arc<Context>, consensus: &Consensus) -> io::Result<()> {
+    if check_not_diverged(context).is_err() {
+        return std::future::pending().await;
+    }
     if context.config.seed_urls.is_empty() && consensus.wal.get_last_log_id().is_none() {
         let members = vec![context.config.member.clone()];
         if let Err(error) = admin::initialize_cluster(context, consensus, members).await {
             tracing::error!(%error, "cannot found a one-replica cluster");
         }
     }
+    let directory = &context.config.directory;
+    let last_log = consensus.wal.get_last_log_id().map(to_position);
     let mut admission = Admission {
         context,
         consensus,
+        own: None,
         newest: None,
         members: BTreeMap::new(),
         requests: FuturesUnordered::new(),
         pending_urls: BTreeSet::new(),
+        failed_urls: BTreeSet::new(),
         warned_urls: BTreeSet::new(),
         is_rejoin_entry_pending: false,
         has_seed_answered: false,
         has_seed_named_cluster: false,
         quorum_reported_at: None,
         record_reports: BTreeMap::new(),
-        pending_record_reports: BTreeSet::new(),
-        latest_records: BTreeMap::new(),
+        has_peer_named_leader: false,
+        missing: MissingEntries::read_marker(directory, last_log)?,
+        was_sole_voter: is_sole_copy(directory)?,
+        started_at: Instant::now(),
+        silent_seeds: context.iter_peer_seeds().cloned().collect(),
         untried_seeds: context.iter_peer_seeds().cloned().collect(),
     };
     let mut poll_timer = tokio::time::interval(POLL_INTERVAL);
@@ -105,22 +147,24 @@ pub(crate) async fn run_admission(context: &Arc<Context>, consensus: &Consensus)
         let fence = consensus.rejoin.lock().get_fence();
         if let Some(fence) = fence.filter(|&fence| Some(fence) != stored_fence) {
             stored_fence = Some(fence);
-            if let Err(error) = admission.store_fence(fence).await {
-                tracing::error!(%error, "cannot store the fence");
-                return consensus.restart_requested.notify_one();
-            }
-            consensus.raft.runtime_config().elect(true);
+            admission.store_fence(fence).await?;
         }
-        let cause = admission.find_recovery_cause();
-        context.set_recovery_cause(cause.clone());
-        if cause.is_none() {
-            break;
+        match admission.find_recovery_cause() {
+            None if admission.raise_vote_to_fence().await => break,
+            cause => context.set_recovery_cause(cause.or(Some(RecoveryCause::CatchingUp))),
         }
     }
+    context
+        .change_marker(|directory| Marker::MissingEntries.remove_file(directory))
+        .await?;
+    context.set_recovery_cause(None);
+    // A shorter log may name this node as the only voter, whose election no vote request checks.
+    consensus.raft.runtime_config().elect(true);
     if admission.is_sole_voter() {
         // A failure stops Raft, which the view's task reports.
         let _ = consensus.raft.trigger().elect(false).await;
     }
+    Ok(())
 }
 
 impl Admission<'_> {
@@ -133,9 +177,16 @@ impl Admission<'_> {
             return;
         }
         if let Ok(own) = self.consensus.describe(context).await {
-            self.record_description(self.get_round(), own);
+            let (node, details) = self.own.insert(own).clone();
+            let state = PeerState {
+                node,
+                details: Some(details),
+                record_report: None,
+            };
+            self.record_description(self.get_round(), state);
         }
         let round = self.get_round();
+        let has_unused_record = !is_fenced && self.consensus.wal.get_fence().is_some();
         let member_urls = self.members.values().map(|member| &member.url);
         // The seeds may all have been replaced or emptied, but the leader still connects to this
         // node. A node with no cluster asks such a caller only if no seed names a cluster.
@@ -155,79 +206,65 @@ impl Admission<'_> {
             if !is_own && self.pending_urls.insert(url.clone()) {
                 let url = url.clone();
                 let request = async move {
-                    let description = Peer::at_url(context, &url).describe().await.map(Box::new);
-                    Answer::Description {
-                        round,
-                        url,
-                        description,
-                    }
+                    let state = fetch_peer_state(context, &url, has_unused_record).await;
+                    Answer::Description { round, url, state }
                 };
                 self.requests.push(request.boxed());
             }
         }
-        if has_leader && self.is_listed() && !self.is_rejoin_entry_pending {
+        // Without the record reports of a quorum, admission revokes every confirmation.
+        let is_awaiting_records = has_unused_record
+            && self.quorum_reported_at.is_none()
+            && self.started_at.elapsed() < PEER_EVIDENCE_TIMEOUT;
+        if has_leader && self.is_listed() && !self.is_rejoin_entry_pending && !is_awaiting_records {
             self.is_rejoin_entry_pending = true;
             self.requests.push(request_rejoin_entry(context).boxed());
-        }
-        if !is_fenced && self.quorum_reported_at.is_some() {
-            self.request_record_reports();
-        }
-    }
-
-    fn request_record_reports(&mut self) {
-        let context = self.context;
-        for (&replica, member) in &self.members {
-            if replica != context.get_replica() && self.pending_record_reports.insert(replica) {
-                let member = member.clone();
-                let request = async move {
-                    Answer::RecordReport(replica, fetch_record_report(context, &member).await)
-                };
-                self.requests.push(request.boxed());
-            }
         }
     }
 
     fn record_answer(&mut self, answer: Answer) {
         match answer {
-            Answer::Description {
-                round,
-                url,
-                description,
-            } => {
+            Answer::Description { round, url, state } => {
                 self.pending_urls.remove(&url);
                 self.untried_seeds.remove(&url);
+                match state.is_ok() {
+                    true => self.failed_urls.remove(&url),
+                    false => self.failed_urls.insert(url.clone()),
+                };
                 let is_seed = self.context.config.seed_urls.contains(&url);
-                if is_seed && let Ok(seed) = &description {
+                if is_seed && let Ok(seed) = &state {
+                    self.silent_seeds.remove(&url);
                     self.has_seed_answered = true;
-                    self.has_seed_named_cluster |= seed.cluster_id.is_some();
+                    self.has_seed_named_cluster |= seed.node.cluster_id.is_some();
                 }
                 let own_cluster_id = self.context.identity.get_cluster_id();
                 // Seeds without a cluster may be about to found one. A leftover member of an earlier
                 // cluster at these addresses must not prevent that, and it has no leader.
                 let may_be_founding =
                     own_cluster_id.is_none() && self.has_seed_answered && self.members.is_empty();
-                match description {
-                    Ok(node)
-                        if node
-                            .cluster_id
-                            .zip(own_cluster_id)
+                match state {
+                    Ok(peer)
+                        if (peer.node.cluster_id.zip(own_cluster_id))
                             .is_some_and(|(a, b)| a != b) =>
                     {
                         self.warn_once(url, "the node belongs to another cluster");
                     }
-                    Ok(node) if may_be_founding && !is_seed && node.leader.is_none() => {}
-                    Ok(node) => self.record_description(round, *node),
+                    Ok(peer) if may_be_founding && !is_seed && peer.node.leader.is_none() => {}
+                    Ok(peer) => match &self.own {
+                        Some(own) if has_forked(&peer.node, peer.details.as_ref(), own) => {
+                            let report = report_fork(Peer::at_url(self.context, &url), own.clone());
+                            self.requests.push(report.boxed());
+                            self.warn_once(url, "the node has continued an outdated membership");
+                        }
+                        _ => self.record_description(round, *peer),
+                    },
                     Err(error) if error.is_handshake_failure() => {
                         self.warn_once(url, error);
                     }
                     Err(_) => {}
                 }
             }
-            Answer::RecordReport(replica, report) => {
-                self.pending_record_reports.remove(&replica);
-                self.record_reports
-                    .extend(report.map(|report| (replica, report)));
-            }
+            Answer::ForkReported => {}
             Answer::RejoinEntry(position) => {
                 self.is_rejoin_entry_pending = false;
                 if let Some(position) = position {
@@ -242,37 +279,101 @@ impl Admission<'_> {
         if rejoin.get_fence().is_none()
             && rejoin.is_awaiting_minority()
             && let Some(fence) = self.consensus.wal.get_fence()
-            && (self.quorum_reported_at.get_or_insert_with(Instant::now)).elapsed()
-                >= PEER_EVIDENCE_TIMEOUT
-            && let Some(latest_records) = self.find_confirming_quorum()
         {
-            tracing::info!("the flush record is current; not waiting for missing members");
-            rejoin.record_previous_fence(fence);
-            self.latest_records = latest_records;
+            let wait_time = self
+                .quorum_reported_at
+                .get_or_insert_with(Instant::now)
+                .elapsed();
+            let is_due = match self.is_sole_voter() {
+                true => self.untried_seeds.is_empty(),
+                // A rejoin entry of this version names no record, and so revokes the confirmations.
+                false if self.context.required_version.get() < ClusterVersion::V2 => true,
+                false => !self.has_peer_named_leader || wait_time >= PEER_EVIDENCE_TIMEOUT,
+            };
+            if is_due && self.find_valid_confirmations().is_some() {
+                tracing::info!("the flush record is current; not waiting for missing members");
+                rejoin.record_previous_fence(fence);
+            }
         }
     }
 
-    /// Returns the voters' confirmed records, if this node's is among them.
-    fn find_confirming_quorum(&self) -> Option<BTreeMap<ReplicaId, RecordId>> {
-        let (replica, voters) = (
-            self.context.get_replica(),
-            &self.newest.as_ref()?.report.voters,
-        );
+    /// Returns the confirmations that this node may keep, if its own record is current and confirmed.
+    fn find_valid_confirmations(&self) -> Option<BTreeMap<ReplicaId, RecordId>> {
+        self.consensus
+            .wal
+            .get_fence()
+            .filter(|_| !self.lacks_source())?;
+        let (replica, newest) = (self.context.get_replica(), self.newest.as_ref()?);
         let mut reports = self.record_reports.clone();
         reports.insert(replica, report_record(self.context));
-        reports.retain(|member, _| voters.contains(member));
-        Some(find_latest_records(&reports, voters.len() / 2 + 1))
-            .filter(|records| records.contains_key(&replica))
+        reports.retain(|member, _| newest.report.voters.contains(member));
+        let quorum_size = newest.report.voters.len() / 2 + 1;
+        let confirmed = find_latest_records(&reports, quorum_size)
+            .into_keys()
+            .collect();
+        find_valid_confirmations(&reports, replica, quorum_size)
+            .filter(|_| view::is_quorum(&newest.membership, &confirmed))
     }
 
-    /// A fence makes peers trust this record's confirmations, so those that may predate a run
-    /// under another record are revoked first.
     async fn store_fence(&mut self, fence: Fence) -> io::Result<()> {
-        if let Some(record_file) = &self.context.record_file {
-            record_file.retain_confirmations(&self.latest_records)?;
+        // A fence makes peers trust this record's confirmations, so those that may predate a run
+        // under another record are revoked first.
+        if let Some(record_file) = &self.context.record_file
+            && !*self.consensus.has_stored_fence.borrow()
+        {
+            record_file
+                .retain_confirmations(&self.find_valid_confirmations().unwrap_or_default())?;
+        }
+        if self.get_last_log() < fence.last_log && !self.is_sole_voter() {
+            let last_log = self.missing.last_log.max(fence.last_log);
+            // This blocks Raft's thread, so that no entry reaches the disk before the marker.
+            MissingEntries {
+                last_log,
+                ..self.missing
+            }
+            .write_marker(&self.context.config.directory)?;
         }
         self.consensus.wal.set_fence(fence);
-        self.consensus.wal.flush().await
+        self.consensus.wal.flush().await?;
+        self.consensus.has_stored_fence.send_replace(true);
+        Ok(())
+    }
+
+    /// Returns whether the next campaign of a sole voter is in a term above the fence's.
+    async fn raise_vote_to_fence(&mut self) -> bool {
+        let (Consensus { raft, wal, .. }, replica) = (self.consensus, self.context.get_replica());
+        let is_raised =
+            || wal.get_vote().map_or(0, |vote| vote.leader_id.term) >= wal.get_fence_term();
+        if !is_raised() {
+            let vote = Vote::new(wal.get_fence_term(), replica);
+            // Raft refuses during a leader's lease, and the caller then tries again.
+            let _ = raft
+                .vote(VoteRequest::new(vote, wal.get_last_log_id()))
+                .await;
+        }
+        is_raised()
+    }
+
+    fn get_last_log(&self) -> Option<LogPosition> {
+        self.consensus.wal.get_last_log_id().map(to_position)
+    }
+
+    /// Returns whether the log is known to lack entries, and no other voter is known.
+    fn lacks_source(&self) -> bool {
+        self.is_sole_voter()
+            && self.get_last_log() < self.missing.last_log.max(self.missing.committed)
+    }
+
+    /// A cluster that has only its first entry may have seeds that do not exist yet.
+    fn is_awaiting_seeds(&self) -> bool {
+        let newest_log = self
+            .newest
+            .as_ref()
+            .and_then(|newest| newest.report.last_log);
+        !self.silent_seeds.is_empty()
+            && newest_log
+                .max(self.missing.last_log)
+                .is_some_and(|last| last.index > 0)
     }
 
     fn warn_once(&mut self, url: String, cause: impl Display) {
@@ -285,10 +386,15 @@ impl Admission<'_> {
         self.consensus.rejoin.lock().get_round()
     }
 
-    fn record_description(&mut self, round: u64, description: NodeDescription) {
+    fn record_description(&mut self, round: u64, state: PeerState) {
+        let PeerState {
+            mut node,
+            details,
+            record_report,
+        } = state;
         let own_cluster_id = self.context.identity.get_cluster_id();
-        if let Some(cluster_id) = description.cluster_id {
-            self.learn_members(&description);
+        if let Some(cluster_id) = node.cluster_id {
+            self.learn_members(&mut node, details);
             if own_cluster_id.is_none() && self.is_listed() && !self.has_restored_rows() {
                 self.consensus.adopt_cluster_id(self.context, cluster_id);
                 self.context.admission_wakeup.notify_one();
@@ -296,28 +402,70 @@ impl Admission<'_> {
         }
         // Reports count only between the listed addresses, so that a second process with a
         // member's replica number can neither vote nor vouch for that member.
-        let Member { replica, url, .. } = &description.member;
+        let Member { replica, url, .. } = &node.member;
         let is_own = *url == self.context.config.member.url;
         let is_member = is_own || self.members.get(replica).is_some_and(|m| m.url == *url);
-        // A directory from before the cluster grew names no other voter, but the seeds may.
-        let may_have_grown = self.is_sole_voter() && !self.untried_seeds.is_empty();
-        if own_cluster_id.is_some() && is_member && self.is_listed() && !may_have_grown {
+        if own_cluster_id.is_some() && is_member && self.is_listed() {
+            self.has_peer_named_leader |= node
+                .leader
+                .is_some_and(|leader| leader != self.context.get_replica());
+            self.record_reports
+                .extend(record_report.map(|report| (*replica, report)));
             let mut rejoin = self.consensus.rejoin.lock();
-            rejoin.record_report(round, *replica, description.report);
+            // A fence from reports can require an uncommitted entry that only one member has.
+            let prefers_record =
+                rejoin.get_fence().is_none() && self.find_valid_confirmations().is_some();
+            rejoin.set_conditions(RoundConditions {
+                is_suspended: prefers_record || self.is_awaiting_seeds() || self.lacks_source(),
+                // Every entry that a sole voter has flushed is committed.
+                min_log: self
+                    .missing
+                    .committed
+                    .max(self.missing.last_log.filter(|_| self.was_sole_voter)),
+            });
+            rejoin.record_report(
+                round,
+                *replica,
+                MemberReport {
+                    voters: self
+                        .newest
+                        .iter()
+                        .flat_map(|newest| newest.report.voters.clone())
+                        .collect(),
+                    ..node.report
+                },
+            );
             if rejoin.get_round() > round && rejoin.get_fence().is_none() {
                 self.context.admission_wakeup.notify_one();
             }
         }
     }
 
-    fn learn_members(&mut self, description: &NodeDescription) {
-        let newest_log = self.newest.as_ref().and_then(|n| n.report.last_log);
-        if description.report.last_log > newest_log {
-            let membership = &description.membership;
-            (self.members).extend(membership.nodes().map(|(&replica, m)| (replica, m.clone())));
-            self.newest = Some(description.clone());
+    fn learn_members(&mut self, node: &mut NodeDescription, details: Option<NodeDetails>) {
+        self.missing.committed = self
+            .missing
+            .committed
+            .max(details.as_ref().and_then(|details| details.committed));
+        // An earlier release does not say what is committed, so this node's own voters take part.
+        let own_membership = || self.own.as_ref().map(|(own, _)| own.membership.clone());
+        let committed = details
+            .map(|details| details.committed_membership)
+            .or_else(own_membership)
+            .unwrap_or_default();
+        add_leaving_voters(node, &committed);
+        if node.report.last_log.is_some()
+            && Some(rank_description(node)) > self.newest.as_ref().map(rank_description)
+        {
+            let members = committed.nodes().chain(node.membership.nodes());
+            self.members
+                .extend(members.map(|(&replica, m)| (replica, m.clone())));
+            self.consensus
+                .rejoin
+                .lock()
+                .record_voters(node.report.last_log, node.report.voters.clone());
             // A node with an old or empty log needs the addresses of the leader and of sources.
-            view::adopt_newer_membership(self.context, membership);
+            view::adopt_newer_membership(self.context, &node.membership);
+            self.newest = Some(node.clone());
         }
     }
 
@@ -331,26 +479,84 @@ impl Admission<'_> {
         (self.newest.as_ref()).is_some_and(|newest| newest.report.voters.iter().eq([&replica]))
     }
 
-    /// Returns whether the newest membership has this replica at its current URL.
+    /// Returns whether this replica, at its current URL, is a member or a voter that is leaving.
     fn is_listed(&self) -> bool {
         let own = &self.context.config.member;
-        let listed = (self.newest.as_ref()).and_then(|n| n.membership.get_node(&own.replica));
-        self.is_sole_voter() || listed.is_some_and(|listed| listed.url == own.url)
+        self.newest.as_ref().is_some_and(|newest| {
+            view::is_listed(&newest.membership, own)
+                || (newest.report.voters.contains(&own.replica)
+                    && self
+                        .members
+                        .get(&own.replica)
+                        .is_some_and(|listed| listed.url == own.url))
+        })
     }
 
     fn find_recovery_cause(&self) -> Option<RecoveryCause> {
         let rejoin = self.consensus.rejoin.lock();
         if let Some(fence) = rejoin.get_fence() {
-            let last_log = self.consensus.wal.get_last_log_id().map(to_position);
-            return (last_log < fence.last_log).then_some(RecoveryCause::CatchingUp);
+            if self.get_last_log() >= fence.last_log {
+                return None;
+            }
+            // Without a leader, only a member that does not answer can supply or lower the fence.
+            let voters = self.newest.iter().flat_map(|newest| &newest.report.voters);
+            let has_failed = |replica: &ReplicaId| {
+                self.members
+                    .get(replica)
+                    .is_some_and(|m| self.failed_urls.contains(&m.url))
+            };
+            let failed = Vec::from_iter(voters.copied().filter(has_failed));
+            return Some(
+                match failed.is_empty() || self.context.view.borrow().leader.is_some() {
+                    true => RecoveryCause::CatchingUp,
+                    false => RecoveryCause::AwaitingMembers(failed),
+                },
+            );
         }
         Some(match rejoin.get_missing_members() {
             _ if self.newest.is_some() && !self.is_listed() => RecoveryCause::NotMember,
-            Some(missing) => RecoveryCause::AwaitingMembers(missing.into_iter().collect()),
+            Some(missing) if !missing.is_empty() => {
+                RecoveryCause::AwaitingMembers(missing.into_iter().collect())
+            }
+            Some(_) if self.is_awaiting_seeds() => {
+                RecoveryCause::AwaitingSeeds(self.silent_seeds.iter().cloned().collect())
+            }
+            Some(_) if self.lacks_source() => RecoveryCause::MissingEntries,
+            Some(_) => RecoveryCause::Starting,
             None if self.context.identity.get_cluster_id().is_some() => RecoveryCause::Starting,
             None => RecoveryCause::AwaitingFounding,
         })
     }
+}
+
+/// The record report arrives with the description, so no round completes before it is known.
+async fn fetch_peer_state(
+    context: &Arc<Context>,
+    url: &str,
+    needs_record_report: bool,
+) -> Result<Box<PeerState>, PeerError> {
+    let (node, details) = Peer::at_url(context, url).describe_with_details().await?;
+    let record_report = match needs_record_report {
+        true => fetch_record_report(context, &node.member).await,
+        false => None,
+    };
+    Ok(Box::new(PeerState {
+        node,
+        details,
+        record_report,
+    }))
+}
+
+async fn report_fork(peer: Peer, own: (NodeDescription, NodeDetails)) -> Answer {
+    if let Ok(connection) = peer.connect(Lane::Control).await
+        && connection.supports_version(ClusterVersion::V3)
+    {
+        // Each description of the peer repeats the report.
+        let _ = connection
+            .call(Request::ReportFork(own.into()), CONTROL_TIMEOUT)
+            .await;
+    }
+    Answer::ForkReported
 }
 
 async fn request_rejoin_entry(context: &Arc<Context>) -> Answer {

@@ -14,7 +14,7 @@ use std::time::Duration;
 use futures::future::{OptionFuture, join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidegate_core::{ClusterVersion, Error, ErrorCode, Result};
+use tidegate_core::{ClusterVersion, Error, ErrorCode, Result, Timestamp};
 use tidegate_store::{ChecksumHistory, ChecksumSample, Store};
 use tokio::sync::Notify;
 
@@ -247,15 +247,33 @@ async fn call_peer(
 /// node's checkpoint before it can be compared again.
 async fn end_obsolete_disputes(context: &Arc<Context>, voters: &BTreeSet<ReplicaId>) {
     let disputes = context.checksums.markers.lock().disputes.clone();
-    join_all(disputes.into_keys().map(async |replica| {
-        let response = call_peer(context, replica, Request::Describe).await;
-        let is_empty = matches!(response, Some(Response::Description(node))
-            if !node.has_data && node.cluster_id == context.identity.get_cluster_id());
-        if is_empty || !voters.contains(&replica) {
+    join_all(disputes.into_iter().map(async |(replica, since)| {
+        let is_emptied = match call_peer(context, replica, Request::Describe).await {
+            Some(Response::Description(node))
+                if node.cluster_id == context.identity.get_cluster_id() =>
+            {
+                !node.has_data || has_only_older_entries(context, replica, since).await
+            }
+            _ => false,
+        };
+        if is_emptied || !voters.contains(&replica) {
             (context.checksums).update_markers(|markers| markers.disputes.remove(&replica));
         }
     }))
     .await;
+}
+
+/// Returns whether the log of `replica` ends before `timestamp`, as it does after an emptied replica
+/// has copied a lagging one.
+async fn has_only_older_entries(
+    context: &Arc<Context>,
+    replica: ReplicaId,
+    timestamp: Timestamp,
+) -> bool {
+    context.required_version.get() >= ClusterVersion::V3
+        && matches!(call_peer(context, replica, Request::DescribeWithDetails).await,
+            Some(Response::DescriptionWithDetails(node))
+                if node.1.applied_timestamp < timestamp && node.1.committed == node.0.report.last_log)
 }
 
 fn collect_votes(

@@ -18,15 +18,15 @@ use tokio::sync::{Notify, watch};
 use crate::catch_up::CatchUpTarget;
 use crate::context::Context;
 use crate::faults::check_disk_space;
+use crate::history::check_not_diverged;
 use crate::raft_network::NetworkFactory;
 use crate::raft_types::{
     AppendRequest, LogId, Raft, StoredMembership, Types, Vote, VoteRequest, VoteResponse, get_term,
     to_position,
 };
-use crate::rejoin::{MemberReport, Refusal, Rejoin, get_epoch};
+use crate::rejoin::{MemberReport, Refusal, Rejoin};
 use crate::state_machine::{Applier, StateMachine, get_checkpoint_state};
-use crate::status::RecoveryCause;
-use crate::transport::{NodeDescription, RequestError, Response};
+use crate::transport::{NodeDescription, NodeDetails, RequestError, Response};
 use crate::wal::{Wal, WalGuard, WalOptions};
 
 pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
@@ -61,6 +61,7 @@ impl OpenLog {
                 checkpoint: get_checkpoint_state(&context.store)?.last_applied,
                 is_verifying_all,
                 can_discard_entries: context.iter_peer_seeds().next().is_some(),
+                cluster_version: context.required_version.get(),
                 record_file: context.record_file.clone(),
                 faults: context.faults.subscribe(),
             })
@@ -115,6 +116,7 @@ pub(crate) struct Consensus {
     pub(crate) wal: Wal,
     pub(crate) applier: Arc<Applier>,
     pub(crate) rejoin: Arc<Mutex<Rejoin>>,
+    pub(crate) has_stored_fence: watch::Sender<bool>,
     pub(crate) catch_up_target: watch::Sender<Option<CatchUpTarget>>,
     pub(crate) restart_requested: Notify,
 }
@@ -158,6 +160,7 @@ impl Consensus {
             wal,
             applier,
             rejoin,
+            has_stored_fence: watch::Sender::new(false),
             catch_up_target: watch::Sender::new(None),
             restart_requested: Notify::new(),
         })
@@ -180,7 +183,8 @@ impl Consensus {
     pub(crate) async fn describe(
         &self,
         context: &Context,
-    ) -> Result<NodeDescription, RequestError> {
+    ) -> Result<(NodeDescription, NodeDetails), RequestError> {
+        let committed = self.get_committed().map(to_position);
         let fence_term = self.wal.get_fence_term();
         let state = self.raft.with_raft_state(move |state| {
             let membership = state.membership_state.effective();
@@ -189,17 +193,31 @@ impl Consensus {
                 last_log: state.log_ids.last().copied().map(to_position),
                 voters: membership.voter_ids().collect(),
             };
-            (report, StoredMembership::clone(membership))
+            let committed_membership = StoredMembership::clone(state.membership_state.committed());
+            (
+                report,
+                StoredMembership::clone(membership),
+                committed_membership,
+            )
         });
-        let (report, membership) = state.await.map_err(|_| RequestError::Recovering)?;
-        Ok(NodeDescription {
+        let (report, membership, committed_membership) =
+            state.await.map_err(|_| RequestError::Recovering)?;
+        let description = NodeDescription {
             member: context.config.member.clone(),
             cluster_id: context.identity.get_cluster_id(),
             report,
             membership,
             leader: context.view.borrow().leader,
             has_data: context.store.get_applied_timestamp() > Timestamp::ZERO,
-        })
+        };
+        let details = NodeDetails {
+            committed,
+            committed_membership,
+            applied_timestamp: context.store.get_applied_timestamp(),
+            seed_urls: context.config.seed_urls.clone(),
+            epoch_starts: context.identity.list_epoch_starts().to_vec(),
+        };
+        Ok((description, details))
     }
 
     pub(crate) async fn handle_append(
@@ -209,7 +227,7 @@ impl Consensus {
     ) -> Result<Response, RequestError> {
         let entry_ids = request.entries.iter().map(|entry| entry.log_id);
         let log_ids = request.prev_log_id.into_iter().chain(entry_ids);
-        self.check_history(context, request.vote, log_ids)?;
+        self.check_history(context, request.vote, log_ids).await?;
         if crate::space::lacks_space(context, &request) {
             return Err(RequestError::Recovering);
         }
@@ -278,29 +296,6 @@ impl Consensus {
         };
         response.map_err(refuse_when_stopped)
     }
-
-    /// Fails, now and forever, if `log_ids` from the leader `vote` contradict entries that this
-    /// node has committed. That happens only in an epoch that began without this node.
-    pub(crate) fn check_history(
-        &self,
-        context: &Context,
-        vote: Vote,
-        mut log_ids: impl Iterator<Item = LogId>,
-    ) -> Result<(), RequestError> {
-        if get_epoch(vote.leader_id.term) > context.identity.get_applied_epoch()
-            && let Some(committed) = self.get_committed()
-        {
-            let is_contradiction = |log_id: LogId| {
-                let own_log_id = self.wal.get_log_id(log_id.index);
-                log_id.index <= committed.index
-                    && (log_id > committed || own_log_id.is_some_and(|own| own != log_id))
-            };
-            if log_ids.any(is_contradiction) {
-                context.set_recovery_cause(Some(RecoveryCause::Diverged));
-            }
-        }
-        check_not_diverged(context)
-    }
 }
 
 /// Applies the rejoin rule to a vote of this node, for itself or for another candidate. Returns
@@ -332,13 +327,6 @@ pub(crate) fn make_heartbeat(vote: Vote, committed: Option<LogId>) -> AppendRequ
         prev_log_id: committed,
         entries: Vec::new(),
         leader_commit: committed,
-    }
-}
-
-fn check_not_diverged(context: &Context) -> Result<(), RequestError> {
-    match context.get_recovery_cause() {
-        Some(RecoveryCause::Diverged) => Err(RequestError::Recovering),
-        _ => Ok(()),
     }
 }
 

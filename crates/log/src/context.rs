@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
+use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -25,6 +26,7 @@ use crate::freshness::Freshness;
 use crate::gossip::Gossip;
 use crate::health::HealthMonitor;
 use crate::identity::Identity;
+use crate::markers::Marker;
 use crate::proposer::MAX_BATCHES_IN_FLIGHT;
 use crate::queue::CommandQueue;
 use crate::rejoin::{RecordId, get_epoch, get_first_term};
@@ -36,7 +38,7 @@ use crate::transfer::CheckpointLeases;
 use crate::transport::{
     Connection, Lane, Peer, PeerError, PeerPool, PeerTls, Request, RequestError, Response, Runtimes,
 };
-use crate::view::ClusterView;
+use crate::view::{ClusterView, is_listed};
 use crate::wal::RecordFile;
 
 /// How long a replaced leader may still deliver the results of what it has committed.
@@ -99,6 +101,10 @@ impl Context {
         let faults = watch::Sender::default();
         let view = watch::Sender::default();
         required_version.raise(store.get_cluster_version())?;
+        let recovery_cause = match Marker::Diverged.is_present(&config.directory)? {
+            true => RecoveryCause::Diverged,
+            false => RecoveryCause::Starting,
+        };
         Ok(Self {
             required_version,
             peer_builds: Mutex::default(),
@@ -128,7 +134,7 @@ impl Context {
             source_attempts: Mutex::default(),
             transfer_progress: Mutex::new(None),
             caller_urls: Mutex::default(),
-            recovery_cause: Mutex::new(Some(RecoveryCause::Starting)),
+            recovery_cause: Mutex::new(Some(recovery_cause)),
             config,
             faults,
             view,
@@ -146,6 +152,15 @@ impl Context {
     /// Returns the seeds other than this node.
     pub(crate) fn iter_peer_seeds(&self) -> impl Iterator<Item = &String> {
         (self.config.seed_urls.iter()).filter(|url| **url != self.config.member.url)
+    }
+
+    /// Calls `change` with the log's directory, on the blocking pool.
+    pub(crate) async fn change_marker(
+        &self,
+        change: impl FnOnce(&Path) -> io::Result<()> + Send + 'static,
+    ) -> io::Result<()> {
+        let directory = self.config.directory.clone();
+        crate::host::spawn_blocking(move || change(&directory)).await?
     }
 
     pub(crate) fn record_caller(&self, url: String) {
@@ -254,13 +269,13 @@ impl Context {
     pub(crate) fn get_status(&self) -> LogStatus {
         let view = self.view.borrow().clone();
         let replica = self.get_replica();
-        let recovery_cause = self
-            .get_recovery_cause()
-            .or(match view.get_member(replica) {
-                None => Some(RecoveryCause::NotMember),
-                Some(_) if !view.is_voter(replica) => Some(RecoveryCause::CatchingUp),
-                Some(_) => None,
-            });
+        let recovery_cause =
+            self.get_recovery_cause()
+                .or(match is_listed(&view.membership, &self.config.member) {
+                    false => Some(RecoveryCause::NotMember),
+                    true if !view.is_voter(replica) => Some(RecoveryCause::CatchingUp),
+                    true => None,
+                });
         let mut status = LogStatus {
             members: self.list_members(),
             leader: view.leader,

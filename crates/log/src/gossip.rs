@@ -15,7 +15,7 @@ use crate::config::ReplicaId;
 use crate::host::read_boot_time;
 use crate::space::Resource;
 use crate::status::{NodeReport, PeerReport};
-use crate::view::ClusterView;
+use crate::view::{ClusterView, is_quorum};
 
 /// A member with no younger report is presumed to be down.
 pub(crate) const MAX_LIVE_REPORT_AGE: Duration = Duration::from_secs(2);
@@ -98,6 +98,17 @@ impl Gossip {
             .min()
     }
 
+    /// Returns whether `replica` is up, has space and runs its log.
+    pub(crate) fn is_accepting_entries(&self, replica: ReplicaId) -> bool {
+        self.collect_items(|other| other == replica)
+            .iter()
+            .any(|item| {
+                item.age < MAX_LIVE_REPORT_AGE
+                    && item.next_index.is_some()
+                    && item.report.space_alarm.is_none()
+            })
+    }
+
     /// Returns whether more than half of the members are up and report a lagging index.
     pub(crate) fn are_most_indexes_behind(&self) -> bool {
         self.are_most_indexes_behind.load(Ordering::Relaxed)
@@ -108,7 +119,7 @@ impl Gossip {
     }
 
     /// Returns the live voters, each with its space alarm.
-    fn list_space_alarms(&self) -> Vec<(ReplicaId, Option<Resource>)> {
+    pub(crate) fn list_space_alarms(&self) -> Vec<(ReplicaId, Option<Resource>)> {
         let items = self.collect_items(|_| true).into_iter();
         let view = self.view.borrow();
         items
@@ -119,8 +130,11 @@ impl Gossip {
 
     pub(crate) fn has_quorum_with_space(&self) -> bool {
         let alarms = self.list_space_alarms();
-        let count = alarms.iter().filter(|(_, alarm)| alarm.is_none()).count();
-        count > self.view.borrow().membership.voter_ids().count() / 2
+        let replicas = alarms
+            .iter()
+            .filter(|(_, alarm)| alarm.is_none())
+            .map(|&(replica, _)| replica);
+        is_quorum(&self.view.borrow().membership, &replicas.collect())
     }
 
     fn find_space_alarm(&self) -> Option<(ReplicaId, Resource)> {

@@ -295,8 +295,8 @@ impl ReplicatedLog {
             .await
     }
 
-    /// Adds the running node at `url` and returns once it has caught up and votes. If its replica
-    /// number is a member already and that member is stopped, the node takes over from it.
+    /// Adds the running node at `url` and returns once it has caught up and votes. It is refused
+    /// if a member at another URL has its replica number, or if a voter has too few seeds.
     pub async fn add_member(&self, url: String) -> Result<()> {
         self.change_membership(MembershipChange::Add { url }).await
     }
@@ -353,7 +353,10 @@ impl ReplicatedLog {
         self.thread.stop().await;
     }
 
+    /// The voters do not change if the caller stops waiting before the new node has caught up.
     async fn change_membership(&self, change: MembershipChange) -> Result<()> {
+        let preparation = membership::request_preparation(self.context.clone(), change.clone());
+        self.thread.run(preparation).await?;
         let context = self.context.clone();
         self.thread
             .run(membership::request_change(context, change))

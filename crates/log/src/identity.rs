@@ -83,6 +83,13 @@ impl Identity {
             return Err(Error::new(ErrorCode::NotReady, message));
         }
         let epoch_starts = self.epoch_starts.load();
+        if token.epoch > 0 && epoch_starts.iter().all(|start| start.epoch != token.epoch) {
+            let message = format!(
+                "token is from epoch {}, which the cluster has lost",
+                token.epoch
+            );
+            return Err(Error::new(ErrorCode::InvalidToken, message));
+        }
         match epoch_starts.iter().find(|start| start.epoch > token.epoch) {
             Some(start) if timestamp > start.recovered_timestamp => {
                 let message = format!(

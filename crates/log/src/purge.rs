@@ -6,6 +6,7 @@ use std::{fs, io};
 
 use openraft::LogIdOptionExt;
 use tidegate_store::Store;
+use tidegate_store::file::sync_directory;
 
 use crate::context::Context;
 use crate::host::spawn_blocking;
@@ -29,7 +30,10 @@ pub(crate) async fn purge_files(context: &Context, min_age: Duration) -> io::Res
     {
         spawn_blocking(|| fs::remove_dir_all(download)).await??;
     }
-    purge_segments(context, min_age).await
+    purge_segments(context, min_age).await?;
+    // Otherwise the removed files can return after a power loss.
+    let directory = context.config.directory.clone();
+    spawn_blocking(move || sync_directory(&directory)).await?
 }
 
 async fn purge_segments(context: &Context, min_age: Duration) -> io::Result<()> {

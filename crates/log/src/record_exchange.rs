@@ -7,18 +7,27 @@ use futures::future::join_all;
 use tidegate_core::ClusterVersion;
 
 use crate::config::Member;
+use crate::consensus::Consensus;
 use crate::context::Context;
 use crate::rejoin::RecordReport;
-use crate::transport::{Peer, Request, Response};
+use crate::transport::{CONTROL_TIMEOUT, Lane, Peer, Request, Response};
 use crate::wal::RecordFile;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Confirms the record of each member that is admitted. Run it only while this node is admitted.
-pub(crate) async fn confirm_peer_records(context: &Arc<Context>) {
+/// Confirms the record of each member that is admitted. It begins once this node has stored a fence.
+pub(crate) async fn confirm_peer_records(context: &Arc<Context>, consensus: &Consensus) {
     let Some(record_file) = &context.record_file else {
         return;
     };
+    // `consensus` holds the sender, so the wait cannot fail.
+    drop(
+        consensus
+            .has_stored_fence
+            .subscribe()
+            .wait_for(|&is_stored| is_stored)
+            .await,
+    );
     loop {
         let view = context.view.borrow().clone();
         let members = view.list_members();
@@ -36,6 +45,10 @@ pub(crate) async fn confirm_peer_records(context: &Arc<Context>) {
 
 async fn confirm_record(context: &Arc<Context>, record_file: &RecordFile, peer: &Member) {
     let mut wakeup = context.record_wakeup.subscribe();
+    if record_file.has_confirmation(peer.replica) {
+        // The request makes the peer ask for this node's record.
+        fetch_record_report(context, peer).await;
+    }
     loop {
         let revocation_count = record_file.get_revocation_count(peer.replica);
         if !record_file.has_confirmation(peer.replica)
@@ -56,11 +69,20 @@ pub(crate) async fn fetch_record_report(
     context: &Arc<Context>,
     member: &Member,
 ) -> Option<RecordReport> {
-    if context.required_version.get() < ClusterVersion::V2 {
+    let connection = Peer::from_member(context, member)
+        .connect(Lane::Control)
+        .await
+        .ok()?;
+    // At cluster version 1, only these builds discard confirmations from before a run of release 0.1.
+    if context.required_version.get() < ClusterVersion::V2
+        && !connection.supports_version(ClusterVersion::V3)
+    {
         return None;
     }
-    let peer = Peer::from_member(context, member);
-    match peer.call_control(Request::FetchRecordReport).await {
+    match connection
+        .call(Request::FetchRecordReport, CONTROL_TIMEOUT)
+        .await
+    {
         Ok(Response::RecordReport(report)) => Some(report),
         _ => None,
     }
@@ -70,7 +92,8 @@ pub(crate) async fn fetch_record_report(
 /// makes this node ask for the records that it lacks.
 pub(crate) fn report_record(context: &Context) -> RecordReport {
     context.record_wakeup.send_replace(());
-    let is_admitted = context.get_recovery_cause().is_none();
+    let is_admitted = (context.consensus.load_full())
+        .is_some_and(|consensus| *consensus.has_stored_fence.borrow());
     let record_file = context.record_file.as_ref();
     RecordReport {
         record_id: context.get_record_id(),

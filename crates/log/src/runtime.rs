@@ -17,7 +17,7 @@ use crate::status::RecoveryCause;
 use crate::transport::Runtimes;
 use crate::{
     admission, catch_up, checksums, failover, freshness, health, leadership, proposer,
-    record_exchange, retention, view,
+    record_exchange, retention, seeds, view,
 };
 
 const RESTART_DELAY: Duration = Duration::from_secs(1);
@@ -36,6 +36,7 @@ impl LogThread {
     /// Opens the log files on the calling thread, so that a permanent failure is reported to the
     /// caller, and starts the log's thread.
     pub(crate) fn start(context: Arc<Context>, store_writer: StoreWriter) -> io::Result<Self> {
+        seeds::check_own_seeds(&context)?;
         let applier = Arc::new(Applier::new(context.clone(), store_writer)?);
         let opened = match OpenLog::open(&context, &applier, false) {
             Err(error) if error.kind() != io::ErrorKind::StorageFull => return Err(error),
@@ -169,15 +170,19 @@ async fn run_consensus(
     let consensus = Arc::new(Consensus::start(context, applier.clone(), wal).await?);
     (context.required_version).raise(context.store.get_cluster_version())?;
     context.consensus.store(Some(consensus.clone()));
+    let (failure_sender, admission_failure) = oneshot::channel();
     let run_tasks = async {
         tokio::join!(
             async {
-                admission::run_admission(context, &consensus).await;
+                if let Err(error) = admission::run_admission(context, &consensus).await {
+                    return drop(failure_sender.send(error));
+                }
                 tokio::join!(
                     view::detect_removal(context),
-                    record_exchange::confirm_peer_records(context)
+                    view::maintain_sole_voter_marker(context)
                 );
             },
+            record_exchange::confirm_peer_records(context, &consensus),
             catch_up::run_catch_up(context, &consensus),
             retention::run_retention(context, &consensus),
             leadership::resign_when_stalled(context, &consensus),
@@ -187,6 +192,7 @@ async fn run_consensus(
     };
     let result = tokio::select! {
         cause = view::maintain_view(context, &consensus) => Err(io::Error::other(cause)),
+        Ok(error) = admission_failure => Err(error),
         () = consensus.restart_requested.notified() => Ok(()),
         _ = run_tasks => Ok(()),
     };

@@ -45,7 +45,10 @@ pub(crate) async fn handle_request(
         Request::PreVote(request) => {
             Response::Vote(consensus.handle_vote(context, request, true).await?)
         }
-        // The election that this may start is subject to the rejoin rule like any other.
+        // Raft starts this election even while elections are disabled.
+        Request::TransferLeader(_) if context.get_recovery_cause().is_some() => {
+            return Err(RequestError::Recovering);
+        }
         Request::TransferLeader(request) => {
             let response = raft.handle_transfer_leader(request).await;
             Response::TransferLeader(response.map_err(|_| RequestError::Recovering)?)
@@ -64,7 +67,18 @@ pub(crate) async fn handle_request(
             commit_rejoin_entry(raft, Proposal::RejoinWithRecord { replica, record_id }).await?
         }
         Request::FetchRecordReport => Response::RecordReport(report_record(context)),
-        Request::Describe => Response::Description(consensus.describe(context).await?),
+        Request::Describe => Response::Description(consensus.describe(context).await?.0),
+        Request::DescribeWithDetails => {
+            Response::DescriptionWithDetails(consensus.describe(context).await?.into())
+        }
+        Request::ReportFork(sender) => {
+            consensus.handle_fork_report(context, &sender).await?;
+            Response::Done
+        }
+        Request::PrepareMembershipChange(change) => {
+            membership::prepare_change(context, &consensus, change).await?;
+            Response::Done
+        }
         Request::Waive(waiver) => {
             tracing::warn!(?waiver, "an operator proceeds without some members");
             consensus.rejoin.lock().record_waiver(waiver);

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidegate_core::Watermark;
 
 use crate::config::{Member, ReplicaId, format_node_id};
+use crate::markers::Marker;
 use crate::space::Resource;
 
 /// What a node tells its peers about its indexes and load.
@@ -55,11 +56,15 @@ pub enum RecoveryCause {
     NotMember,
     /// No leader has a quorum, and these members have not answered.
     AwaitingMembers(Vec<ReplicaId>),
+    /// There is no leader, and these seeds, which may know of other members, have not answered.
+    AwaitingSeeds(Vec<String>),
+    /// The log lacks entries, and no other voter is known.
+    MissingEntries,
     /// The node is receiving entries that it may have acknowledged before its restart.
     CatchingUp,
     /// The node cannot read or write its disk. It keeps retrying.
     StorageFailure(String),
-    /// The node holds writes that the cluster lost when an operator proceeded without it.
+    /// The node holds writes that the cluster lacks, such as after an operator proceeded without it.
     Diverged,
 }
 
@@ -77,6 +82,18 @@ impl fmt::Display for RecoveryCause {
                 "waiting for a leader with a quorum, or for an answer from {}; start the missing \
                  members, or proceed without them",
                 format_node_ids(replicas)
+            ),
+            Self::AwaitingSeeds(urls) => write!(
+                formatter,
+                "waiting for an answer from the seeds {}; start them, or if they are not members, \
+                 restart this node with the members as --seeds",
+                urls.join(", ")
+            ),
+            Self::MissingEntries => write!(
+                formatter,
+                "the log lacks entries, and no other voter is known; give the node --seeds that \
+                 are running members, or restore a backup, or stop it and remove log/{} to accept the loss",
+                Marker::MissingEntries.get_file_name()
             ),
             Self::CatchingUp => formatter.write_str("catching up with the log"),
             Self::StorageFailure(error) => write!(formatter, "storage failure: {error}"),

@@ -1,5 +1,6 @@
 //! This node's view of the membership and the leader, derived from Raft's metrics.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use openraft::{Instant, RaftMetrics};
 use crate::config::{Member, ReplicaId};
 use crate::consensus::Consensus;
 use crate::context::Context;
+use crate::markers::Marker;
 use crate::raft_types::{StoredMembership, Types};
 use crate::status::RecoveryCause;
 use crate::transport::Peer;
@@ -42,6 +44,42 @@ impl ClusterView {
 
     pub(crate) fn is_voter(&self, replica: ReplicaId) -> bool {
         self.membership.voter_ids().any(|voter| voter == replica)
+    }
+}
+
+/// Returns whether `membership` has the replica of `member` at its URL. A sole voter may have moved.
+pub(crate) fn is_listed(membership: &StoredMembership, member: &Member) -> bool {
+    membership.voter_ids().eq([member.replica])
+        || (membership.get_node(&member.replica)).is_some_and(|listed| listed.url == member.url)
+}
+
+/// Returns whether `replicas` include a majority of the voters, of both sets during a change.
+pub(crate) fn is_quorum(membership: &StoredMembership, replicas: &BTreeSet<ReplicaId>) -> bool {
+    let voter_sets = membership.membership().get_joint_config();
+    !voter_sets.is_empty()
+        && voter_sets
+            .iter()
+            .all(|voters| 2 * voters.intersection(replicas).count() > voters.len())
+}
+
+/// Keeps [`Marker::SoleVoter`] current. Run it only once this node has caught up with its fence.
+pub(crate) async fn maintain_sole_voter_marker(context: &Context) {
+    loop {
+        let membership = context.view.borrow().membership.clone();
+        let is_sole_voter = is_quorum(&membership, &[context.get_replica()].into());
+        // Until a change ends, the other voters may lack the data.
+        if membership.membership().get_joint_config().len() == 1 {
+            let changed = context.change_marker(move |directory| match is_sole_voter {
+                true => Marker::SoleVoter.create_file(directory),
+                false => Marker::SoleVoter.remove_file(directory),
+            });
+            if let Err(error) = changed.await {
+                tracing::warn!(%error, is_sole_voter, "cannot store whether the node is the only voter");
+            }
+        }
+        context
+            .wait_for_view(|view| view.membership != membership)
+            .await;
     }
 }
 
@@ -101,8 +139,9 @@ pub(crate) fn adopt_newer_membership(context: &Context, membership: &StoredMembe
 pub(crate) async fn detect_removal(context: &Arc<Context>) {
     let replica = context.get_replica();
     loop {
-        let is_suspected =
-            |view: &ClusterView| view.leader.is_none() && view.get_member(replica).is_some();
+        let is_suspected = |view: &ClusterView| {
+            view.leader.is_none() && is_listed(&view.membership, &context.config.member)
+        };
         let members = context.wait_for_view(is_suspected).await.list_members();
         let others = members.into_iter().filter(|m| m.replica != replica);
         join_all(others.map(|member| check_for_removal(context, member))).await;
@@ -113,7 +152,7 @@ pub(crate) async fn detect_removal(context: &Arc<Context>) {
 async fn check_for_removal(context: &Arc<Context>, member: Member) {
     if let Ok(node) = Peer::from_member(context, &member).describe().await
         && node.cluster_id == context.identity.get_cluster_id()
-        && node.membership.get_node(&context.get_replica()).is_none()
+        && !is_listed(&node.membership, &context.config.member)
     {
         adopt_newer_membership(context, &node.membership);
     }

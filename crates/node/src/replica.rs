@@ -9,7 +9,7 @@ use tidegate_core::limits::{DEFAULT_MAX_STALENESS_MS, MAX_COLLECTIONS};
 use tidegate_core::validation::validate_range;
 use tidegate_core::{ClusterIdentity, Result, SessionToken, Timestamp, Watermark};
 use tidegate_index::{EngineOptions, IndexEngine, ReadTarget, ReadView};
-use tidegate_log::{ReplicatedLog, RequiredVersion};
+use tidegate_log::{ReplicatedLog, RequiredVersion, is_sole_copy};
 use tidegate_store::{Store, StoreOptions, StoreWriter};
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -101,7 +101,7 @@ fn open_store(config: &NodeConfig) -> io::Result<(Arc<Store>, StoreWriter)> {
         checkpoint_interval_bytes: default_interval_bytes.min(config.log_retention_bytes / 2),
     };
     match Store::open(&rows_directory, options) {
-        Err(error) if error.is_corruption() && config.has_peer_seeds() => {
+        Err(error) if error.is_corruption() && config.has_peer_seeds() && !is_sole_copy(&config.build_log_config().directory)? => {
             let quarantine = config.data_directory.join(format!("corrupt-{:08x}", rand::random::<u32>()));
             tracing::error!(%error, ?quarantine, "the row store is corrupt; moving it aside and rejoining");
             move_log_and_rows(config, &quarantine)?;

@@ -1,7 +1,7 @@
 //! A model of replicas that move between two machines each, checked exhaustively with stateright.
 //!
 //! [`crate::model`] assumes that a flush record is its replica's latest. This model checks that
-//! assumption: the production function [`find_latest_records`] never admits a record under which
+//! assumption: the production function [`find_valid_confirmations`] never admits a record under which
 //! the replica has not had its latest fence.
 //!
 //! Any replica restarts at any time, on either machine. Up to a minority at once have returned to a
@@ -11,7 +11,7 @@
 use std::collections::BTreeMap;
 
 use stateright::{Checker, Model, Property};
-use tidegate_log::rejoin::{RecordReport, find_latest_records};
+use tidegate_log::rejoin::{RecordReport, find_valid_confirmations};
 
 const MAX_REPLICA_COUNT: usize = 5;
 
@@ -26,6 +26,8 @@ pub enum RecordRule {
     TrustAllReports,
     /// A replica keeps its earlier confirmations when it is admitted.
     KeepConfirmations,
+    /// A replica keeps all its confirmations if its own record is confirmed.
+    KeepIfConfirmed,
 }
 
 /// The rule to check and the bounds of the search.
@@ -136,15 +138,18 @@ impl RecordModel {
             .iter_members(mask | 1 << index)
             .map(build_report)
             .collect();
-        let records = find_latest_records(&reports, self.replica_count / 2 + 1);
+        let records = find_valid_confirmations(&reports, index as u32, self.replica_count / 2 + 1);
         let replica = &mut state.replicas[index];
-        let is_confirmed =
-            records.contains_key(&(index as u32)) || self.rule == RecordRule::Unconfirmed;
+        let is_confirmed = records.is_some() || self.rule == RecordRule::Unconfirmed;
         (is_confirmed && replica.get_record().has_fence).then_some(())?;
         match replica.machine == replica.last_admitted_machine {
             true => state.has_admitted_current_record = true,
             false => state.has_admitted_superseded_record = true,
         }
+        let records = match self.rule {
+            RecordRule::KeepIfConfirmed => reports[&(index as u32)].confirmations.clone(),
+            _ => records.unwrap_or_default(),
+        };
         self.store_fence(replica, &records);
         Some(())
     }

@@ -37,6 +37,7 @@ fn each_weaker_rule_admits_a_superseded_record() {
     for (rule, bounds) in [
         (RecordRule::Unconfirmed, THREE_REPLICAS),
         (RecordRule::KeepConfirmations, THREE_REPLICAS),
+        (RecordRule::KeepIfConfirmed, THREE_REPLICAS),
         (RecordRule::TrustAllReports, FIVE_REPLICAS),
     ] {
         assert!(RecordModel { rule, ..bounds }.check().is_err(), "{rule:?}");

@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use futures::future::{Either, select};
 use serde_json::json;
 use tidegate_check::cluster::ClusterOptions;
+use tidegate_check::faults::disk::list_files;
 use tidegate_check::transport::Method;
 use tidegate_check::wait::wait_until;
 use uuid::Uuid;
@@ -203,4 +204,24 @@ async fn restart_with_50_000_rows_loads_the_saved_index() -> Result<()> {
 #[ignore = "loads 500,000 rows into three replicas, which takes a minute on two cores"]
 async fn restart_with_500_000_rows_loads_the_saved_index() -> Result<()> {
     check_restart_loads_saved_index(500_000).await
+}
+
+#[tokio::test]
+async fn the_last_replica_does_not_set_its_damaged_rows_aside() -> Result<()> {
+    let mut fixture = Fixture::start(2).await?;
+    let (survivor, removed) = fixture.find_roles().await?;
+    fixture.cluster.remove_member(removed).await?;
+    fixture.clients[survivor].load_rows(0..10).await?;
+    let node = &mut fixture.cluster.nodes[survivor];
+    node.terminate().await?;
+    let row_files = list_files(&node.description.data_dir.join("rows"))?;
+    (row_files.iter()).try_for_each(|path| std::fs::write(path, "damaged"))?;
+    node.restart()?;
+    let error = wait_until("the node to refuse to start", async || {
+        assert!(row_files.iter().all(|path| path.exists()));
+        node.check_process().err().context("the node runs")
+    })
+    .await?;
+    assert!(error.to_string().contains("corrupt"), "{error}");
+    Ok(())
 }

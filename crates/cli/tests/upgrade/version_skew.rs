@@ -152,3 +152,26 @@ async fn the_released_build_can_neither_open_a_directory_nor_join() -> Result<()
     }
     Ok(())
 }
+
+#[tokio::test]
+#[ignore = "needs the released binary"]
+async fn upgraded_nodes_restart_while_the_released_one_is_down() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let options = ClusterOptions::new(get_released_binary(), 3);
+    let mut cluster = LocalCluster::start(&options, directory.path()).await?;
+    for index in 0..2 {
+        cluster
+            .restart_with_binary(index, get_current_binary())
+            .await?;
+        cluster.wait_until_healthy().await?;
+    }
+    sleep(OBSERVATION_TIME).await;
+    cluster.nodes[2].kill().await?;
+    for node in &mut cluster.nodes[..2] {
+        node.terminate().await?;
+        node.restart()?;
+        let settings = json!({"dimension": 2, "metric": "l2"});
+        expect_success(node, Method::PUT, &node.description.id, settings).await?;
+    }
+    Ok(())
+}

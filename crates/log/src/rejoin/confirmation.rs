@@ -48,3 +48,22 @@ pub fn find_latest_records(
         };
     }
 }
+
+/// Returns the confirmations that `replica` may keep when it is admitted, or `None` unless its own
+/// record is among the latest. It keeps those of the latest records, and those that a quorum of
+/// these hold, which no other record of that member can have been admitted without revoking.
+pub fn find_valid_confirmations(
+    reports: &BTreeMap<ReplicaId, RecordReport>,
+    replica: ReplicaId,
+    quorum_size: usize,
+) -> Option<BTreeMap<ReplicaId, RecordId>> {
+    let records = find_latest_records(reports, quorum_size);
+    records.get(&replica)?;
+    let mut confirmations = reports[&replica].confirmations.clone();
+    confirmations.retain(|peer, record_id| {
+        let is_holder = |member: &&_| reports[member].confirmations.get(peer) == Some(record_id);
+        records.get(peer) == Some(record_id)
+            || records.keys().filter(is_holder).count() >= quorum_size
+    });
+    Some(confirmations)
+}

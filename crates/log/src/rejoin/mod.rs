@@ -24,7 +24,9 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::confirmation::{RecordId, RecordReport, find_latest_records};
+pub use self::confirmation::{
+    RecordId, RecordReport, find_latest_records, find_valid_confirmations,
+};
 use crate::config::ReplicaId;
 
 const EPOCH_SHIFT: u32 = 32;
@@ -56,7 +58,8 @@ pub struct MemberReport {
     pub term: u64,
     /// The end of its log.
     pub last_log: Option<LogPosition>,
-    /// The voters of the newest membership in its log; empty if it has no log.
+    /// The voters of the newest membership in its log; empty if it has no log. The receiver adds
+    /// those whose removal is not known to be committed.
     pub voters: BTreeSet<ReplicaId>,
 }
 
@@ -119,6 +122,15 @@ pub enum Refusal {
     },
 }
 
+/// What a replica knows besides the reports. A [`Waiver`] overrides it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct RoundConditions {
+    /// Whether no round may complete, such as while a seed may know of other voters.
+    pub is_suspended: bool,
+    /// The lowest log of a fence from reports.
+    pub min_log: Option<LogPosition>,
+}
+
 impl Fence {
     const LOWEST: Self = Self {
         term: 0,
@@ -144,7 +156,7 @@ pub struct Rejoin {
     round_bound: Fence,
     /// The maximum of the previous round's reports.
     previous_bound: Option<Fence>,
-    own_voters: BTreeSet<ReplicaId>,
+    conditions: RoundConditions,
     /// The voters of the newest reported log, and the end of that log.
     newest_voters: BTreeSet<ReplicaId>,
     newest_log: Option<LogPosition>,
@@ -161,7 +173,7 @@ impl Rejoin {
             reported: BTreeSet::new(),
             round_bound: Fence::LOWEST,
             previous_bound: None,
-            own_voters: BTreeSet::new(),
+            conditions: RoundConditions::default(),
             newest_voters: BTreeSet::new(),
             newest_log: None,
             waiver: None,
@@ -201,6 +213,19 @@ impl Rejoin {
         self.waiver.is_none() && 2 * reported_count > self.newest_voters.len()
     }
 
+    /// Sets the conditions under which the next reports are recorded.
+    pub fn set_conditions(&mut self, conditions: RoundConditions) {
+        self.conditions = conditions;
+    }
+
+    /// Records the `voters` of a log that ends at `last_log`. Rounds need those of the newest log,
+    /// whose holder need not be a member.
+    pub fn record_voters(&mut self, last_log: Option<LogPosition>, voters: BTreeSet<ReplicaId>) {
+        if last_log >= self.newest_log {
+            (self.newest_log, self.newest_voters) = (last_log, voters);
+        }
+    }
+
     /// Records the report of `member`, requested in `round`. Each round needs the replica's own
     /// report too. A report of an earlier round is ignored.
     pub fn record_report(&mut self, round: u64, member: ReplicaId, report: MemberReport) {
@@ -213,13 +238,9 @@ impl Rejoin {
             term: report.term,
             last_log: report.last_log,
         });
-        if member == self.replica {
-            self.own_voters.clone_from(&report.voters);
-        }
-        if report.last_log > self.newest_log {
-            (self.newest_log, self.newest_voters) = (report.last_log, report.voters);
-        }
-        if self.get_missing_members().is_some_and(|set| set.is_empty()) {
+        self.record_voters(report.last_log, report.voters);
+        let is_suspended = self.conditions.is_suspended && self.waiver.is_none();
+        if !is_suspended && self.get_missing_members().is_some_and(|set| set.is_empty()) {
             if let Some(previous_bound) = self.previous_bound {
                 self.update_fence(previous_bound.merge(self.round_bound));
             }
@@ -239,7 +260,7 @@ impl Rejoin {
         if self.newest_voters.is_empty() {
             return None;
         }
-        let required = self.newest_voters.union(&self.own_voters).copied();
+        let required = self.newest_voters.iter().copied();
         let missing = (required.chain([self.replica]))
             .filter(|member| !self.reported.contains(member) && !self.is_waived(*member));
         Some(missing.collect())
@@ -278,7 +299,10 @@ impl Rejoin {
 
     /// Any two consecutive rounds give a valid bound, so later ones may lower the fence's log.
     /// That keeps the replica live when the newest reported entry was never flushed and is gone.
-    fn update_fence(&mut self, bound: Fence) {
+    fn update_fence(&mut self, mut bound: Fence) {
+        if self.waiver.is_none() {
+            bound.last_log = bound.last_log.max(self.conditions.min_log);
+        }
         let epoch_term = self.waiver.as_ref().map_or(0, |w| get_first_term(w.epoch));
         let current = self.fence;
         if current.is_none_or(|fence| bound.last_log < fence.last_log || fence.term < epoch_term) {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use parking_lot::Mutex;
-use tidegate_core::BuildVersion;
+use tidegate_core::{BuildVersion, ClusterVersion};
 use tokio::io::AsyncWriteExt;
 
 use tokio::sync::{Notify, mpsc, oneshot};
@@ -17,7 +17,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::PEER_PREAMBLE;
 use super::link::{self, HANDSHAKE_TIMEOUT, Link};
-use super::message::{Lane, NodeDescription, Request, RequestError, Response};
+use super::message::{Lane, NodeDescription, NodeDetails, Request, RequestError, Response};
 use crate::config::{Member, ReplicaId, parse_socket_address};
 use crate::context::Context;
 use crate::host::{self, Socket};
@@ -111,8 +111,21 @@ impl Peer {
     }
 
     pub(crate) async fn describe(&self) -> Result<NodeDescription, PeerError> {
-        match self.call_control(Request::Describe).await? {
-            Response::Description(description) => Ok(description),
+        Ok(self.describe_with_details().await?.0)
+    }
+
+    /// An earlier release sends no details.
+    pub(crate) async fn describe_with_details(
+        &self,
+    ) -> Result<(NodeDescription, Option<NodeDetails>), PeerError> {
+        let connection = self.connect(Lane::Control).await?;
+        let request = match connection.supports_version(ClusterVersion::V3) {
+            true => Request::DescribeWithDetails,
+            false => Request::Describe,
+        };
+        match connection.call(request, CONTROL_TIMEOUT).await? {
+            Response::Description(description) => Ok((description, None)),
+            Response::DescriptionWithDetails(node) => Ok((node.0, Some(node.1))),
             _ => Err(PeerError::NoResponse),
         }
     }
@@ -238,6 +251,11 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
+    /// Returns whether the peer's build supports `version`.
+    pub(crate) fn supports_version(&self, version: ClusterVersion) -> bool {
+        self.peer_build.max_cluster_version >= version.to_number()
+    }
+
     /// Queues a request that gets no response. It is lost if the connection closes.
     pub(crate) fn send(&self, request: Request) {
         drop(self.requests.send((u64::MAX, request)));

@@ -90,7 +90,9 @@ pub(super) async fn read_greeting(
         }
         return Err(io::Error::other(error));
     }
-    if let Some(record_file) = &context.record_file {
+    let is_other_cluster =
+        (cluster_id.zip(context.identity.get_cluster_id())).is_some_and(|(a, b)| a != b);
+    if !is_other_cluster && let Some(record_file) = &context.record_file {
         record_file.revoke_other_records(greeting.replica, record_id)?;
     }
     let may_be_member = (context.view.borrow().get_member(greeting.replica))

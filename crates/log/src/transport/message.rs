@@ -18,6 +18,7 @@ use crate::checksums::ChecksumReport;
 use crate::config::{Member, ReplicaId};
 use crate::gossip::GossipItem;
 use crate::health::NodeHealth;
+use crate::identity::EpochStart;
 use crate::raft_types::{
     AppendRequest, CommandResults, Entry, LogId, StoredMembership, Types, Vote, VoteRequest,
     VoteResponse,
@@ -123,6 +124,12 @@ pub(crate) enum Request {
         record_id: RecordId,
     },
     FetchRecordReport,
+    /// Does the same as `Describe`. It needs a build with cluster version 3, at any cluster version.
+    DescribeWithDetails,
+    /// Tells a node that its log has forked from that of the sender. It needs the same build.
+    ReportFork(Box<(NodeDescription, NodeDetails)>),
+    /// Does the steps of a change that leave the voters unchanged. It needs cluster version 3.
+    PrepareMembershipChange(MembershipChange),
 }
 
 /// The body of an envelope.
@@ -178,6 +185,7 @@ pub(crate) enum Response {
     RecordReport(RecordReport),
     /// Stands for `Checksums` if the rows are an unverified copy. Needs cluster version 3.
     UnverifiedChecksums(ChecksumReport),
+    DescriptionWithDetails(Box<(NodeDescription, NodeDetails)>),
 }
 
 impl Response {
@@ -264,6 +272,17 @@ pub(crate) struct NodeDescription {
     pub(crate) leader: Option<ReplicaId>,
     /// Whether its row store has applied anything.
     pub(crate) has_data: bool,
+}
+
+/// What a build with cluster version 3 adds to its [`NodeDescription`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct NodeDetails {
+    /// The last entry that it has and knows to be committed.
+    pub(crate) committed: Option<LogPosition>,
+    pub(crate) committed_membership: StoredMembership,
+    pub(crate) applied_timestamp: Timestamp,
+    pub(crate) seed_urls: Vec<String>,
+    pub(crate) epoch_starts: Vec<EpochStart>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -13,7 +13,8 @@ mod tls;
 
 pub(crate) use client::{CONTROL_TIMEOUT, Connection, Peer, PeerError, PeerPool};
 pub(crate) use message::{
-    Confirmation, Lane, MembershipChange, NodeDescription, Request, RequestError, Response,
+    Confirmation, Lane, MembershipChange, NodeDescription, NodeDetails, Request, RequestError,
+    Response,
 };
 pub(crate) use server::serve;
 pub(crate) use threads::{MovableStream, Runtimes};

@@ -154,7 +154,12 @@ async fn handle_envelope(
     link: &Link,
     envelope: Envelope<Request>,
 ) -> (u64, Result<Response, RequestError>) {
-    if !link.is_from_own_cluster(&envelope) && !matches!(envelope.body, Request::Describe) {
+    if !link.is_from_own_cluster(&envelope)
+        && !matches!(
+            envelope.body,
+            Request::Describe | Request::DescribeWithDetails
+        )
+    {
         // A node with no cluster may just have been made a member, so it should ask its seeds.
         link.context.admission_wakeup.notify_one();
         return (envelope.id, Err(RequestError::OtherCluster));

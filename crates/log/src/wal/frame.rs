@@ -166,6 +166,11 @@ impl Frame {
         })
     }
 
+    /// Returns the end of the log that the frame describes.
+    pub(super) fn get_last_log_id(&self) -> Option<LogId> {
+        (self.table.records.last().map(|record| record.log_id)).or(self.table.previous)
+    }
+
     /// Returns the length of the frame with its padding.
     pub(super) fn get_length(&self) -> u64 {
         let entry_bytes: usize = self.table.records.iter().map(|r| r.length as usize).sum();

@@ -4,8 +4,10 @@
 //! made before it was requested, so votes and entries become durable in order. Memory use is
 //! about 200 bytes for each retained entry plus a cache of 1 to 32 MiB.
 
+mod end_file;
 mod frame;
 mod index;
+mod loss;
 mod raft_storage;
 mod record_file;
 mod recovery;
@@ -14,6 +16,7 @@ mod segment;
 mod tests;
 mod writer;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
@@ -21,6 +24,7 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 
 use parking_lot::{Condvar, Mutex};
+use tidegate_core::ClusterVersion;
 use tokio::sync::{oneshot, watch};
 
 use self::frame::HardState;
@@ -50,6 +54,7 @@ pub(crate) struct WalOptions {
     /// Discards entries that damage has cut off from the checkpoint, instead of failing. Only a
     /// replica with peers can get them back.
     pub(crate) can_discard_entries: bool,
+    pub(crate) cluster_version: ClusterVersion,
     pub(crate) record_file: Option<Arc<RecordFile>>,
     pub(crate) faults: watch::Receiver<LogFaults>,
 }
@@ -98,20 +103,15 @@ impl Wal {
         let directory = &options.directory;
         tidegate_store::file::create_directory(directory)?;
         let log = recovery::recover(directory, options.checkpoint, options.is_verifying_all)?;
-        if log.has_lost_entries {
-            let message = format!(
-                "the log in {} is damaged or missing after entry {}",
-                directory.display(),
-                log.index.get_last().map_or(0, |log_id| log_id.index)
-            );
-            if !options.can_discard_entries {
-                let message =
-                    format!("{message}; give the node seeds if it has peers, or restore a backup");
-                return Err(io::Error::new(io::ErrorKind::InvalidData, message));
-            }
-            tracing::warn!("{message}; the later entries will be fetched from peers");
-        }
         let current = summarize_state(log.hard_state, log.index.get_last());
+        loss::record_loss(&options, &log, current)?;
+        // Release 0.1 revokes no confirmation.
+        if options.cluster_version == ClusterVersion::V1
+            && log.has_unrecorded_frames
+            && let Some(record_file) = &options.record_file
+        {
+            record_file.retain_confirmations(&BTreeMap::new())?;
+        }
         let fence = match &options.record_file {
             Some(record_file) => record_file.verify_log(&log.recent_states, current)?,
             None => None,

@@ -9,7 +9,7 @@ use std::fs::{self, DirBuilder, File};
 use std::io;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
 use ring::digest::{SHA256, digest};
@@ -37,6 +37,7 @@ struct State {
 }
 
 pub(crate) struct RecordFile {
+    pub(super) path: PathBuf,
     file: File,
     state: Mutex<State>,
 }
@@ -61,13 +62,24 @@ impl RecordFile {
         });
         content.log_directory = log_directory.canonicalize()?.into_os_string().into_vec();
         let mut options = File::options();
-        Ok(Self {
-            file: options.write(true).create(true).open(path)?,
+        let record_file = Self {
+            file: options.write(true).create(true).open(&path)?,
+            path,
             state: Mutex::new(State {
                 content,
                 revocation_counts: BTreeMap::new(),
             }),
-        })
+        };
+        // The first write allocates the file's page, so a full file system fails no later one.
+        let written = record_file.write_content(&record_file.state.lock().content);
+        if written.is_err() {
+            fs::remove_file(&record_file.path)?;
+        }
+        written.map(|()| record_file)
+    }
+
+    pub(super) fn get_flushed_state(&self) -> FlushedState {
+        self.state.lock().content.record.state
     }
 
     pub(crate) fn get_id(&self) -> RecordId {

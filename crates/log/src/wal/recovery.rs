@@ -9,12 +9,15 @@ use std::path::Path;
 use std::sync::Arc;
 
 use openraft::LogIdOptionExt;
+use rustix::io::Errno;
 
+use super::end_file::EndFile;
 use super::frame::{BLOCK_BYTES, Frame, HardState};
 use super::index::EntryIndex;
 use super::segment::Segment;
 use super::summarize_state;
 use super::writer::SealedSegment;
+use crate::markers::MissingEntries;
 use crate::raft_types::{LogId, to_position};
 use crate::rejoin::FlushedState;
 
@@ -25,8 +28,35 @@ pub(super) struct RecoveredLog {
     pub(super) segments: Vec<SealedSegment>,
     /// Whether flushed entries after the checkpoint were lost. A torn final write is not a loss.
     pub(super) has_lost_entries: bool,
+    /// Whether the [`EndFile`] names flushed entries after the last intact frame.
+    pub(super) has_lost_tail: bool,
+    /// Whether the device cannot read a block after the last intact frame.
+    pub(super) has_unreadable_tail: bool,
+    /// Whether a release that keeps no [`EndFile`] may have written the last frames.
+    pub(super) has_unrecorded_frames: bool,
+    /// The newest entries that any file names, whether or not they were recovered.
+    pub(super) named_entries: MissingEntries,
     /// The states after the last two frames. Empty if the recovered log falls short of them.
     pub(super) recent_states: Vec<FlushedState>,
+}
+
+impl RecoveredLog {
+    /// Treats a block that the device cannot read as damage, and adds the path to any other error.
+    fn accept_read_error<T: Default>(
+        &mut self,
+        segment: &Segment,
+        result: io::Result<T>,
+    ) -> io::Result<T> {
+        result.or_else(|error| {
+            let message = format!("cannot read {}: {error}", segment.path.display());
+            if Errno::from_io_error(&error) != Some(Errno::IO) {
+                return Err(io::Error::new(error.kind(), message));
+            }
+            tracing::warn!("{message}");
+            self.has_unreadable_tail = true;
+            Ok(T::default())
+        })
+    }
 }
 
 /// Reads the log in `directory`. Entries up to `checkpoint` are needed only by peers, so their
@@ -39,6 +69,8 @@ pub(super) fn recover(
     let mut log = RecoveredLog::default();
     let mut buffer = Vec::new();
     let mut recent_states = [FlushedState::default(); 2];
+    let flushed_end = EndFile::read_end(directory);
+    let mut intact_location = None;
     for segment in Segment::open_all(directory)? {
         let segment = Arc::new(segment);
         // A killed process may have left frames that are readable but not durable.
@@ -47,7 +79,8 @@ pub(super) fn recover(
         let mut end_index = 0;
         let mut offset = 0;
         while offset + BLOCK_BYTES as u64 <= file_length {
-            let Some(frame) = read_frame(&segment, offset, file_length, &mut buffer)? else {
+            let frame = read_frame(&segment, offset, file_length, &mut buffer);
+            let Some(frame) = log.accept_read_error(&segment, frame)? else {
                 offset += BLOCK_BYTES as u64;
                 continue;
             };
@@ -55,7 +88,15 @@ pub(super) fn recover(
             let frame_end_index = previous.next_index() + frame.table.records.len() as u64;
             let is_needed = frame_end_index > checkpoint.next_index();
             let is_intact = !(is_needed || is_verifying_all)
-                || verify_entries(&segment, offset, &frame, &mut buffer)?;
+                || log.accept_read_error(
+                    &segment,
+                    verify_entries(&segment, offset, &frame, &mut buffer),
+                )?;
+            if is_intact {
+                intact_location = Some((segment.sequence, offset));
+                log.has_unreadable_tail = false;
+            }
+            log.named_entries.last_log = frame.get_last_log_id().map(to_position);
             log.hard_state = frame.table.hard_state;
             if log.index.contains(previous) {
                 log.index.truncate_after(previous);
@@ -82,6 +123,16 @@ pub(super) fn recover(
     if !log.has_lost_entries && last_log >= recent_states[1].last_log {
         log.recent_states = recent_states.into();
     }
+    if let Some(end) = flushed_end {
+        log.has_lost_tail = Some(end.frame_location) > intact_location && end.last_log > last_log;
+        // Every start writes a frame to a new segment.
+        log.has_unrecorded_frames =
+            intact_location.is_some_and(|(sequence, _)| sequence > end.frame_location.0);
+        if log.has_lost_tail {
+            log.named_entries.last_log = end.last_log;
+        }
+    }
+    log.named_entries.committed = log.hard_state.committed.map(to_position);
     if !log.index.contains(log.hard_state.committed) {
         log.hard_state.committed = None;
     }

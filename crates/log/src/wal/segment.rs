@@ -7,6 +7,12 @@ use std::path::{Path, PathBuf};
 
 use tidegate_store::file::{sync_directory, sync_file};
 
+#[cfg(test)]
+thread_local! {
+    /// The sequence number and offset at which reads fail with `EIO`.
+    pub(super) static UNREADABLE_LOCATION: std::cell::Cell<Option<(u64, u64)>> = Default::default();
+}
+
 /// An open segment file.
 #[derive(Debug)]
 pub(super) struct Segment {
@@ -67,6 +73,10 @@ impl Segment {
 
     /// Replaces the contents of `buffer` with `length` bytes at `offset`.
     pub(super) fn read(&self, buffer: &mut Vec<u8>, offset: u64, length: usize) -> io::Result<()> {
+        #[cfg(test)]
+        if UNREADABLE_LOCATION.get() == Some((self.sequence, offset)) {
+            return Err(rustix::io::Errno::IO.into());
+        }
         buffer.resize(length, 0);
         self.file.read_exact_at(buffer, offset)
     }

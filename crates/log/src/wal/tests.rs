@@ -21,6 +21,7 @@ fn make_options(directory: &Path, checkpoint: Option<LogId>) -> WalOptions {
         checkpoint,
         is_verifying_all: true,
         can_discard_entries: true,
+        cluster_version: ClusterVersion::V1,
         record_file: None,
         faults: watch::channel(LogFaults::default()).1,
     }
@@ -163,8 +164,12 @@ async fn without_peers_a_torn_tail_is_dropped_but_earlier_damage_is_refused() {
         })
     };
     let (mut wal, guard) = open_without_peers(None).unwrap();
-    append_flushed(&mut wal, 1, 0..20).await;
+    append_flushed(&mut wal, 1, 0..19).await;
+    let end_path = directory.path().join(end_file::END_FILE_NAME);
+    let end_before_torn_write = fs::read(&end_path).unwrap();
+    append_flushed(&mut wal, 1, 19..20).await;
     drop(guard);
+    fs::write(end_path, end_before_torn_write).unwrap();
 
     let paths = list_segment_paths(directory.path());
     let last_path = paths.last().unwrap();
@@ -328,4 +333,67 @@ async fn a_rejoin_entry_revokes_the_confirmation_of_any_other_record() {
             expected
         );
     }
+}
+
+#[tokio::test]
+async fn an_unreadable_last_block_is_a_loss_and_not_a_torn_write() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut wal, guard) = open_wal(directory.path(), None).unwrap();
+    append_flushed(&mut wal, 1, 0..2).await;
+    drop(guard);
+    let end = end_file::EndFile::read_end(directory.path()).unwrap();
+    fs::remove_file(directory.path().join(end_file::END_FILE_NAME)).unwrap();
+    segment::UNREADABLE_LOCATION.set(Some(end.frame_location));
+    let without_peers = WalOptions {
+        can_discard_entries: false,
+        ..make_options(directory.path(), None)
+    };
+    assert_eq!(
+        Wal::open(without_peers).err().unwrap().kind(),
+        io::ErrorKind::InvalidData
+    );
+    let (wal, _guard) = open_wal(directory.path(), None).unwrap();
+    assert_eq!(read_log_ids(&wal).await, [make_log_id(1, 0)]);
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn the_log_opens_without_a_record_that_cannot_be_written() {
+    let root = tempfile::tempdir().unwrap();
+    let record_file = open_with_record(root.path(), "log")
+        .0
+        .shared
+        .record_file
+        .clone()
+        .unwrap();
+    fs::remove_file(&record_file.path).unwrap();
+    // Like a file on a full file system, the target opens and then refuses the content.
+    std::os::unix::fs::symlink("/proc/self/coredump_filter", &record_file.path).unwrap();
+    assert!(
+        open_with_record(root.path(), "log")
+            .0
+            .shared
+            .record_file
+            .is_none()
+    );
+}
+
+#[tokio::test]
+async fn a_run_of_a_release_without_an_end_file_revokes_all_confirmations() {
+    let root = tempfile::tempdir().unwrap();
+    let (mut wal, guard) = open_with_record(root.path(), "log");
+    wal.set_fence(FENCE);
+    append_flushed(&mut wal, 1, 0..1).await;
+    let record_file = wal.shared.record_file.clone().unwrap();
+    record_file
+        .confirm_record(1, 7, record_file.get_revocation_count(1))
+        .unwrap();
+    drop(guard);
+    let end_path = root.path().join("log").join(end_file::END_FILE_NAME);
+    let end = fs::read(&end_path).unwrap();
+    drop(open_wal(&root.path().join("log"), None).unwrap());
+    fs::write(end_path, end).unwrap();
+    let (wal, _guard) = open_with_record(root.path(), "log");
+    assert_eq!(wal.get_fence(), Some(FENCE));
+    assert!(!wal.shared.record_file.as_ref().unwrap().has_confirmation(1));
 }

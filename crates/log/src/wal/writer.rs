@@ -8,12 +8,14 @@ use std::{fs, io, mem};
 
 use openraft::LogIdOptionExt;
 
+use super::end_file::{EndFile, FlushedEnd};
 use super::frame::Frame;
 use super::segment::Segment;
 use super::{FlushCallback, Shared, WalOptions, summarize_state};
 use crate::TIMING_TARGET;
 use crate::faults::check_disk_space;
 use crate::host::Simulator;
+use crate::raft_types::to_position;
 
 /// A larger buffer is released after its frame is written.
 const RETAINED_BUFFER_BYTES: usize = 4 << 20;
@@ -33,6 +35,7 @@ pub(super) struct SealedSegment {
 pub(super) struct Writer {
     shared: Arc<Shared>,
     options: WalOptions,
+    end_file: EndFile,
     sealed: VecDeque<SealedSegment>,
     active: Arc<Segment>,
     active_length: u64,
@@ -63,6 +66,7 @@ impl Writer {
         let active = Arc::new(Segment::create(&options.directory, sequence, reusable)?);
         let mut writer = Self {
             shared,
+            end_file: EndFile::open(&options.directory)?,
             options,
             sealed: sealed.into(),
             allocated_length: active.file.metadata()?.len(),
@@ -144,8 +148,12 @@ impl Writer {
             .file
             .write_all_at(&self.buffer[start..], offset)?;
         self.active.sync()?;
+        let last_log_id = frame.get_last_log_id();
+        self.end_file.write_end(FlushedEnd {
+            frame_location: (self.active.sequence, offset),
+            last_log: last_log_id.map(to_position),
+        })?;
         if let Some(record_file) = &self.options.record_file {
-            let last_log_id = entries.last().map(|entry| entry.log_id).or(previous);
             record_file.record_flush(summarize_state(hard_state, last_log_id), fence)?;
         }
         let (bytes, flush_us) = (self.buffer.len(), started_at.elapsed().as_micros());

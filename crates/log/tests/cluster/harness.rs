@@ -65,10 +65,15 @@ impl Node {
     }
 
     pub fn start(&self) {
+        self.try_start().unwrap();
+    }
+
+    pub fn try_start(&self) -> std::io::Result<()> {
         let rows_directory = self.directory.join("rows");
         let (store, writer) = Store::open(&rows_directory, StoreOptions::default()).unwrap();
-        let log = ReplicatedLog::start(self.config.clone(), writer).unwrap();
+        let log = ReplicatedLog::start(self.config.clone(), writer)?;
         *self.running.lock() = Some(Running { log, store });
+        Ok(())
     }
 
     /// Stops the node without handing over leadership.
@@ -139,6 +144,29 @@ impl Node {
         self.get_log().propose(command, deadline).await
     }
 
+    pub async fn add_member(&self, node: &Node) {
+        let log = self.get_log();
+        repeat_change(|| log.add_member(node.get_url()))
+            .await
+            .unwrap();
+    }
+
+    /// Waits until the node's recovery cause contains `text`.
+    pub async fn wait_for_cause_text(&self, text: &str) {
+        let get_cause = || self.get_log().get_status().recovery_cause;
+        wait_until(text, || {
+            get_cause().is_some_and(|cause| cause.to_string().contains(text))
+        })
+        .await;
+    }
+
+    pub fn delay_log_delivery(&self, log_delivery_delay: Duration) {
+        self.get_log().set_faults(LogFaults {
+            log_delivery_delay,
+            ..LogFaults::default()
+        });
+    }
+
     /// Cuts the node off from `peers` in both directions.
     pub fn block_peers(&self, peers: impl IntoIterator<Item = usize>) {
         let peers: BTreeSet<u32> = peers.into_iter().map(|peer| peer as u32).collect();
@@ -194,6 +222,18 @@ impl Cluster {
         founder.found_cluster(cluster.list_urls()).await.unwrap();
         cluster.nodes[0].commit(encode_create_collection()).await;
         cluster.wait_until_converged().await;
+        cluster
+    }
+
+    /// Returns nodes of which only the first runs. It has founded a cluster with [`COLLECTION`]
+    /// without seeds, and has all nodes as seeds from its next start.
+    pub async fn start_first_alone(node_count: u32) -> Self {
+        let mut cluster = Self::create(node_count, |_| {}).await;
+        let founder = &mut cluster.nodes[0];
+        let seed_urls = std::mem::take(&mut founder.config.seed_urls);
+        founder.start();
+        founder.commit(encode_create_collection()).await;
+        founder.config.seed_urls = seed_urls;
         cluster
     }
 
@@ -262,6 +302,19 @@ pub async fn wait_until(description: &str, mut is_met: impl FnMut() -> bool) {
             "timed out waiting for {description}"
         );
         tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+}
+
+/// Repeats a membership change while it has no leader or an unknown outcome.
+pub async fn repeat_change<F: Future<Output = Result<()>>>(change: impl Fn() -> F) -> Result<()> {
+    let deadline = Instant::now() + TIMEOUT;
+    loop {
+        match Box::pin(change()).await {
+            Err(error) if error.code.is_retryable() && Instant::now() < deadline => {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+            result => return result,
+        }
     }
 }
 

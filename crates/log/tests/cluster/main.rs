@@ -3,8 +3,12 @@
 mod capacity;
 mod checksums;
 mod failover;
+mod growth;
 mod harness;
 mod membership;
+mod membership_guards;
+mod outages;
 mod recovery;
 mod replication;
+mod sole_copy;
 mod striping;

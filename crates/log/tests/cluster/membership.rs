@@ -6,7 +6,7 @@ use tidegate_store::{Store, StoreOptions};
 
 use crate::harness::*;
 
-fn list_replicas(node: &Node) -> Vec<u32> {
+pub fn list_replicas(node: &Node) -> Vec<u32> {
     let members = node.get_log().get_status().members;
     members.iter().map(|member| member.replica).collect()
 }
@@ -114,6 +114,7 @@ async fn members_are_added_replaced_moved_and_removed() {
     assert!(!nodes[5].get_log().get_status().is_voter);
     nodes[2].stop();
     nodes[1].upsert("c").await;
+    log.remove_member(2).await.unwrap();
     log.add_member(urls[5].clone()).await.unwrap();
     cluster.wait_until_converged().await;
     assert!(nodes[5].has_row("a"));
@@ -198,10 +199,10 @@ async fn an_emptied_node_whose_seed_has_no_cluster_rejoins_only_a_cluster_with_a
 
 #[tokio::test]
 async fn the_last_voter_cannot_be_removed_and_one_replica_can_grow() {
-    let mut cluster = Cluster::create(2, |_| {}).await;
-    cluster.nodes[0].config.seed_urls.clear();
+    let cluster = Cluster::start_first_alone(2).await;
+    cluster.nodes[0].stop();
     cluster.nodes.iter().for_each(Node::start);
-    cluster.nodes[0].commit(encode_create_collection()).await;
+    cluster.nodes[0].upsert("first").await;
     let log = cluster.nodes[0].get_log();
     assert_eq!(
         log.remove_member(0).await.unwrap_err().code,

@@ -11,12 +11,12 @@ use crate::harness::*;
 
 const RETENTION_BYTES: u64 = 64 << 10;
 
-fn limit_retention(config: &mut LogConfig) {
+pub fn limit_retention(config: &mut LogConfig) {
     config.retention_bytes = RETENTION_BYTES;
 }
 
 /// Writes about 1 MiB through `node`, then waits until the running nodes have purged most of it.
-async fn write_past_retention(cluster: &Cluster, node: &Node) {
+pub async fn write_past_retention(cluster: &Cluster, node: &Node) {
     for batch in 0..40 {
         let ids: Vec<_> = (0..100).map(|row| format!("{batch}-{row}")).collect();
         node.commit(encode_write(&ids, &[])).await;
@@ -39,7 +39,7 @@ async fn wait_for_cause(node: &Node, expected: RecoveryCause) {
 
 /// Returns the leader, a follower and a second follower of a cluster in which only the first two
 /// have the row `a`, and all have stopped. The follower has a saved directory without the row.
-async fn commit_on_two_of_three_and_stop(cluster: &Cluster) -> [&Node; 3] {
+pub async fn commit_on_two_of_three_and_stop(cluster: &Cluster) -> [&Node; 3] {
     let follower = &cluster.nodes[cluster.order_by_leadership().await[1]];
     follower.stop();
     follower.save_directory();
@@ -206,10 +206,14 @@ async fn proceeding_without_a_member_starts_an_epoch_that_refuses_lost_tokens() 
     let log = follower.get_log();
     let wrong_replicas = BTreeSet::from([outsider.config.member.replica]);
     assert!(log.proceed_without(wrong_replicas).await.is_err());
-    assert_eq!(log.proceed_without(BTreeSet::from([missing])).await, Ok(1));
+    let epoch = log
+        .proceed_without(BTreeSet::from([missing]))
+        .await
+        .unwrap();
+    assert!(epoch > old_identity.epoch);
 
     follower.upsert("c").await;
-    assert_eq!(log.get_cluster_identity().unwrap().epoch, 1);
+    assert_eq!(log.get_cluster_identity().unwrap().epoch, epoch);
     assert_eq!(log.check_token(old_identity, kept_timestamp), Ok(()));
     let error = log.check_token(old_identity, lost_timestamp).unwrap_err();
     assert_eq!(error.code, ErrorCode::InvalidToken);

@@ -8,8 +8,8 @@ use std::{fs, io};
 use rand::seq::IndexedRandom;
 use tidegate_log::{LogFaults, ReplicaId};
 
-use crate::Arguments;
 use crate::cluster::{Cluster, Nodes, get_host_name};
+use crate::{Arguments, RECOVERY_TIMEOUT};
 
 #[derive(Clone, Copy, Debug)]
 enum Fault {
@@ -64,6 +64,7 @@ pub struct FaultInjector {
     can_lose_all_disks: bool,
     /// The replicas below this number may be removed.
     removable_count: u32,
+    founder_count: u32,
     is_verbose: bool,
     /// Replicas that restarted from an old or empty disk and have not voted since.
     damaged: BTreeSet<ReplicaId>,
@@ -75,6 +76,7 @@ impl FaultInjector {
         Self {
             can_lose_all_disks: arguments.lose_all_disks,
             removable_count: arguments.removable_replicas,
+            founder_count: arguments.founders.unwrap_or(arguments.replicas),
             is_verbose: arguments.verbose,
             damaged: BTreeSet::new(),
             fault_count: 0,
@@ -86,10 +88,18 @@ impl FaultInjector {
     }
 
     pub fn inject_faults(&mut self, cluster: &mut Cluster, duration: Duration) -> turmoil::Result {
-        let end = cluster.simulation.elapsed() + duration;
         for replica in 0..cluster.nodes.get_count() {
             self.apply_fault(cluster, Fault::SaveDisk, replica)?;
         }
+        for member in self.founder_count..cluster.nodes.get_count() {
+            cluster.run_until("growth", RECOVERY_TIMEOUT, |nodes| {
+                if rand::random_bool(0.1) {
+                    change_membership(nodes, member, true);
+                }
+                nodes.is_voting(member)
+            })?;
+        }
+        let end = cluster.simulation.elapsed() + duration;
         while cluster.simulation.elapsed() < end {
             // Short gaps put one fault inside the recovery from another.
             let max_gap_ms = *[5, 100, 1200].choose(&mut rand::rng()).expect("not empty");

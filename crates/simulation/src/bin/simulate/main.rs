@@ -43,6 +43,9 @@ struct Arguments {
     /// The number of replicas.
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u32).range(2..=32))]
     replicas: u32,
+    /// How many of the replicas found the cluster. The others are added after the disks are copied.
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    founders: Option<u32>,
     /// Simulated seconds of faults.
     #[arg(long, default_value_t = 30)]
     seconds: u64,
@@ -90,6 +93,11 @@ fn run_seeds(arguments: &Arguments) -> bool {
                     arguments.removable_replicas
                 ))
                 .arg(format!("--seconds={}", arguments.seconds))
+                .args(
+                    arguments
+                        .founders
+                        .map(|count| format!("--founders={count}")),
+                )
                 .args(arguments.lose_all_disks.then_some("--lose-all-disks"))
                 .status()
         });
@@ -120,7 +128,11 @@ fn run_simulation(arguments: &Arguments) -> turmoil::Result<String> {
 
     let mut cluster = Cluster::start(directory.path(), arguments.replicas, arguments.seed);
     let history = Rc::new(RefCell::new(History::default()));
-    let workload = workload::start_workload(&mut cluster, history.clone());
+    let workload = workload::start_workload(
+        &mut cluster,
+        history.clone(),
+        arguments.founders.unwrap_or(arguments.replicas),
+    );
     cluster.run_until("founding", RECOVERY_TIMEOUT, |_| workload.has_started())?;
 
     let mut injector = FaultInjector::new(arguments);

@@ -54,12 +54,17 @@ impl Workload {
 }
 
 /// Founds the cluster, creates the collection and runs the sessions.
-pub fn start_workload(cluster: &mut Cluster, history: Rc<RefCell<History>>) -> Workload {
+pub fn start_workload(
+    cluster: &mut Cluster,
+    history: Rc<RefCell<History>>,
+    founder_count: u32,
+) -> Workload {
     let (workload, nodes) = (Workload::default(), cluster.nodes.clone());
     let phase = workload.0.clone();
     cluster.simulation.client("sessions", async move {
         sleep(Duration::from_millis(10)).await;
-        let urls = nodes.list_urls();
+        let mut urls = nodes.list_urls();
+        urls.truncate(founder_count as usize);
         call_node(&nodes, 0, async |node| node.log.found_cluster(urls).await).await?;
         let operation = Operation::CreateCollection(CollectionSettings {
             dimension: 1,

@@ -1,0 +1,104 @@
+//! Files in the log's directory for facts that must outlast a restart and damage to the log.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use tidegate_store::file::{FileFormat, read_file, sync_directory, write_file};
+
+use crate::rejoin::LogPosition;
+
+/// A fact that holds while its file exists.
+#[derive(Clone, Copy)]
+pub(crate) enum Marker {
+    /// The node is the only voter of its cluster.
+    SoleVoter,
+    /// See [`crate::RecoveryCause::Diverged`].
+    Diverged,
+    /// See [`MissingEntries`].
+    MissingEntries,
+}
+
+impl Marker {
+    pub(crate) fn get_file_name(self) -> &'static str {
+        match self {
+            Self::SoleVoter => "sole-voter",
+            Self::Diverged => "diverged",
+            Self::MissingEntries => "missing-entries",
+        }
+    }
+
+    pub(crate) fn is_present(self, directory: &Path) -> io::Result<bool> {
+        fs::exists(directory.join(self.get_file_name()))
+    }
+
+    pub(crate) fn create_file(self, directory: &Path) -> io::Result<()> {
+        File::create(directory.join(self.get_file_name()))?;
+        sync_directory(directory)
+    }
+
+    pub(crate) fn remove_file(self, directory: &Path) -> io::Result<()> {
+        if self.is_present(directory)? {
+            fs::remove_file(directory.join(self.get_file_name()))?;
+            sync_directory(directory)?;
+        }
+        Ok(())
+    }
+}
+
+/// Returns whether the log in `directory` is that of a cluster's only voter.
+pub fn is_sole_copy(directory: &Path) -> io::Result<bool> {
+    Marker::SoleVoter.is_present(directory)
+}
+
+/// Entries that the log has lost, or has yet to receive. Its membership may then be outdated.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct MissingEntries {
+    /// The newest entry that is known to have existed.
+    pub(crate) last_log: Option<LogPosition>,
+    /// The newest entry that is known to be committed.
+    pub(crate) committed: Option<LogPosition>,
+}
+
+impl MissingEntries {
+    const FORMAT: FileFormat = FileFormat {
+        magic: *b"TGMISSNG",
+        version: 1,
+    };
+
+    /// Returns the value for the loss of an unknown number of entries after `last_log`.
+    pub(crate) fn from_log_end(last_log: Option<LogPosition>) -> Self {
+        let (term, index) = last_log.map_or((0, 0), |last| (last.term, last.index + 1));
+        Self {
+            last_log: Some(LogPosition { term, index }),
+            committed: None,
+        }
+    }
+
+    /// Reads the marker of the log in `directory`, which ends at `last_log`.
+    pub(crate) fn read_marker(directory: &Path, last_log: Option<LogPosition>) -> io::Result<Self> {
+        let path = directory.join(Marker::MissingEntries.get_file_name());
+        match read_file(&path, Self::FORMAT) {
+            Ok(bytes) => postcard::from_bytes(&bytes).map_err(io::Error::other),
+            Err(error) => match error.kind() {
+                io::ErrorKind::NotFound => Ok(Self::default()),
+                io::ErrorKind::InvalidData => Ok(Self::from_log_end(last_log)),
+                _ => Err(error),
+            },
+        }
+    }
+
+    pub(crate) fn write_marker(self, directory: &Path) -> io::Result<()> {
+        let path = directory.join(Marker::MissingEntries.get_file_name());
+        let bytes = postcard::to_stdvec(&self).map_err(io::Error::other)?;
+        write_file(&path, Self::FORMAT, &bytes).map(drop)
+    }
+
+    pub(crate) fn merge(self, other: Self) -> Self {
+        Self {
+            last_log: self.last_log.max(other.last_log),
+            committed: self.committed.max(other.committed),
+        }
+    }
+}

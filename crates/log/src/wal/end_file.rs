@@ -1,0 +1,48 @@
+//! Stores the end of the flushed log outside the segments, so that a lost tail differs from a torn
+//! write.
+//!
+//! The file is overwritten after each flush and never flushed itself. After a power loss it may be
+//! behind the log or invalid, but it is never ahead.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+
+use crate::rejoin::LogPosition;
+
+pub(super) const END_FILE_NAME: &str = "flushed-end";
+
+/// The end of a flushed frame.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct FlushedEnd {
+    /// The sequence number of the frame's segment, and the frame's offset in it.
+    pub(super) frame_location: (u64, u64),
+    pub(super) last_log: Option<LogPosition>,
+}
+
+pub(super) struct EndFile(File);
+
+impl EndFile {
+    pub(super) fn open(directory: &Path) -> io::Result<Self> {
+        let mut options = File::options();
+        (options.write(true).create(true).truncate(false))
+            .open(directory.join(END_FILE_NAME))
+            .map(Self)
+    }
+
+    /// Returns `None` if the file in `directory` is missing or damaged.
+    pub(super) fn read_end(directory: &Path) -> Option<FlushedEnd> {
+        let content = fs::read(directory.join(END_FILE_NAME)).ok()?;
+        let (checksum, bytes): (u32, &[u8]) = postcard::from_bytes(&content).ok()?;
+        (postcard::from_bytes(bytes).ok()).filter(|_| crc32fast::hash(bytes) == checksum)
+    }
+
+    pub(super) fn write_end(&self, end: FlushedEnd) -> io::Result<()> {
+        let content = postcard::to_stdvec(&end)
+            .and_then(|bytes| postcard::to_stdvec(&(crc32fast::hash(&bytes), bytes)));
+        self.0.write_all_at(&content.map_err(io::Error::other)?, 0)
+    }
+}

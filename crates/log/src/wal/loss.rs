@@ -1,0 +1,58 @@
+//! Decides whether a log that has lost flushed entries may be opened.
+
+use std::io;
+
+use super::WalOptions;
+use super::end_file::END_FILE_NAME;
+use super::recovery::RecoveredLog;
+use crate::markers::{MissingEntries, is_sole_copy};
+use crate::rejoin::FlushedState;
+
+/// Fails if `log`, which is in the state `current`, has lost entries that no peer can have. Any
+/// other loss is stored, because the next frame and flush record erase the evidence.
+pub(super) fn record_loss(
+    options: &WalOptions,
+    log: &RecoveredLog,
+    current: FlushedState,
+) -> io::Result<()> {
+    let directory = &options.directory;
+    let record_file = options.record_file.as_deref();
+    let recorded = record_file.map(|file| file.get_flushed_state());
+    let recorded = recorded
+        .filter(|state| state.cluster_id.is_some() && state.cluster_id == current.cluster_id);
+    let is_record_ahead = recorded.is_some_and(|state| {
+        state.last_log > current.last_log && !log.recent_states.contains(&state)
+    });
+    // The flush record shows whether an unreadable frame was acknowledged.
+    let is_damaged = log.has_lost_entries || (log.has_unreadable_tail && recorded != Some(current));
+    if !(is_damaged || log.has_lost_tail || is_record_ahead) {
+        return Ok(());
+    }
+    let mut message = format!(
+        "the log in {} is damaged or missing after entry {}",
+        directory.display(),
+        current.last_log.map_or(0, |position| position.index)
+    );
+    // An older copy of the directory may be from before the cluster grew.
+    let is_older_copy = !is_damaged && !log.has_lost_tail;
+    if !options.can_discard_entries || (!is_older_copy && is_sole_copy(directory)?) {
+        message += "; if the node has peers, start it with seeds and an empty directory, and otherwise restore a backup";
+        if !is_damaged {
+            let end_path = log.has_lost_tail.then(|| directory.join(END_FILE_NAME));
+            let record_path = record_file
+                .filter(|_| is_record_ahead)
+                .map(|file| file.path.clone());
+            let paths = Vec::from_iter(end_path.into_iter().chain(record_path));
+            message += &format!(", or remove {paths:?} to accept the loss");
+        }
+        return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+    }
+    tracing::warn!("{message}; the node needs the later entries from its peers");
+    let mut missing = MissingEntries::read_marker(directory, current.last_log)?
+        .merge(MissingEntries::from_log_end(current.last_log))
+        .merge(log.named_entries);
+    missing.last_log = missing
+        .last_log
+        .max(recorded.and_then(|state| state.last_log));
+    missing.write_marker(directory)
+}

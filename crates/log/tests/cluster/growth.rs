@@ -1,0 +1,202 @@
+//! Empty and old disks in a cluster whose log begins with a smaller membership.
+
+use std::time::Duration;
+
+use tidegate_core::ErrorCode;
+
+use crate::harness::*;
+use crate::membership::list_replicas;
+
+/// Saves the directories of the running founders, adds the other nodes and writes the row `late`.
+async fn grow_cluster(cluster: &Cluster, founder_count: usize) {
+    let (founders, added) = cluster.nodes.split_at(founder_count);
+    founders.iter().for_each(Node::stop);
+    founders.iter().for_each(Node::save_directory);
+    cluster.nodes.iter().for_each(Node::start);
+    for node in added {
+        founders[0].add_member(node).await;
+    }
+    founders[0].upsert("late").await;
+    cluster.wait_until_converged().await;
+    // A later entry stores the commit position of the membership on every node.
+    founders[0].upsert("last").await;
+    cluster.wait_until_converged().await;
+}
+
+/// Returns a grown cluster whose emptied founder has received only entries from before the growth.
+async fn interrupt_refill_of_founder() -> Cluster {
+    let cluster = Cluster::start_first_alone(3).await;
+    let founder = &cluster.nodes[0];
+    for batch in 0..8 {
+        let ids = Vec::from_iter((0..2000).map(|row| format!("{batch}-{row}")));
+        founder.commit(encode_write(&ids, &[])).await;
+    }
+    grow_cluster(&cluster, 1).await;
+    founder.stop();
+    founder.erase_directory();
+    founder.start();
+    founder.delay_log_delivery(Duration::from_millis(500));
+    wait_until("a prefix", || founder.get_log().get_status().log_bytes > 0).await;
+    founder.block_peers(1..3);
+    cluster
+}
+
+#[tokio::test]
+async fn a_refilling_founder_does_not_elect_itself() {
+    let cluster = interrupt_refill_of_founder().await;
+    let founder = &cluster.nodes[0];
+    for _ in 0..2 {
+        assert!(founder.try_upsert("alone").await.is_err());
+    }
+    founder.block_peers([]);
+    cluster.wait_until_converged().await;
+    assert!(founder.has_row("late"));
+}
+
+#[tokio::test]
+async fn a_founder_that_reboots_during_its_refill_does_not_elect_itself() {
+    let mut cluster = interrupt_refill_of_founder().await;
+    cluster.nodes.iter().for_each(Node::stop);
+    for seed_urls in [Vec::new(), cluster.list_urls()] {
+        let founder = &mut cluster.nodes[0];
+        founder.stop();
+        founder.erase_flush_record();
+        founder.config.seed_urls = seed_urls;
+        founder.start();
+        assert!(founder.try_upsert("alone").await.is_err());
+    }
+    cluster.nodes[1..].iter().for_each(Node::start);
+    cluster.wait_until_converged().await;
+    assert!(cluster.nodes[0].has_row("late"));
+}
+
+#[tokio::test]
+async fn founders_with_disks_from_before_the_growth_wait_for_their_seeds() {
+    let cluster = Cluster::start_first_alone(3).await;
+    grow_cluster(&cluster, 1).await;
+    for (cluster, founder_count) in [(cluster, 1), (grow_from_two_to_five().await, 2)] {
+        let (founders, added) = cluster.nodes.split_at(founder_count);
+        cluster.nodes.iter().for_each(Node::stop);
+        founders.iter().for_each(Node::roll_back_directory);
+        founders.iter().for_each(Node::erase_flush_record);
+        founders.iter().for_each(Node::start);
+        assert!(founders[0].try_upsert("alone").await.is_err());
+        founders[0].wait_for_cause_text(&added[0].get_url()).await;
+        added.iter().for_each(Node::start);
+        cluster.wait_until_converged().await;
+        assert!(founders[0].has_row("late"));
+    }
+}
+
+async fn found_with_two_of_five(seed_count: usize) -> Cluster {
+    let cluster = Cluster::create(5, |config| config.seed_urls.truncate(seed_count)).await;
+    cluster.nodes[..2].iter().for_each(Node::start);
+    let urls = cluster.list_urls()[..2].to_vec();
+    cluster.nodes[0]
+        .get_log()
+        .found_cluster(urls)
+        .await
+        .unwrap();
+    cluster.nodes[0].commit(encode_create_collection()).await;
+    cluster
+}
+
+async fn grow_from_two_to_five() -> Cluster {
+    let cluster = found_with_two_of_five(5).await;
+    grow_cluster(&cluster, 2).await;
+    cluster
+}
+
+#[tokio::test]
+async fn an_intact_majority_stops_the_revived_founders() {
+    assert_majority_stops_revived_founders(false).await;
+}
+
+#[tokio::test]
+async fn a_rebooted_majority_stops_the_revived_founders() {
+    assert_majority_stops_revived_founders(true).await;
+}
+
+async fn assert_majority_stops_revived_founders(is_rebooted: bool) {
+    let mut cluster = grow_from_two_to_five().await;
+    cluster.nodes.iter().for_each(Node::stop);
+    for founder in &mut cluster.nodes[..2] {
+        founder.config.seed_urls.truncate(2);
+        founder.roll_back_directory();
+    }
+    let (founders, added) = cluster.nodes.split_at(2);
+    // Each election raises the founders' term, which must pass that of the majority.
+    for _ in 0..4 {
+        founders.iter().for_each(Node::stop);
+        founders.iter().for_each(Node::start);
+        founders[0].upsert("forked").await;
+    }
+    if is_rebooted {
+        added.iter().for_each(Node::erase_flush_record);
+    }
+    added.iter().for_each(Node::start);
+    for founder in founders {
+        founder.wait_for_cause_text("move the directory away").await;
+    }
+    founders.iter().for_each(Node::stop);
+    founders.iter().for_each(Node::erase_directory);
+    founders.iter().for_each(Node::start);
+    cluster.wait_until_converged().await;
+    assert!(founders[0].has_row("late"));
+}
+
+async fn assert_seeds_prevent_addition(member: &Node, added: &Node) {
+    let replicas = list_replicas(member);
+    let log = member.get_log();
+    let error = repeat_change(|| log.add_member(added.get_url()))
+        .await
+        .unwrap_err();
+    assert_eq!(error.code, ErrorCode::FailedPrecondition);
+    assert!(error.message.contains("--seeds"), "{error}");
+    assert_eq!(list_replicas(member), replicas);
+}
+
+#[tokio::test]
+async fn a_node_without_seeds_cannot_grow() {
+    let cluster = Cluster::start_first_alone(2).await;
+    cluster.nodes[1].start();
+    assert_seeds_prevent_addition(&cluster.nodes[0], &cluster.nodes[1]).await;
+}
+
+#[tokio::test]
+async fn a_cluster_cannot_grow_until_its_seeds_are_a_minority() {
+    let cluster = found_with_two_of_five(2).await;
+    let nodes = &cluster.nodes;
+    nodes[2..].iter().for_each(Node::start);
+    nodes[0].add_member(&nodes[2]).await;
+    nodes[0].add_member(&nodes[3]).await;
+    wait_until("four members", || list_replicas(&nodes[0]).len() == 4).await;
+    assert_seeds_prevent_addition(&nodes[0], &nodes[4]).await;
+}
+
+#[tokio::test]
+async fn a_member_with_peers_does_not_start_without_seeds() {
+    let mut cluster = Cluster::start(2, |_| {}).await;
+    let node = &mut cluster.nodes[0];
+    node.get_log().shutdown().await;
+    node.stop();
+    node.config.seed_urls.clear();
+    let error = node.try_start().unwrap_err();
+    assert!(error.to_string().contains("--seeds"), "{error}");
+}
+
+#[tokio::test]
+async fn a_single_node_grows_after_its_url_has_changed() {
+    let mut cluster = Cluster::start_first_alone(2).await;
+    cluster.nodes[0].stop();
+    let moved_url = cluster.add_node(0).await.get_url();
+    cluster.nodes[2].config.seed_urls = vec![cluster.nodes[1].get_url()];
+    cluster.nodes[1].config.seed_urls = vec![moved_url.clone()];
+    let [original, added, moved] = [0, 1, 2].map(|index| &cluster.nodes[index]);
+    std::fs::rename(&original.directory, &moved.directory).unwrap();
+    moved.start();
+    added.start();
+    moved.add_member(added).await;
+    cluster.wait_until_converged().await;
+    assert_eq!(added.get_log().list_members()[0].url, moved_url);
+}

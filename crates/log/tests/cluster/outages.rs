@@ -1,0 +1,205 @@
+//! Restarts while a member is down or the membership is changing, and forced recoveries.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tidegate_core::ErrorCode;
+
+use crate::harness::*;
+use crate::membership::list_replicas;
+use crate::recovery::{commit_on_two_of_three_and_stop, limit_retention, write_past_retention};
+
+const DIVERGED_TEXT: &str = "move the directory away";
+
+/// Returns three nodes that have had time to confirm each other's flush records.
+async fn start_confirmed_cluster() -> Cluster {
+    let cluster = Cluster::start(3, |_| {}).await;
+    tokio::time::sleep(OBSERVATION_PERIOD).await;
+    cluster
+}
+
+/// Stops all nodes when only `leader` has the final entry of the removal of `removed`.
+async fn interrupt_removal(cluster: &Cluster, leader: &Node, removed: &Node) {
+    for node in cluster
+        .nodes
+        .iter()
+        .filter(|node| node.get_running().is_some())
+    {
+        node.delay_log_delivery(Duration::from_millis(300));
+    }
+    let (log, replica) = (leader.get_log(), removed.config.member.replica);
+    tokio::select! {
+        () = wait_until("the final entry", || !list_replicas(leader).contains(&replica)) => {}
+        _ = repeat_change(|| log.remove_member(replica)) => {}
+    }
+    drop(log);
+    cluster.nodes.iter().for_each(Node::stop);
+}
+
+#[tokio::test]
+async fn a_restart_during_the_removal_of_the_leader_recovers() {
+    let cluster = Cluster::start(3, |_| {}).await;
+    let order = cluster.order_by_leadership().await;
+    let leader = &cluster.nodes[order[0]];
+    interrupt_removal(&cluster, leader, leader).await;
+    cluster.nodes.iter().for_each(Node::erase_flush_record);
+    cluster.nodes.iter().for_each(Node::start);
+    cluster.nodes[order[1]].upsert("a").await;
+}
+
+#[tokio::test]
+async fn a_restart_during_the_removal_of_a_stopped_member_recovers() {
+    let cluster = start_confirmed_cluster().await;
+    let order = cluster.order_by_leadership().await;
+    let [leader, follower, removed] = [0, 1, 2].map(|rank| &cluster.nodes[order[rank]]);
+    removed.stop();
+    interrupt_removal(&cluster, leader, removed).await;
+    leader.start();
+    follower.start();
+    follower.upsert("a").await;
+}
+
+#[tokio::test]
+async fn a_node_that_is_catching_up_confirms_the_flush_record_of_a_peer() {
+    let cluster = start_confirmed_cluster().await;
+    let [restarted, laggard, stopped] = [0, 1, 2].map(|index| &cluster.nodes[index]);
+    laggard.stop();
+    restarted.upsert("a").await;
+    laggard.start();
+    laggard.delay_log_delivery(TIMEOUT);
+    tokio::time::sleep(OBSERVATION_PERIOD).await;
+    stopped.stop();
+    restarted.stop();
+    laggard.delay_log_delivery(Duration::ZERO);
+    restarted.start();
+    restarted.upsert("b").await;
+}
+
+#[tokio::test]
+async fn a_restart_keeps_the_confirmation_of_a_stopped_member() {
+    let cluster = start_confirmed_cluster().await;
+    let nodes = &cluster.nodes;
+    nodes[1].stop();
+    nodes[0].stop();
+    nodes[0].start();
+    nodes[0].upsert("a").await;
+    nodes[2].stop();
+    nodes[1].start();
+    nodes[1].upsert("b").await;
+}
+
+#[tokio::test]
+async fn an_uncommitted_entry_of_a_stopped_member_does_not_fence_intact_nodes() {
+    let cluster = start_confirmed_cluster().await;
+    let order = cluster.order_by_leadership().await;
+    let [leader, followers @ ..] = [0, 1, 2].map(|rank| &cluster.nodes[order[rank]]);
+    followers
+        .iter()
+        .for_each(|node| node.delay_log_delivery(TIMEOUT));
+    assert!(leader.try_upsert("uncommitted").await.is_err());
+    cluster.nodes.iter().for_each(Node::stop);
+    cluster.nodes.iter().for_each(Node::start);
+    let has_fence = |node: &&Node| {
+        let cause = node.get_log().get_status().recovery_cause;
+        cause.is_none_or(|cause| cause == tidegate_log::RecoveryCause::CatchingUp)
+    };
+    wait_until("the fences", || followers.iter().all(has_fence)).await;
+    leader.stop();
+    followers[0].upsert("a").await;
+}
+
+/// Returns the epoch that `node` starts without `missing`.
+async fn proceed_without(node: &Node, missing: &Node) -> u32 {
+    let replica = missing.config.member.replica;
+    node.wait_for_cause_text(&format!("an answer from r{replica};"))
+        .await;
+    let log = node.get_log();
+    log.proceed_without(BTreeSet::from([replica]))
+        .await
+        .unwrap()
+}
+
+#[tokio::test]
+async fn a_forced_recovery_includes_a_node_that_missed_a_replacement() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    cluster.add_node(3).await.start();
+    let nodes = &cluster.nodes;
+    nodes[1].stop();
+    let log = nodes[0].get_log();
+    // A repetition fails if the first attempt has completed the change.
+    let _ = repeat_change(|| log.replace_member(2, nodes[3].get_url())).await;
+    drop(log);
+    for id in ["a", "b"] {
+        nodes[0].upsert(id).await;
+    }
+    nodes.iter().for_each(Node::stop);
+    nodes.iter().for_each(Node::erase_flush_record);
+    nodes[..2].iter().for_each(Node::start);
+    proceed_without(&nodes[0], &nodes[3]).await;
+    cluster.wait_until_converged().await;
+    assert!(nodes[1].has_row("b"));
+}
+
+#[tokio::test]
+async fn a_checkpoint_of_a_later_epoch_does_not_replace_lost_writes() {
+    let cluster = Cluster::start(3, limit_retention).await;
+    let [holder, follower, outsider] = commit_on_two_of_three_and_stop(&cluster).await;
+    follower.roll_back_directory();
+    follower.start();
+    outsider.start();
+    proceed_without(follower, holder).await;
+    write_past_retention(&cluster, follower).await;
+    holder.start();
+    holder.wait_for_cause_text(DIVERGED_TEXT).await;
+
+    cluster.nodes.iter().for_each(Node::stop);
+    holder.start();
+    holder.wait_for_cause_text(DIVERGED_TEXT).await;
+    wait_until("the replay", || holder.has_row("a")).await;
+}
+
+/// The node cannot tell such a write from one whose commit position it has not flushed.
+#[tokio::test]
+async fn entries_of_a_later_epoch_do_not_replace_a_write_that_may_be_committed() {
+    let cluster = Cluster::start(3, |_| {}).await;
+    let order = cluster.order_by_leadership().await;
+    let [holder, follower, outsider] = [0, 1, 2].map(|rank| &cluster.nodes[order[rank]]);
+    outsider.delay_log_delivery(TIMEOUT);
+    holder.upsert("a").await;
+    [holder, follower, outsider]
+        .into_iter()
+        .for_each(Node::stop);
+    follower.erase_directory();
+    follower.start();
+    outsider.start();
+    proceed_without(follower, holder).await;
+    holder.start();
+    holder.wait_for_cause_text(DIVERGED_TEXT).await;
+}
+
+#[tokio::test]
+async fn a_second_forced_recovery_refuses_the_tokens_of_an_epoch_that_it_never_saw() {
+    let cluster = Cluster::start(3, |_| {}).await;
+    let nodes = &cluster.nodes;
+    let mut tokens = Vec::new();
+    for (intact, missing) in [(0, 2), (2, 0)] {
+        nodes.iter().for_each(Node::stop);
+        nodes[1].erase_directory();
+        nodes[1].start();
+        nodes[intact].start();
+        proceed_without(&nodes[1], &nodes[missing]).await;
+        let timestamp = nodes[1].upsert("a").await;
+        cluster.wait_until_converged().await;
+        tokens.push((
+            nodes[1].get_log().get_cluster_identity().unwrap(),
+            timestamp,
+        ));
+    }
+    let log = nodes[1].get_log();
+    let check_token = |(identity, timestamp)| log.check_token(identity, timestamp);
+    assert_eq!(
+        check_token(tokens[0]).unwrap_err().code,
+        ErrorCode::InvalidToken
+    );
+    assert_eq!(check_token(tokens[1]), Ok(()));
+}
