@@ -1,6 +1,7 @@
 //! The fault runner.
 
 pub mod disk;
+mod final_probe;
 mod heavy_reads;
 mod heavy_writes;
 mod inject;

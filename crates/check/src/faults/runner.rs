@@ -156,6 +156,7 @@ impl Runner {
         }
         self.wait_for_recovery().await?;
         self.wait_for_heavy_clients().await?;
+        self.probe_every_node().await?;
         if self.cluster.is_sharded() {
             self.wait_until_settled().await?;
         }
