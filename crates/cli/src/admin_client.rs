@@ -1,10 +1,12 @@
 //! HTTP calls to one node, for the administrative commands.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, bail};
+use anyhow::{Context, anyhow, bail, ensure};
 use clap::Args;
+use futures::future::join_all;
 use reqwest::{Method, RequestBuilder};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
@@ -35,21 +37,35 @@ pub struct NodeArgs {
 }
 
 impl NodeArgs {
-    /// Returns a client of the only node in `url`, or of the first that answers.
+    /// Returns a client of the only node in `url`, or of the first that answers. It fails if
+    /// nodes of different clusters answer.
     pub async fn select_node(&self) -> anyhow::Result<AdminClient> {
         if let [url] = self.url.as_slice() {
             return AdminClient::new(url, &self.credentials);
         }
-        let mut errors = Vec::new();
-        for url in &self.url {
-            let client = AdminClient::new(url, &self.credentials)?;
-            match client.get_status().await {
-                Ok(_) => return Ok(client),
+        let create_client = |url: &String| AdminClient::new(url, &self.credentials);
+        let clients: Vec<_> = self
+            .url
+            .iter()
+            .map(create_client)
+            .collect::<Result<_, _>>()?;
+        let statuses = join_all(clients.iter().map(AdminClient::get_status)).await;
+        let (mut selected, mut urls_by_cluster, mut errors) = (None, BTreeMap::new(), Vec::new());
+        for (client, status) in clients.into_iter().zip(statuses) {
+            match status {
+                Ok(status) => {
+                    urls_by_cluster.extend(status.cluster_id.map(|id| (id, client.url.clone())));
+                    selected.get_or_insert(client);
+                }
                 Err(error) => errors.push(format!("{error:#}")),
             }
         }
+        ensure!(
+            urls_by_cluster.len() <= 1,
+            "--url names nodes of different clusters: {urls_by_cluster:?}"
+        );
         errors.dedup();
-        bail!(errors.join("; "))
+        selected.with_context(|| errors.join("; "))
     }
 }
 

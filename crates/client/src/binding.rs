@@ -1,5 +1,6 @@
 //! Keeps connections to the nodes of one cluster, although another cluster can reuse an address.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,35 +24,54 @@ enum Source {
 
 struct SeedState {
     cluster_id: Option<u64>,
-    /// The seeds whose first connection attempt has not ended.
-    pending_urls: Vec<String>,
-    reported_ids: Vec<u64>,
+    /// Whether `cluster_id` is from an earlier process, and no node has reported it since.
+    is_provisional: bool,
+    seed_count: usize,
+    /// The result of the last attempt to connect to each URL, in the order of the first attempts.
+    reports: Vec<(String, Option<u64>)>,
 }
 
 impl SeedState {
+    fn is_bound(&self) -> bool {
+        self.cluster_id.is_some() && !self.is_provisional
+    }
+
+    fn record_report(&mut self, url: &str, reported_id: Option<u64>) {
+        match self.reports.iter_mut().find(|(other, _)| other == url) {
+            Some((_, id)) => *id = reported_id,
+            None => self.reports.push((url.to_owned(), reported_id)),
+        }
+        let is_unanimous =
+            (self.find_most_frequent_id()).is_some_and(|(_, count)| count == self.seed_count);
+        if self.is_provisional && (reported_id == self.cluster_id || is_unanimous) {
+            (self.cluster_id, self.is_provisional) = (reported_id, false);
+        }
+    }
+
     /// Returns the most frequently reported id and its count.
     fn find_most_frequent_id(&self) -> Option<(u64, usize)> {
-        let ids = self.reported_ids.iter();
-        let counts =
-            (ids.clone()).map(|id| (*id, ids.clone().filter(|other| *other == id).count()));
+        let ids = self.reports.iter().filter_map(|(_, id)| *id);
+        let counts = (ids.clone()).map(|id| (id, ids.clone().filter(|other| *other == id).count()));
         counts.rev().max_by_key(|&(_, count)| count)
     }
 
     fn is_decided(&self) -> bool {
-        let seed_count = self.pending_urls.len() + self.reported_ids.len();
         self.cluster_id.is_some()
-            || self.pending_urls.is_empty()
-            || (self.find_most_frequent_id()).is_some_and(|(_, count)| 2 * count > seed_count)
+            || self.reports.len() >= self.seed_count
+            || (self.find_most_frequent_id()).is_some_and(|(_, count)| 2 * count > self.seed_count)
     }
 }
 
 impl ClusterBinding {
-    /// Binds to the cluster of most of the nodes at `seed_urls` that answer.
-    pub(crate) fn from_seeds(seed_urls: Vec<String>) -> Self {
+    /// Binds to the cluster of most of the nodes at `seed_urls` that answer. Given `previous_id`,
+    /// it binds to another cluster only if that answers at all of them.
+    pub fn from_seeds(seed_urls: &[String], previous_id: Option<u64>) -> Self {
         let state = SeedState {
-            cluster_id: None,
-            pending_urls: seed_urls,
-            reported_ids: Vec::new(),
+            cluster_id: previous_id,
+            is_provisional: previous_id.is_some(),
+            seed_count: BTreeSet::from_iter(seed_urls.iter().map(|url| url.trim_end_matches('/')))
+                .len(),
+            reports: Vec::new(),
         };
         Self {
             source: Source::Seeds(Arc::new(watch::Sender::new(state))),
@@ -67,7 +87,7 @@ impl ClusterBinding {
         }
     }
 
-    /// Accepts no node while the cluster is unknown.
+    /// Accepts no node while the cluster is unknown, and never moves on to one that replaces it.
     pub fn require_cluster(mut self) -> Self {
         self.is_cluster_required = true;
         self
@@ -84,13 +104,11 @@ impl ClusterBinding {
     /// Records the cluster of the node at `url`, or `None` if it has none or is unreachable. Given
     /// an id, it returns once the binding has a cluster.
     pub(crate) async fn record_report(&self, url: &str, reported_id: Option<u64>) {
-        let (Source::Seeds(state), None) = (&self.source, self.get_cluster_id()) else {
-            return;
+        let state = match &self.source {
+            Source::Seeds(state) if !state.borrow().is_bound() => state,
+            _ => return,
         };
-        state.send_modify(|state| {
-            state.pending_urls.retain(|pending_url| pending_url != url);
-            state.reported_ids.extend(reported_id);
-        });
+        state.send_modify(|state| state.record_report(url.trim_end_matches('/'), reported_id));
         if reported_id.is_some() {
             let mut receiver = state.subscribe();
             // After the timeout, the seeds that have answered decide.
@@ -104,9 +122,11 @@ impl ClusterBinding {
         }
     }
 
-    /// Moves a client to the cluster `cluster_id`. A node stays with its own.
+    /// Moves an application's client to the cluster `cluster_id`. That of a node stays.
     pub(crate) fn replace_cluster(&self, cluster_id: u64) {
-        if let Source::Seeds(state) = &self.source {
+        if let Source::Seeds(state) = &self.source
+            && !self.is_cluster_required
+        {
             state.send_modify(|state| state.cluster_id = Some(cluster_id));
         }
     }
@@ -140,9 +160,25 @@ mod tests {
             (&[Some(8), None, None], 8),
             (&[Some(8)], 8),
         ] {
-            let binding = ClusterBinding::from_seeds(urls.to_vec());
+            let binding = ClusterBinding::from_seeds(&urls, None);
             let reports = urls.iter().zip(reports);
             join_all(reports.map(|(url, &id)| binding.record_report(url, id))).await;
+            assert_eq!(binding.get_cluster_id(), Some(expected));
+        }
+    }
+
+    #[tokio::test]
+    async fn only_all_seeds_together_replace_the_previous_cluster() {
+        let urls = ["a", "b"].map(str::to_owned);
+        for (reports, expected) in [
+            ([Some(8), None], 7),
+            ([Some(8), Some(7)], 7),
+            ([Some(8), Some(8)], 8),
+        ] {
+            let binding = ClusterBinding::from_seeds(&urls, Some(7));
+            for (url, id) in urls.iter().zip(reports).cycle().take(4) {
+                binding.record_report(url, id).await;
+            }
             assert_eq!(binding.get_cluster_id(), Some(expected));
         }
     }

@@ -121,8 +121,7 @@ impl Client {
         if urls.is_empty() {
             return Err(Error::invalid_argument("urls must not be empty"));
         }
-        (options.connection.cluster)
-            .get_or_insert_with(|| ClusterBinding::from_seeds(urls.clone()));
+        (options.connection.cluster).get_or_insert_with(|| ClusterBinding::from_seeds(&urls, None));
         let cluster = Cluster::new(&urls, options.clone(), Instant::now())?;
         let random_arc = RingArc::Random(rand::random());
         Ok(Self {

@@ -98,7 +98,7 @@ impl Connection {
             endpoint: build_endpoint(url, options)?,
             metadata: options.build_metadata()?,
             cluster: (options.cluster.clone())
-                .unwrap_or_else(|| ClusterBinding::from_seeds(Vec::new())),
+                .unwrap_or_else(|| ClusterBinding::from_seeds(&[url.to_owned()], None)),
             peer: Peer::default(),
             pacer: Pacer::new(options.linger, Instant::now()),
             in_flight: HashMap::new(),
@@ -236,7 +236,9 @@ impl Driver {
                 Ok(Err(error)) => error,
                 Err(_) => self.create_connect_error(&format!("timeout of {CONNECT_TIMEOUT:?}")),
             };
-            self.cluster.record_report(&self.shared.url, None).await;
+            self.cluster
+                .record_report(&self.shared.url, self.peer.cluster_id)
+                .await;
             self.shared.queue.lock().fail_requests(&connect_error);
             tokio::time::sleep(RECONNECT_DELAY).await;
         }

@@ -1,6 +1,15 @@
-//! `status` while another node answers at a member's URL.
+//! Commands and index nodes while another cluster answers at a member's URL.
+
+use std::path::Path;
 
 use crate::harness::*;
+
+fn start_other_cluster(port: u16, directory: &Path) -> Process {
+    let mut command = create_command(&format!("serve --listen 127.0.0.1:{port} --data-dir"));
+    let process = Process::spawn(command.arg(directory.join("other")));
+    wait_until_ready(&format!("http://127.0.0.1:{port}"));
+    process
+}
 
 #[test]
 fn another_clusters_node_is_not_shown_as_a_member() {
@@ -10,9 +19,7 @@ fn another_clusters_node_is_not_shown_as_a_member() {
     let (_cluster, nodes) = start_cluster(&mut command, &directory.path().join("cluster"));
     let [reused_url, url] = [0, 1].map(|index| nodes[index]["url"].as_str().unwrap());
     kill_node(&nodes[0]);
-    let mut command = create_command(&format!("serve --listen 127.0.0.1:{port} --data-dir"));
-    let _other_node = Process::spawn(command.arg(directory.path().join("other")));
-    wait_until_ready(reused_url);
+    let _other_node = start_other_cluster(port, directory.path());
 
     let table = expect_success(&mut create_command(&format!("status --url {url}")));
     let row = table.lines().find(|line| line.starts_with("r0")).unwrap();
@@ -21,4 +28,32 @@ fn another_clusters_node_is_not_shown_as_a_member() {
         row.contains(cluster_id.as_str().unwrap()) && !row.contains("ready"),
         "{table}"
     );
+    let mut command = create_command(&format!("shards set --shards 1 --url {reused_url},{url}"));
+    expect_failure(&mut command, "different clusters");
+}
+
+#[test]
+fn restarted_index_node_does_not_join_another_cluster_at_a_seed() {
+    let directory = tempfile::tempdir().unwrap();
+    let port = find_free_ports(6);
+    let mut command = create_command(&format!(
+        "cluster up --replicas 3 --shards 1 --base-port {port}"
+    ));
+    let (_cluster, nodes) = start_cluster(&mut command, &directory.path().join("cluster"));
+    let description = std::fs::read(directory.path().join("cluster/cluster.json")).unwrap();
+    let description: serde_json::Value = serde_json::from_slice(&description).unwrap();
+    let index_node = &description["index_nodes"][0];
+    let index_url = index_node["url"].as_str().unwrap();
+    let expected = get_status(index_url)["cluster_id"].take();
+    let mut commands = Vec::from_iter(nodes.iter().chain([index_node]).map(kill_node));
+    let _other_node = start_other_cluster(port, directory.path());
+
+    let _index_node = Process::spawn(&mut commands[3]);
+    wait_until(|| {
+        assert!(get_status(index_url)["cluster_id"].is_null());
+        let output = create_command(&format!("shards status --url {index_url}")).output();
+        String::from_utf8_lossy(&output.unwrap().stderr).contains("belongs to cluster")
+    });
+    let _log_nodes = Vec::from_iter(commands[1..3].iter_mut().map(Process::spawn));
+    wait_until(|| get_status(index_url)["cluster_id"] == expected);
 }

@@ -12,6 +12,7 @@ use tidegate_core::{
 };
 use tidegate_log::{EpochStart, Freshness, Identity, RequiredVersion};
 use tidegate_proto::{HeartbeatResponse, LogNode, PullChangesRequest, PullChangesResponse};
+use tidegate_shard::coordinator::Link;
 use tidegate_shard::{ChangeSource, ShardKey, ShardMap, SketchTable};
 use tidegate_store::exit_on_uninterpretable_entry;
 use tokio::sync::watch;
@@ -36,7 +37,7 @@ pub(super) struct Membership {
 }
 
 pub(super) struct ClusterView {
-    pub identity: Arc<Identity>,
+    pub identity: Identity,
     pub cutoff: Mutex<CutoffDetector>,
     pub required_version: RequiredVersion,
     pub freshness: Freshness,
@@ -58,13 +59,17 @@ pub(super) struct ClusterView {
 impl ClusterView {
     pub fn new(
         seed_urls: &[String],
-        identity: Arc<Identity>,
         links: Arc<LinkSettings>,
         required_version: RequiredVersion,
     ) -> Self {
-        let create_link = |url: &String| links.get_link("", url);
+        let create_link = |url: &String| {
+            let link = links.get_link("", url);
+            // All seeds together decide which cluster the node joins.
+            link.send_ping();
+            link
+        };
         Self {
-            identity,
+            identity: Identity::default(),
             cutoff: Mutex::new(CutoffDetector::new()),
             required_version,
             freshness: Freshness::default(),

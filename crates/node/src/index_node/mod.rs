@@ -4,6 +4,7 @@
 //! freshness and the shard map, and the change streams bring the rows.
 
 mod cluster;
+mod cluster_file;
 mod cutoff;
 mod heartbeat;
 mod hosting;
@@ -18,7 +19,6 @@ use std::time::Duration;
 
 use tidegate_client::ClusterBinding;
 use tidegate_core::{Error, ErrorCode, Result, Timestamp, Watermark};
-use tidegate_log::Identity;
 use tidegate_proto::{
     BatchSearchRequest, OnLag, PullChangesRequest, PurgeNodeRequest, ReadOperation, SearchRequest,
     WriteOperation, request, response,
@@ -56,17 +56,14 @@ impl IndexNode {
             let message = "an index node needs the URL of at least one log node as a seed";
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         }
-        let identity = Arc::<Identity>::default();
+        let previous_id = cluster_file::load_cluster_id(&config.data_directory);
+        config.forwarding.cluster =
+            Some(ClusterBinding::from_seeds(&config.seed_urls, previous_id));
         config.forwarding.is_proxy = true;
-        config.forwarding.cluster = Some(ClusterBinding::from_node({
-            let identity = Arc::clone(&identity);
-            move || Some(identity.get()?.cluster_id)
-        }));
         let links = Arc::new(LinkSettings::new(&config));
         let required_version = tidegate_log::RequiredVersion::open(&config.data_directory)?;
         let cluster = Arc::new(ClusterView::new(
             &config.seed_urls,
-            identity,
             Arc::clone(&links),
             required_version,
         ));
@@ -88,7 +85,11 @@ impl IndexNode {
             busy_percent: AtomicU32::new(0),
             stop: CancellationToken::new(),
         });
-        let tasks = futures::future::join3(
+        let tasks = futures::future::join4(
+            cluster_file::save_cluster_id(
+                Arc::clone(&node.cluster),
+                node.config.data_directory.clone(),
+            ),
             heartbeat::send_heartbeats(Arc::downgrade(&node)),
             heartbeat::confirm_reads(Arc::downgrade(&node), Arc::clone(&node.cluster)),
             hosting::follow_map(Arc::downgrade(&node), Arc::clone(&node.cluster)),

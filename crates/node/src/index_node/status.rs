@@ -53,6 +53,12 @@ impl IndexNode {
         let busy_percent = self.busy_percent.load(Ordering::Relaxed);
         NodeState {
             busy_percent,
+            // Until a heartbeat is answered, the links have only the cluster of the last run.
+            cluster_id: self
+                .cluster
+                .identity
+                .get()
+                .map(|identity| identity.cluster_id),
             active_layout: self.reader.coordinator.get_layout_id(),
 
             pending_reads: state.pending_reads

@@ -1,0 +1,40 @@
+//! Keeps the id of the node's cluster across restarts, because another cluster can reuse a seed's address.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use tidegate_store::file::{FileFormat, read_file, write_file};
+
+use super::cluster::ClusterView;
+
+const FILE_NAME: &str = "cluster-id";
+const FORMAT: FileFormat = FileFormat {
+    magic: *b"TGCLUSID",
+    version: 1,
+};
+
+/// Returns the id in `data_directory`. Without an intact one, the node is like a new one.
+pub(super) fn load_cluster_id(data_directory: &Path) -> Option<u64> {
+    let content = read_file(&data_directory.join(FILE_NAME), FORMAT).ok()?;
+    Some(u64::from_le_bytes(content.try_into().ok()?))
+}
+
+/// Waits until the node has joined a cluster, and stores its id in `data_directory`.
+pub(super) async fn save_cluster_id(cluster: Arc<ClusterView>, data_directory: PathBuf) {
+    let mut membership = cluster.membership.subscribe();
+    drop(
+        membership
+            .wait_for(|membership| !membership.log_nodes.is_empty())
+            .await,
+    );
+    let cluster_id = cluster.identity.get().map(|identity| identity.cluster_id);
+    tokio::task::spawn_blocking(move || {
+        let path = data_directory.join(FILE_NAME);
+        if let Some(cluster_id) = cluster_id
+            && load_cluster_id(&data_directory) != Some(cluster_id)
+            && let Err(error) = write_file(&path, FORMAT, &cluster_id.to_le_bytes())
+        {
+            tracing::warn!(%error, ?path, "cannot save the cluster id");
+        }
+    });
+}
