@@ -35,17 +35,14 @@ fn another_clusters_node_is_not_shown_as_a_member() {
 #[test]
 fn restarted_index_node_does_not_join_another_cluster_at_a_seed() {
     let directory = tempfile::tempdir().unwrap();
-    let port = find_free_ports(6);
+    let port = find_free_ports(9);
     let mut command = create_command(&format!(
-        "cluster up --replicas 3 --shards 1 --base-port {port}"
+        "cluster up --replicas 3 --shards 2 --base-port {port}"
     ));
     let (_cluster, nodes) = start_cluster(&mut command, &directory.path().join("cluster"));
-    let description = std::fs::read(directory.path().join("cluster/cluster.json")).unwrap();
-    let description: serde_json::Value = serde_json::from_slice(&description).unwrap();
-    let index_node = &description["index_nodes"][0];
-    let index_url = index_node["url"].as_str().unwrap();
+    let index_url = nodes[3]["url"].as_str().unwrap();
     let expected = get_status(index_url)["cluster_id"].take();
-    let mut commands = Vec::from_iter(nodes.iter().chain([index_node]).map(kill_node));
+    let mut commands = Vec::from_iter(nodes[..4].iter().map(kill_node));
     let _other_node = start_other_cluster(port, directory.path());
 
     let _index_node = Process::spawn(&mut commands[3]);

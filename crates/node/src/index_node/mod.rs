@@ -33,7 +33,7 @@ use crate::gate::ReadRequirements;
 use crate::node::{refuse_role, wrap_result};
 use crate::purge::{self, Purge, answer_purge};
 use crate::reader::Reader;
-use crate::reads::{admit_response, build_no_cluster_error};
+use crate::reads::admit_response;
 use crate::sharded::{LinkSettings, RemoteLink, SubquerySource, build_refusal};
 use crate::{NodeConfig, NodeFaults};
 
@@ -180,7 +180,7 @@ impl IndexNode {
     /// Returns the log node for a read that gets a single attempt.
     fn select_log_node(&self, is_cut_off: bool) -> Result<Arc<RemoteLink>> {
         if self.cluster.identity.get().is_none() {
-            return Err(build_no_cluster_error(self.get_serving_watermark()));
+            return Err(Error::unavailable("it has not joined a cluster yet"));
         }
         if !is_cut_off {
             return Ok(self.cluster.get_current_log_node());

@@ -28,7 +28,7 @@ async fn wait_until(mut condition: impl AsyncFnMut() -> bool) {
     (tokio::time::timeout(Duration::from_secs(60), wait).await).unwrap();
 }
 
-async fn start_index_node(seed_url: &str) -> TestNode {
+async fn start_joining_node(seed_url: &str) -> TestNode {
     let node = TestNode::start_with(|config| {
         config.node.role = NodeRole::Index {
             number: 0,
@@ -36,7 +36,11 @@ async fn start_index_node(seed_url: &str) -> TestNode {
         };
         config.node.seed_urls = vec![seed_url.to_owned()];
     });
-    let node = node.await;
+    node.await
+}
+
+async fn start_index_node(seed_url: &str) -> TestNode {
+    let node = start_joining_node(seed_url).await;
     wait_until(async || node.server.get_node().is_ready_for_writes()).await;
     node
 }
@@ -78,6 +82,17 @@ async fn another_cluster_at_a_log_nodes_address_gets_no_request() {
 
     relay.set_target(&log_node);
     wait_until(async || node.post(WRITE, create_upsert(5000)).await.status == 200).await;
+}
+
+#[tokio::test]
+async fn a_node_without_a_cluster_refuses_a_read_with_a_retry_hint() {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let node = start_joining_node(&format!("http://{}", listener.local_addr().unwrap())).await;
+    let reply = node.post(GET, json!({"ids": ["a"], "on_lag": "fail"}));
+    let error = reply
+        .await
+        .expect_error(503, "NOT_READY", &["has not joined"]);
+    assert!(error["retry_after_ms"].is_number(), "{error}");
 }
 
 #[tokio::test]
