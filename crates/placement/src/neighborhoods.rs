@@ -117,6 +117,8 @@ pub struct ShardRanking {
     pub distances: SmallVec<[ShardDistance; 128]>,
     /// The squared distance at which the query's neighbors are expected.
     pub reference_distance: f32,
+    /// The squared distance of the nearest cell. Outliers among the rows do not raise it.
+    pub cell_distance: f32,
 }
 
 impl ShardRanking {
@@ -253,6 +255,7 @@ impl Neighborhoods {
                 .map(|weight| ShardDistance::from_share(weight * inverse_total))
                 .collect(),
             reference_distance,
+            cell_distance: min_distance,
         }
     }
 

@@ -75,6 +75,7 @@ struct Fixture {
     collection: CollectionId,
     row_shards: Vec<RowShards>,
     prober: Arc<Prober>,
+    k: usize,
 }
 
 impl Fixture {
@@ -95,6 +96,7 @@ impl Fixture {
             collection,
             row_shards,
             prober: Prober::new(Arc::new(decoded)),
+            k: K,
         }
     }
 
@@ -118,16 +120,17 @@ impl Fixture {
             let mut probe = self.prober.start_probe(ProbeQuery {
                 collection: self.collection,
                 vector,
-                k: K,
+                k: self.k,
                 filter: filter.as_ref(),
                 is_exact: false,
             });
             let (mut asked, mut hits) = (Vec::new(), Vec::<(f32, u32)>::new());
             loop {
-                let round = probe.take_next_round(hits.get(K - 1).map(|hit| match self.metric {
-                    Metric::L2 => hit.0.sqrt(),
-                    _ => -hit.0,
-                }));
+                let round =
+                    probe.take_next_round(hits.get(self.k - 1).map(|hit| match self.metric {
+                        Metric::L2 => hit.0.sqrt(),
+                        _ => -hit.0,
+                    }));
                 if round.is_empty() {
                     break;
                 }
@@ -138,10 +141,10 @@ impl Fixture {
                     .filter_map(|hit| {
                         Some((hit.0, *asked.iter().find(|&&shard| hit.1.contains(shard))?))
                     })
-                    .take(K)
+                    .take(self.k)
                     .collect();
             }
-            assert_eq!(hits.len(), ranked.len().min(K));
+            assert_eq!(hits.len(), ranked.len().min(self.k));
             asked_count += asked.len();
             found_count += hits
                 .iter()
@@ -152,7 +155,7 @@ impl Fixture {
         let query_count = queries.get_row_count() as f32;
         (
             asked_count as f32 / query_count,
-            found_count as f32 / (K as f32 * query_count),
+            found_count as f32 / (self.k as f32 * query_count),
         )
     }
 }
@@ -210,40 +213,57 @@ fn filters_and_foreign_queries_widen_the_search() {
     assert!(recall >= 0.98, "{recall}");
 }
 
+const TOPIC_COUNT: usize = 32;
+
+/// Returns rows of which number `i` is in topic `i % TOPIC_COUNT`, except for the first `outlier_count`.
+fn generate_topics(rng: &mut SmallRng, row_count: usize, outlier_count: usize) -> Matrix {
+    const DIMENSION: usize = 32;
+    let mut center_rng = SmallRng::seed_from_u64(0);
+    let centers =
+        Vec::from_iter((0..TOPIC_COUNT * DIMENSION).map(|_| center_rng.random_range(-1.0..1.0)));
+    let values = (0..row_count * DIMENSION).map(|index| {
+        let noise: f32 = if index < outlier_count * DIMENSION {
+            4.0
+        } else {
+            0.8
+        };
+        centers[index % centers.len()] + rng.random_range(-noise..noise)
+    });
+    Matrix {
+        dimension: DIMENSION,
+        values: values.collect(),
+    }
+}
+
 #[test]
 fn a_rare_scattered_filter_does_not_inherit_the_limit_of_a_frequent_local_one() {
-    const DIMENSION: usize = 32;
-    const TOPIC_COUNT: usize = 32;
     // Outliers raise `max_prior_radius` above the radius of any filtered search.
     for outlier_count in [0, 200] {
-        let mut rng = SmallRng::seed_from_u64(1);
-        let centers =
-            Vec::from_iter((0..TOPIC_COUNT * DIMENSION).map(|_| rng.random_range(-1.0..1.0)));
-        let mut generate_rows = |row_count: usize, outlier_count: usize| {
-            let values = (0..row_count * DIMENSION).map(|index| {
-                let noise: f32 = if index < outlier_count * DIMENSION {
-                    4.0
-                } else {
-                    0.8
-                };
-                centers[index % centers.len()] + rng.random_range(-noise..noise)
-            });
-            Matrix {
-                dimension: DIMENSION,
-                values: values.collect(),
-            }
-        };
-        let fixture = Fixture::train(Metric::L2, generate_rows(4000, outlier_count));
+        let rng = &mut SmallRng::seed_from_u64(1);
+        let fixture = Fixture::train(Metric::L2, generate_topics(rng, 4000, outlier_count));
         let mut recall_sum = 0.0;
         for _ in 0..4 {
-            fixture.run_searches(&generate_rows(8000, 0), Some(|row| row % TOPIC_COUNT == 0));
+            fixture.run_searches(
+                &generate_topics(rng, 8000, 0),
+                Some(|row| row % TOPIC_COUNT == 0),
+            );
             recall_sum += fixture
-                .run_searches(&generate_rows(16, 0), Some(|row| row % 23 == 0))
+                .run_searches(&generate_topics(rng, 16, 0), Some(|row| row % 23 == 0))
                 .1;
         }
         let recall = recall_sum / 4.0;
         assert!(recall >= 0.98, "{outlier_count} outliers: recall {recall}");
     }
+}
+
+#[test]
+fn off_topic_queries_do_not_inherit_the_limit_of_the_others() {
+    let rng = &mut SmallRng::seed_from_u64(1);
+    let mut fixture = Fixture::train(Metric::Cosine, generate_topics(rng, 4000, 0));
+    fixture.k = 100;
+    fixture.run_searches(&generate_topics(rng, 3000, 0), None);
+    let (_, recall) = fixture.run_searches(&generate_topics(rng, 10, 10), None);
+    assert!(recall >= 0.98, "recall {recall}");
 }
 
 #[test]
