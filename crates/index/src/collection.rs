@@ -58,7 +58,10 @@ impl CollectionIndexes {
                 create_unused_index(context, collection)
             },
             has_vectors,
-            replacement: None,
+            replacement: (has_vectors
+                && existing_row_count.is_some()
+                && context.pending_rebuilds.is_pending(collection.id))
+            .then(|| create_replacement(context, collection, start_timestamp)),
         }
     }
 
@@ -102,11 +105,17 @@ impl CollectionIndexes {
                 ..self.clone()
             };
         }
-        let vectors = ManagedVectorIndex::new(context, collection, false);
-        let tail_limit = get_tail_limit(context, collection);
-        let replacement = TrackedIndex::new(vectors, tail_limit, start_timestamp, Some(0), None);
+        let old = &self.vectors.structure;
+        let may_be_saved = old.get_change_count() > 0 || old.checkpoint_path.exists();
+        if may_be_saved
+            && let Err(error) = context
+                .pending_rebuilds
+                .record_request(collection.id, start_timestamp)
+        {
+            tracing::warn!(collection = %collection.name, %error, "could not record the rebuild: a restart would cancel it");
+        }
         Self {
-            replacement: Some(Arc::new(replacement)),
+            replacement: Some(create_replacement(context, collection, start_timestamp)),
             ..self.clone()
         }
     }
@@ -165,6 +174,22 @@ fn create_restorable_index(
         existing_row_count,
         (context.find_later_checkpoint(collection.id, start_timestamp))
             .filter(|_| !is_restored_at_once),
+    ))
+}
+
+fn create_replacement(
+    context: &Arc<EngineContext>,
+    collection: &Collection,
+    start_timestamp: Timestamp,
+) -> Arc<TrackedIndex<ManagedVectorIndex>> {
+    let vectors = ManagedVectorIndex::new(context, collection, false);
+    let tail_limit = get_tail_limit(context, collection);
+    Arc::new(TrackedIndex::new(
+        vectors,
+        tail_limit,
+        start_timestamp,
+        Some(0),
+        None,
     ))
 }
 

@@ -9,6 +9,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tidegate_core::{CollectionId, Timestamp};
 use tokio::sync::watch;
 
+use crate::checkpoint::rebuilds::PendingRebuilds;
 use crate::signal::Signal;
 
 /// A log node scores rows at the watermark of its shards, which trail it.
@@ -55,6 +56,7 @@ pub(crate) struct EngineContext {
     pub directory: PathBuf,
     /// When each checkpoint that existed at the start was saved.
     checkpoint_timestamps: FxHashMap<CollectionId, Timestamp>,
+    pub pending_rebuilds: PendingRebuilds,
     /// Rows inserted into vector indexes since the start.
     pub inserted_row_count: AtomicU64,
     /// The collections whose attribute index may need compaction.
@@ -77,6 +79,7 @@ impl EngineContext {
     ) -> Self {
         Self {
             options,
+            pending_rebuilds: PendingRebuilds::new(&directory),
             directory,
             checkpoint_timestamps,
             inserted_row_count: AtomicU64::new(0),

@@ -13,7 +13,7 @@ use tidegate_filter::Filter;
 use tidegate_store::{Collection, TableView};
 
 use crate::attribute::ManagedAttributeIndex;
-use crate::calibration::IndexCalibration;
+use crate::calibration::{CodeScanCalibration, IndexCalibration};
 use crate::checkpoint::{self, CheckpointSchedule};
 use crate::context::EngineContext;
 use crate::graph::GraphIndex;
@@ -47,6 +47,7 @@ pub(crate) struct ManagedVectorIndex {
     /// Rows inserted and removed since the index was created or restored.
     change_count: AtomicU64,
     pub calibration: IndexCalibration,
+    pub code_scans: CodeScanCalibration,
     pub partial_indexes: PartialIndexes,
     pub checkpoint_schedule: Mutex<CheckpointSchedule>,
     training_schedule: Mutex<TrainingSchedule>,
@@ -63,6 +64,7 @@ impl ManagedVectorIndex {
             context: Arc::clone(context),
             change_count: AtomicU64::new(0),
             calibration: IndexCalibration::default(),
+            code_scans: CodeScanCalibration::default(),
             partial_indexes: PartialIndexes::default(),
             checkpoint_schedule: Mutex::default(),
             training_schedule: Mutex::default(),

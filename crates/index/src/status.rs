@@ -45,7 +45,7 @@ pub struct IndexStatus {
     pub sampled_recall: Option<f32>,
     /// The recall of unfiltered searches with `k` above 10.
     pub sampled_large_k_recall: Option<f32>,
-    /// The recall of filtered searches: the lowest of the index and its partial indexes.
+    /// The recall of filtered searches: the lowest of the index, its partial indexes and the scans of codes.
     pub sampled_filtered_recall: Option<f32>,
     /// The effort for 10 hits, where 1 suits typical embeddings. Infinity means exact searches.
     pub search_effort: Option<f32>,
@@ -79,6 +79,7 @@ pub(crate) fn get_status(engine: &EngineState) -> EngineStatus {
             .filter(|result| result.row_count > 0)
             .chain(filtered)
             .map(|result| result.recall)
+            .chain(collection.vectors.structure.code_scans.get_recall())
             .reduce(f32::min);
         let vectors = IndexStatus {
             partial_index_count: (partial_indexes.iter())

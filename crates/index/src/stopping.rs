@@ -13,7 +13,7 @@ const DISTANCE_RATIO_EXPONENT: f32 = 12.0;
 const TYPICAL_DISTANCE_RATIO: f32 = 0.72;
 /// The lists typically scanned for 10 hits at effort 1, per fourth root of the number of lists.
 const LIST_COUNT_FACTOR: f32 = 4.0;
-const MIN_LIST_COUNT: usize = 16;
+pub(crate) const MIN_LIST_COUNT: usize = 16;
 /// A round multiplies the scanned lists by at most this, since it may find nearer hits.
 const MAX_ROUND_GROWTH: usize = 8;
 /// These find the length of a round to 2%.

@@ -120,6 +120,10 @@ pub trait Reranker {
         true
     }
 
+    /// Reports how many times farther than the last hit the surrounding rows are. The lower that is,
+    /// the less the hits stand out, and the likelier the search has missed some.
+    fn record_contrast(&mut self, _contrast: f64) {}
+
     /// Returns the exact distance of `slot` without keeping it, or `None` if it is invisible.
     fn compute_distance(&self, slot: u32) -> Option<f32>;
 }
@@ -160,6 +164,11 @@ pub trait VectorIndex: Send + Sync {
     /// infinite or unsubmitted rows are likely to beat it. It may give up once it has done about
     /// the work of scanning all rows; the engine then completes the result by an exact scan.
     fn search(&self, query: &IndexQuery<'_>, reranker: &mut dyn Reranker);
+
+    /// Returns the factor that converts the distances of `vector` to those that the index computes in float32.
+    fn compute_distance_factor(&self, _vector: &[f32]) -> f64 {
+        1.0
+    }
 
     /// Serializes the index while updates continue.
     ///

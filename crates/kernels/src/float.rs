@@ -10,7 +10,7 @@ use tidegate_core::Metric;
 use crate::{LANE_COUNT, run_vectorized};
 
 /// Below this squared norm, float32 squares may have underflowed.
-const MIN_ACCURATE_SQUARED_NORM: f32 = 1e-30;
+pub const MIN_ACCURATE_SQUARED_NORM: f32 = 1e-30;
 
 /// Returns the sums of `terms(a[i], b[i])`. Several sums in one pass overlap their additions.
 #[inline(always)]

@@ -34,7 +34,10 @@ pub use centroid::Centroid;
 pub use centroid_table::{CentroidCode, CentroidScan, CentroidTable, TableQuery};
 pub use code_format::{CodeFormat, CodeWidth};
 pub use entry_layout::EntryLayout;
-pub use float::{ExactQuery, compute_dot, compute_dot_matrix, compute_squared_l2, normalize};
+pub use float::{
+    ExactQuery, MIN_ACCURATE_SQUARED_NORM, compute_dot, compute_dot_matrix, compute_squared_l2,
+    normalize,
+};
 pub use ground_truth::{GroundTruth, Neighbor};
 pub use int8::{QuantizedQuery, QuantizedRows};
 pub use list_scan::{ListQuery, MAX_LIST_BLOCK_COUNT, ScannedList, VACANT_WORD, get_entry_norm};

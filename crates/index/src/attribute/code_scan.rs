@@ -13,7 +13,7 @@ use tidegate_kernels::{AtomicLine, Candidates, prefetch};
 
 use super::codes::SCAN_ALIGNMENT;
 use super::conjunction::ConjunctionFilter;
-use super::quantizer::{CodeQuery, Quantizer};
+use super::quantizer::CodeQuery;
 use super::selection::Postings;
 use crate::slot_filter::TestedBatch;
 use crate::vector_index::Reranker;
@@ -50,10 +50,10 @@ thread_local! {
     static SCRATCH: RefCell<Scratch> = RefCell::default();
 }
 
-/// Submits those rows of `lists` that can be among the `k` nearest to `vector`.
+/// Submits those rows of `lists` that can be among the `k` nearest to `query`.
 pub(super) fn scan_codes(
-    (quantizer, lists): (&Quantizer, &[Postings<'_>]),
-    (vector, k): (&[f32], usize),
+    lists: &[Postings<'_>],
+    (query, k): (CodeQuery, usize),
     filter: &mut ConjunctionFilter<'_>,
     reranker: &mut dyn Reranker,
 ) {
@@ -64,7 +64,7 @@ pub(super) fn scan_codes(
         (chunks.iter().take(PREFETCH_CHUNK_COUNT)).for_each(|chunk| prefetch(chunk.lines));
         filter.submit(&mut scratch.batch.slots, reranker);
         let mut scan = CodeScan {
-            query: quantizer.prepare_query(vector),
+            query,
             k,
             chunks: &chunks,
             filter,

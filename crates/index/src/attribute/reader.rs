@@ -10,6 +10,7 @@ use tidegate_filter::Filter;
 use super::code_scan::scan_codes;
 use super::column_filter::ColumnFilter;
 use super::conjunction::ConjunctionFilter;
+use super::selection::Postings;
 use super::{AttributeIndex, AttributeSnapshot, ManagedAttributeIndex, Selection};
 use crate::pipeline::tracked_index::TrackedIndex;
 use crate::slot_set::SlotSet;
@@ -45,6 +46,15 @@ impl AttributeReader {
     /// Returns the rows that the runs and columns may lack.
     pub fn get_tail(&self) -> &[u32] {
         &self.tail
+    }
+
+    /// Returns a superset of all rows, some perhaps twice.
+    pub fn list_slots(&self) -> Vec<u32> {
+        let mut slots = self.tail.clone();
+        for coded_run in &self.snapshot.runs {
+            slots.extend_from_slice(Postings::from_rows(&coded_run.run).get_slots());
+        }
+        slots
     }
 
     pub fn select(&self, filter: &Filter) -> Candidates<'_> {
@@ -153,9 +163,18 @@ impl<'a> Candidates<'a> {
     }
 
     /// Submits the candidates that can be among the `k` nearest to `vector`, judging by their codes.
-    /// There must be a bounded number of candidates.
-    pub fn scan_codes(&self, vector: &[f32], k: usize, reranker: &mut dyn Reranker) {
-        let Some(quantizer) = &self.reader.snapshot.quantizer else {
+    /// There must be a bounded number of candidates. `margin_factor` multiplies the codes' error margin.
+    pub fn scan_codes(
+        &self,
+        vector: &[f32],
+        k: usize,
+        margin_factor: f32,
+        reranker: &mut dyn Reranker,
+    ) {
+        let quantizer = self.reader.snapshot.quantizer.as_ref();
+        let Some(query) =
+            quantizer.and_then(|quantizer| quantizer.prepare_query(vector, margin_factor))
+        else {
             return reranker.rerank(&self.to_list());
         };
         reranker.rerank(&self.reader.tail);
@@ -164,7 +183,7 @@ impl<'a> Candidates<'a> {
             .visit_lists(&mut |list| lists.push(list.clone()));
         let mut filter = self.create_conjunction_filter();
         filter.expect_matches(SCORED_ROWS_PER_HIT * k, self.get_list_length());
-        scan_codes((quantizer, &lists), (vector, k), &mut filter, reranker);
+        scan_codes(&lists, (query, k), &mut filter, reranker);
     }
 
     /// Returns a filter that passes the candidates outside the [tail](AttributeReader::get_tail).

@@ -22,11 +22,15 @@ const RANGE_BATCH_LENGTH: usize = 8;
 /// The posting lists that one selection may hold, plus the ranges that it may intersect. Both grow
 /// with the product of two sizes. Beyond this budget, conditions select more rows than they could.
 const SELECTION_BUDGET: usize = 1 << 20;
+/// The shapes that one selection may visit. With optional attributes, nearly every row has its own,
+/// and a selection runs without yielding on a thread that serves other requests.
+const SHAPE_BUDGET: usize = 1 << 15;
 
 /// Looks one filter up in one state of the index.
 pub(super) struct Selector<'a> {
     snapshot: &'a AttributeSnapshot,
     remaining_budget: usize,
+    remaining_shape_budget: usize,
 }
 
 /// The conditions of a conjunction on one field.
@@ -62,6 +66,7 @@ impl<'a> Selector<'a> {
         Self {
             snapshot,
             remaining_budget: SELECTION_BUDGET,
+            remaining_shape_budget: SHAPE_BUDGET,
         }
     }
 
@@ -269,6 +274,7 @@ impl<'a> Selector<'a> {
     fn add_missing_rows(&mut self, field: FieldId, lists: &mut Vec<Postings<'a>>) -> Option<()> {
         for run in self.snapshot.runs.iter().map(|coded_run| &*coded_run.run) {
             let shapes = run.find_term(&SHAPE_PREFIX)..run.get_term_count();
+            self.remaining_shape_budget = self.remaining_shape_budget.checked_sub(shapes.len())?;
             for index in shapes.filter(|&index| !term::has_field(run.get_term(index), field)) {
                 self.remaining_budget = self.remaining_budget.checked_sub(1)?;
                 lists.push(Postings::from_shapes(run, index..index + 1));

@@ -427,3 +427,19 @@ fn fields_beyond_the_dictionary_limit_select_all_rows() {
     assert_eq!(model.count_selected_slots(r#"{"f10": 1}"#), 1);
     assert_eq!(model.count_selected_slots(r#"{"f4999": 1}"#), usize::MAX);
 }
+
+#[test]
+fn a_selection_visits_a_bounded_number_of_shapes() {
+    let mut model = Model::default();
+    let build_row = |slot: u32| {
+        let flags = (0..12).filter(|bit| slot >> bit & 1 == 1);
+        let mut attributes = Map::from_iter(flags.map(|bit| (format!("flag{bit}"), json!(true))));
+        attributes.insert("status".into(), json!(u8::from(slot == 7)));
+        (slot, Value::Object(attributes).to_string())
+    };
+    model.replace_rows((0..4_096).map(build_row).collect());
+    for (condition_count, expected) in [(1, 1), (100, usize::MAX)] {
+        let filter = json!({"$or": Vec::from_iter((0..condition_count).map(|index| json!({"status": {"$nin": [0, index + 2]}})))});
+        assert_eq!(model.count_selected_slots(&filter.to_string()), expected);
+    }
+}

@@ -7,9 +7,12 @@
 
 use tidegate_core::{Metric, Timestamp};
 use tidegate_filter::Filter;
-use tidegate_kernels::{ExactQuery, compute_dot, compute_dot_matrix, normalize};
+use tidegate_kernels::{
+    ExactQuery, MIN_ACCURATE_SQUARED_NORM, compute_dot, compute_dot_matrix, normalize,
+};
 use tidegate_store::TableView;
 
+use super::queries::{MAX_TOTAL_FILTER_BYTES, count_filter_bytes};
 use crate::read::top_hits::is_match;
 
 /// The vectors that one step reads.
@@ -33,7 +36,9 @@ pub(super) struct Reference {
     /// The timestamp of the view that it searched.
     pub timestamp: Timestamp,
     /// The distance of the last hit.
-    pub distance_bound: f32,
+    pub distance_bound: f64,
+    /// The distance of the first hit.
+    pub best_distance: f64,
     /// The hits, and the row that was left out.
     pub known_slots: Vec<u32>,
 }
@@ -45,9 +50,18 @@ pub(super) struct MissRate {
     pub variance: f64,
 }
 
+impl MissRate {
+    /// Returns the mean less `error_count` standard errors.
+    pub fn compute_lower_bound(self, error_count: f64) -> f64 {
+        self.mean - error_count * self.variance.sqrt()
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Audit {
     references: Vec<Reference>,
+    /// The size of the filter of each reference.
+    filter_bytes: Vec<usize>,
     /// The result of [`Self::prepare_vector`] for each reference.
     vectors: Vec<f32>,
     squared_norms: Vec<f32>,
@@ -61,6 +75,8 @@ pub(super) struct Audit {
     /// Each missed row adds `1 / k` to the first sum, and its square to the second.
     miss_sum: f64,
     squared_miss_sum: f64,
+    /// How often a block had a row that beats the first hit of a reference.
+    best_hit_miss_count: f64,
 }
 
 impl Audit {
@@ -76,10 +92,19 @@ impl Audit {
         }
     }
 
+    /// Returns the same for the first hit alone.
+    pub fn get_best_hit_miss_rate(&self) -> MissRate {
+        MissRate {
+            mean: self.best_hit_miss_count / self.exposure,
+            variance: self.best_hit_miss_count / self.exposure.powi(2),
+        }
+    }
+
     /// Multiplies the weight of all comparisons so far by `factor`.
     pub fn scale_weight(&mut self, factor: f64) {
         self.exposure *= factor;
         self.miss_sum *= factor;
+        self.best_hit_miss_count *= factor;
         self.squared_miss_sum *= factor;
     }
 
@@ -92,13 +117,22 @@ impl Audit {
         let squared_norm = self.prepare_vector(table, &mut vector);
         let table_bytes = table.get_slot_count() as usize * size_of_val(&vector[..]);
         let max_count = (table_bytes / TABLE_BYTES_PER_REFERENCE).clamp(1, MAX_REFERENCE_COUNT);
+        while self.filter_bytes.iter().sum::<usize>() > MAX_TOTAL_FILTER_BYTES {
+            self.references.remove(0);
+            self.filter_bytes.remove(0);
+            self.squared_norms.remove(0);
+            self.vectors.drain(..vector.len());
+        }
+        let filter_bytes = count_filter_bytes(reference.filter.as_ref());
         if self.references.len() < max_count {
+            self.filter_bytes.push(filter_bytes);
             self.references.push(reference);
             self.vectors.extend(vector);
             self.squared_norms.push(squared_norm);
         } else {
             let index = self.added_count % self.references.len();
             self.references[index] = reference;
+            self.filter_bytes[index] = filter_bytes;
             self.vectors[index * vector.len()..][..vector.len()].copy_from_slice(&vector);
             self.squared_norms[index] = squared_norm;
         }
@@ -154,7 +188,9 @@ impl Audit {
             // A reference cannot have missed a later row.
             let compared_count = timestamps.partition_point(|&other| other <= reference.timestamp);
             self.exposure += compared_count as f64 / table.get_row_count().max(1) as f64;
-            let limit = reference.distance_bound - norm_weight * self.squared_norms[index];
+            // The last term admits the rows whose estimates have underflowed.
+            let limit = reference.distance_bound as f32 - norm_weight * self.squared_norms[index]
+                + MIN_ACCURATE_SQUARED_NORM;
             let may_beat_bound = (dots[index * rows.len()..].iter().zip(&row_terms))
                 .map(|(dot, row_term)| row_term - dot_weight * dot < limit);
             if may_beat_bound.clone().fold(false, |any, next| any | next) {
@@ -163,11 +199,17 @@ impl Audit {
                     may_beat_bound
                         && timestamp <= reference.timestamp
                         && !reference.known_slots.contains(&slot)
-                        && reference.query.compute_distance(vector) < reference.distance_bound
+                        && reference.query.compute_precise_distance(vector)
+                            < reference.distance_bound
                         && (reference.filter.as_ref())
                             .is_none_or(|filter| is_match(table, slot, filter))
                 });
-                let missed_share = misses.take(reference.k).count() as f64 / reference.k as f64;
+                let missed_vectors = Vec::from_iter(misses.take(reference.k).map(|(row, _)| row.1));
+                let is_best = |vector: &&[f32]| {
+                    reference.query.compute_precise_distance(vector) < reference.best_distance
+                };
+                self.best_hit_miss_count += f64::from(missed_vectors.iter().any(is_best));
+                let missed_share = missed_vectors.len() as f64 / reference.k as f64;
                 self.miss_sum += missed_share;
                 self.squared_miss_sum += missed_share / reference.k as f64;
             }
@@ -236,7 +278,8 @@ mod tests {
                     k: 10,
                     filter: None,
                     timestamp: table.get_timestamp(),
-                    distance_bound: hits.get_distance_bound(),
+                    distance_bound: hits.get_precise_distance_bound(),
+                    best_distance: 0.0,
                     known_slots: hits.into_neighbors().iter().map(|hit| hit.slot).collect(),
                     query,
                 };

@@ -28,18 +28,51 @@ const LOADING_CPU_SHARE: f64 = 0.05;
 /// The share at the full sampling rate: this much for each core, up to a maximum.
 const FULL_RATE_CPU_SHARE_PER_CORE: f64 = 0.08;
 const MAX_FULL_RATE_CPU_SHARE: f64 = 0.4;
-/// A class with several values of `k` or several filters aims this far above the promised recall, so
-/// that the hardest of them reach it too.
-const MIXED_CLASS_EXTRA_RECALL: f64 = 0.015;
+
+/// What a step calibrates.
+enum Target {
+    Effort(EffortTarget),
+    CodeScans(Arc<CollectionIndexes>),
+}
+
+impl Target {
+    /// Runs one step if the index can serve, and returns the share of a core for the next one.
+    fn run_step(&self, engine: &EngineState) -> Option<f64> {
+        match self {
+            Self::Effort(target) => target.run_step(engine),
+            Self::CodeScans(indexes) => {
+                let view = open_view(engine, indexes)?;
+                let calibration = &indexes.vectors.structure.code_scans;
+                calibration.run_step(view.get_table().ok()?, &view.read_attributes()?)?;
+                find_code_scan_share(engine, indexes)
+            }
+        }
+    }
+}
+
+/// Opens a view of the collection, unless `indexes` have been replaced.
+fn open_view(engine: &EngineState, indexes: &CollectionIndexes) -> Option<ReadView> {
+    let target = ReadTarget::Search {
+        collection: &indexes.name,
+        has_filter: false,
+    };
+    let view = ReadView::open(engine, target, Timestamp::ZERO).ok()?;
+    std::ptr::eq(view.get_indexes()?, indexes).then_some(view)
+}
+
+fn find_code_scan_share(engine: &EngineState, indexes: &CollectionIndexes) -> Option<f64> {
+    let rate = indexes.vectors.structure.code_scans.find_sampling_rate()?;
+    Some(compute_share(engine, rate))
+}
 
 /// One class of searches in the vector index of a collection, or in one of its partial indexes.
-struct Target {
+struct EffortTarget {
     indexes: Arc<CollectionIndexes>,
     partial: Option<Arc<PartialIndex>>,
     class: SearchClass,
 }
 
-impl Target {
+impl EffortTarget {
     fn get_calibration(&self) -> &Calibration {
         let calibration = match &self.partial {
             Some(partial) => &partial.calibration,
@@ -72,20 +105,14 @@ impl Target {
         Some(match urgency {
             Urgency::Uncalibrated => UNCALIBRATED_CPU_SHARE,
             Urgency::Loading => LOADING_CPU_SHARE,
-            Urgency::Rate(rate) => (rate * compute_full_rate_share(engine)).max(ROUTINE_CPU_SHARE),
+            Urgency::Rate(rate) => compute_share(engine, rate),
         })
     }
 
     /// Runs one step if the index can serve, and returns the share of a core for the next one.
     fn run_step(&self, engine: &EngineState) -> Option<f64> {
-        let target = ReadTarget::Search {
-            collection: &self.indexes.name,
-            has_filter: false,
-        };
-        let view = ReadView::open(engine, target, Timestamp::ZERO).ok()?;
-        let table = view.get_table().ok()?;
-        let is_own = |indexes: &&CollectionIndexes| std::ptr::eq(*indexes, &*self.indexes);
-        let indexes = view.get_indexes().filter(is_own)?;
+        let view = open_view(engine, &self.indexes)?;
+        let (table, indexes) = (view.get_table().ok()?, &*self.indexes);
         let (row_count, change_count) = self.get_counts(table);
         // The misses of an index that lacks most rows say too little.
         if row_count == 0 || self.partial.is_none() && row_count < table.get_row_count() / 2 {
@@ -100,15 +127,17 @@ impl Target {
         };
         let calibration = self.get_calibration();
         let mut progress = calibration.progress.lock();
-        let mut extra_recall = engine.context.options.extra_recall;
-        if self.class != SearchClass::Top10 || self.partial.is_some() {
-            extra_recall += MIXED_CLASS_EXTRA_RECALL;
-        }
+        let extra_recall = engine.context.options.extra_recall;
         progress.run_step(calibration, sampler, change_count, extra_recall);
         progress.last_step_time = Some(Instant::now());
         drop(progress);
         self.find_cpu_share(engine, table)
     }
+}
+
+/// Returns the share of a core for `rate`, which is a share of the full sampling rate.
+fn compute_share(engine: &EngineState, rate: f64) -> f64 {
+    (rate * compute_full_rate_share(engine)).max(ROUTINE_CPU_SHARE)
 }
 
 fn compute_full_rate_share(engine: &EngineState) -> f64 {
@@ -133,7 +162,7 @@ fn list_due_targets(engine: &EngineState) -> Vec<(Target, f64)> {
         partial_indexes.drop_unused_indexes(table.get_row_count());
         let partials = partial_indexes.list_indexes().into_iter().map(Some);
         let list_classes = |partial: Option<Arc<PartialIndex>>| {
-            SearchClass::ALL.map(|class| Target {
+            SearchClass::ALL.map(|class| EffortTarget {
                 indexes: Arc::clone(indexes),
                 partial: partial.clone(),
                 class,
@@ -143,11 +172,22 @@ fn list_due_targets(engine: &EngineState) -> Vec<(Target, f64)> {
             let row_count = target.get_counts(table).0;
             (target.get_calibration().progress.lock()).record_poll(row_count);
             let share = target.find_cpu_share(engine, table);
-            targets.extend(share.map(|share| (target, share)));
+            targets.extend(share.map(|share| (Target::Effort(target), share)));
         }
+        let share = find_code_scan_share(engine, indexes);
+        targets.extend(share.map(|share| (Target::CodeScans(Arc::clone(indexes)), share)));
     }
     // Taking turns would keep all of many new indexes uncalibrated until the last one is done.
     targets.sort_by_cached_key(|(target, share)| {
+        let target = match target {
+            Target::Effort(target) => target,
+            Target::CodeScans(indexes) => {
+                return Some((
+                    true,
+                    indexes.vectors.structure.code_scans.get_last_step_time(),
+                ));
+            }
+        };
         // While the margin of `Top10` is wide, it raises the effort of the other classes too.
         let has_priority = target.class == SearchClass::Top10
             && target.partial.is_none()

@@ -5,29 +5,35 @@
 //! and recent real queries, which can come from another distribution.
 //!
 //! Each [`SearchClass`] has its own samples and effort. Until there are enough samples, and when a
-//! collection outgrows them, searches spend more.
+//! collection outgrows them, searches spend more. So does a search whose hits are more distant than
+//! those of most samples; see [`strata`].
 
 mod alarm;
 mod audit;
 pub(crate) mod calibrator;
 mod classes;
+mod code_scans;
 mod curve;
 mod ladder;
 mod progress;
 mod queries;
 pub(crate) mod readiness;
 mod sampler;
+mod strata;
 
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering};
 
+use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidegate_store::TableView;
 
 pub(crate) use self::classes::{CalibrationResults, IndexCalibration, SearchClass};
+pub(crate) use self::code_scans::CodeScanCalibration;
 use self::curve::MAX_EFFORT;
 use self::progress::Progress;
 use self::queries::{MAX_QUEUED_QUERIES, QueryQueue};
+pub(crate) use self::strata::StratumEfforts;
 use crate::context::EngineOptions;
 
 /// A search for fewer hits finds this many, and returns the best of them.
@@ -52,10 +58,7 @@ pub(crate) enum TableSize {
 impl TableSize {
     pub fn classify(table: TableView<'_>, exact_scan_bytes: usize) -> Self {
         const MEDIUM_RATIO: usize = 128;
-        match table.get_slot_count() as usize
-            * table.get_collection().settings.dimension
-            * size_of::<f32>()
-        {
+        match table.get_row_count() * table.get_collection().settings.dimension * size_of::<f32>() {
             bytes if bytes <= exact_scan_bytes => Self::Small,
             bytes if bytes / MEDIUM_RATIO < exact_scan_bytes => Self::Medium,
             _ => Self::Large,
@@ -111,6 +114,7 @@ pub(crate) struct Calibration {
     recall_bits: AtomicU32,
     row_count: AtomicUsize,
     has_real_queries: AtomicBool,
+    stratum_efforts: ArcSwap<StratumEfforts>,
     /// Stops growing at [`MAX_QUEUED_QUERIES`].
     search_count: AtomicUsize,
     queries: QueryQueue,

@@ -1,6 +1,7 @@
 //! What the calibrator knows of one index: which step comes next, how urgent it is, and when the
 //! samples support a new result.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Instant;
 
@@ -11,7 +12,8 @@ use super::audit::Audit;
 use super::curve::MAX_EFFORT;
 use super::ladder::{CONVERGED_WEIGHT, EffortLadder};
 use super::queries::MAX_QUEUED_QUERIES;
-use super::sampler::Sampler;
+use super::sampler::{Measurement, Sampler};
+use super::strata::{MIN_CAPACITY, Strata};
 use super::{Calibration, CalibrationResult, SearchClass};
 use crate::pipeline::tracked_index::BATCH_ROWS;
 
@@ -40,6 +42,11 @@ const MIN_EXPOSURE: f64 = 32.0;
 const INITIAL_AUDIT_STEP_COUNT: usize = 7;
 /// After an alarm, the effort is raised by this factor until there are enough new samples.
 const ALARM_EFFORT_RATIO: f32 = 2.0;
+/// A class with several values of `k` or several filters aims this far above the promised recall, so
+/// that the hardest of them reach it too.
+const MIXED_CLASS_EXTRA_RECALL: f64 = 0.015;
+/// The weight of the latest real query in the share of outliers.
+const OUTLIER_SMOOTHING: f64 = 0.2;
 
 /// How much CPU the next step of an index deserves.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -70,6 +77,10 @@ pub(super) struct Progress {
     pub last_step_time: Option<Instant>,
     source: Source,
     ladder: EffortLadder,
+    strata: Strata,
+    /// The share of recent real queries that are more distant than the strata cover. Such searches
+    /// are costly until they have been sampled.
+    outlier_share: f64,
     audit: Audit,
     alarm: RecallAlarm,
     distances: ShiftDetector,
@@ -144,6 +155,7 @@ impl Progress {
                 Urgency::Rate(1.0)
             })
         } else if has_query {
+            let rate = rate.max(self.outlier_share.powi(2));
             Some(Urgency::Rate(rate.max(self.alarm.get_sampling_rate())))
         } else {
             (unsampled_change_count * STORED_ROWS_PER_TURNOVER > row_count as u64)
@@ -167,6 +179,8 @@ impl Progress {
                 calibration.queries.clear();
             }
             self.audit.scale_weight(factor);
+            let sample_count = self.strata.get_sample_count() as f64 * factor;
+            self.strata.retain_latest(sample_count as usize);
             self.base_row_count = row_count;
             if self.source == Source::Checkpoint {
                 self.source = Source::None;
@@ -176,13 +190,14 @@ impl Progress {
 
     fn discard_samples(&mut self, calibration: &Calibration) {
         (self.ladder, self.audit, self.alarm, self.distances) = Default::default();
+        self.strata = Strata::default();
         self.source = Source::None;
         calibration.queries.clear();
     }
 
-    fn get_reference_effort(&self, result: CalibrationResult) -> f32 {
+    fn get_reference_effort(&self, effort: f32) -> f32 {
         let ratio = REFERENCE_EFFORT_RATIO * REFERENCE_BOOST.powi(self.boost_count);
-        (ratio * result.effort.max(1.0)).min(MAX_EFFORT)
+        (ratio * effort.max(1.0)).min(MAX_EFFORT)
     }
 
     /// Samples one query or audits one block, and updates the result.
@@ -205,13 +220,12 @@ impl Progress {
                 1
             };
         }
-        let is_turned_over = change_count > sampler.row_count as u64;
         if self.has_enough_evidence()
             && (self.source != Source::Checkpoint
-                || self.ladder.real.weight >= CONVERGED_WEIGHT
-                || is_turned_over)
+                || self.strata.get_sample_count() >= MIN_CAPACITY
+                || change_count > sampler.row_count as u64)
         {
-            self.update_result(calibration, extra_recall);
+            self.update_result(calibration, sampler, change_count, extra_recall);
         }
     }
 
@@ -228,9 +242,20 @@ impl Progress {
             return;
         };
         let result = calibration.get_result();
-        let efforts = [result.effort, self.get_reference_effort(result)];
-        let (reference, curve) = sampler.measure_query(query, efforts);
-        let distance = reference.distance_bound;
+        let efforts = [result.effort, self.get_reference_effort(result.effort)];
+        let stratum_efforts = calibration.stratum_efforts.load_full();
+        let Measurement {
+            reference,
+            curves,
+            difficulty,
+        } = sampler.measure_query(query, efforts, &stratum_efforts);
+        let (curve, distance) = (curves[0], reference.distance_bound);
+        self.strata
+            .add_sample(difficulty, curves, sampler.row_count);
+        if is_real_query {
+            self.outlier_share += OUTLIER_SMOOTHING
+                * (f64::from(stratum_efforts.is_outlier(difficulty)) - self.outlier_share);
+        }
         // Easy stored rows would dilute the miss rate of the real queries, which decide.
         if !(is_stored_row_due && self.ladder.has_real_queries()) {
             self.audit.add_reference(sampler.table, reference);
@@ -242,7 +267,7 @@ impl Progress {
             && let Some(effort) = result.compute_effort(sampler.row_count)
         {
             self.alarm.add_recall(curve.interpolate(effort));
-            if self.distances.add_distance(distance) {
+            if self.distances.add_distance(distance as f32) {
                 // The samples describe other queries. Their lower weight also raises the rate.
                 self.ladder
                     .scale_weight((SHIFTED_WEIGHT / self.ladder.real.weight).min(1.0));
@@ -261,17 +286,49 @@ impl Progress {
         }
     }
 
-    fn update_result(&mut self, calibration: &Calibration, extra_recall: f64) {
-        let miss_rate = self.audit.get_miss_rate();
-        let choice = self.ladder.choose_effort(miss_rate, extra_recall);
-        if (miss_rate.mean > MAX_MISS_RATE || choice.effort.is_infinite())
-            && self.get_reference_effort(calibration.get_result()) < MAX_EFFORT
+    fn update_result(
+        &mut self,
+        calibration: &Calibration,
+        sampler: Sampler<'_>,
+        change_count: u64,
+        extra_recall: f64,
+    ) {
+        let miss_rates = [
+            self.audit.get_miss_rate(),
+            self.audit.get_best_hit_miss_rate(),
+        ];
+        let is_mixed = sampler.class != SearchClass::Top10 || sampler.partial.is_some();
+        let class_extra_recall = extra_recall + f64::from(is_mixed) * MIXED_CLASS_EXTRA_RECALL;
+        let choice = self.ladder.choose_effort(miss_rates[0], class_extra_recall);
+        let miss_rate = miss_rates[0]
+            .mean
+            .max(miss_rates[1].compute_lower_bound(1.0));
+        if (miss_rate > MAX_MISS_RATE || choice.effort.is_infinite())
+            && self.get_reference_effort(calibration.get_result().effort) < MAX_EFFORT
         {
             self.boost_count += 1;
             return self.discard_samples(calibration);
         }
-        if miss_rate.mean < MAX_MISS_RATE / 16.0 && self.audit.get_exposure() > 6.0 * MIN_EXPOSURE {
+        if miss_rate < MAX_MISS_RATE / 16.0 && self.audit.get_exposure() > 6.0 * MIN_EXPOSURE {
             self.boost_count = 0;
+        }
+        let keeps_checkpoint = self.source == Source::Checkpoint
+            && self.ladder.real.weight < CONVERGED_WEIGHT
+            && change_count <= sampler.row_count as u64;
+        let effort = if keeps_checkpoint {
+            calibration.get_result().effort
+        } else {
+            choice.effort
+        };
+        let efforts = [effort, self.get_reference_effort(effort)];
+        if let Some(efforts) = self
+            .strata
+            .choose_efforts(miss_rates, extra_recall, efforts)
+        {
+            calibration.stratum_efforts.store(Arc::new(efforts));
+        }
+        if keeps_checkpoint {
+            return;
         }
         self.source = Source::Samples;
         self.alarm.recall_deviation = choice.recall_deviation;

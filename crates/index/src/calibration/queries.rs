@@ -1,11 +1,14 @@
 //! Hands real queries from the searching threads to the calibrator.
 
-use std::hash::{Hash, Hasher};
+use std::collections::VecDeque;
+use std::hash::{BuildHasher, Hash, Hasher};
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxBuildHasher, FxHashSet};
 use tidegate_filter::Filter;
+use tidegate_kernels::ExactQuery;
+use tidegate_store::TableView;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::SearchClass;
@@ -15,8 +18,8 @@ use crate::read::top_hits::Criteria;
 pub(super) const MAX_QUEUED_QUERIES: usize = 224;
 /// A query is a repeat if it equals one of up to this many earlier ones.
 const MAX_HASH_COUNT: usize = 512;
-/// A larger filter is not sampled, because the queue and the audit keep hundreds of copies.
-const MAX_FILTER_BYTES: usize = 16 << 10;
+/// The most that the filters of the queue, and those of the audit, may hold besides the newest one.
+pub(super) const MAX_TOTAL_FILTER_BYTES: usize = 2 << 20;
 
 /// A search to repeat at other efforts.
 #[derive(Default)]
@@ -31,22 +34,43 @@ pub(super) struct SampledQuery {
 }
 
 impl SampledQuery {
-    /// Copies a real search, unless its filter is too large.
-    pub fn from_search(
-        class: SearchClass,
-        criteria: &Criteria<'_>,
-        match_fraction: f32,
-    ) -> Option<Self> {
-        let mut filter_bytes = ByteCounter(0);
-        criteria.filter.hash(&mut filter_bytes);
-        (filter_bytes.0 <= MAX_FILTER_BYTES).then(|| Self {
+    /// Copies a real search.
+    pub fn from_search(class: SearchClass, criteria: &Criteria<'_>, match_fraction: f32) -> Self {
+        Self {
             vector: criteria.query.get_vector().into(),
             k: class.get_sampled_k(criteria.k),
             filter: criteria.filter.cloned(),
             match_fraction,
-            excluded_slot: None,
-        })
+            excluded_slot: criteria.excluded_slot,
+        }
     }
+
+    /// Returns the criteria that repeat the search on `table`. `query` holds its vector.
+    pub fn create_criteria<'a>(
+        &'a self,
+        table: TableView<'a>,
+        query: &'a ExactQuery,
+    ) -> Criteria<'a> {
+        Criteria {
+            table,
+            query,
+            k: self.k,
+            filter: self.filter.as_ref(),
+            excluded_slot: self.excluded_slot,
+        }
+    }
+
+    fn compute_hash(&self) -> u64 {
+        let vector_hash = xxh3_64(bytemuck::cast_slice(&self.vector));
+        FxBuildHasher.hash_one((vector_hash, self.k, &self.filter))
+    }
+}
+
+/// Estimates the memory of `filter`.
+pub(super) fn count_filter_bytes(filter: Option<&Filter>) -> usize {
+    let mut counter = ByteCounter(0);
+    filter.hash(&mut counter);
+    counter.0
 }
 
 /// Measures a value by the bytes that it hashes.
@@ -66,43 +90,71 @@ impl Hasher for ByteCounter {
 pub(super) struct QueryQueue {
     /// How many more offers to consider. Repeats count, which bounds the cost to searches.
     requested_count: AtomicUsize,
+    /// The offers since the last requested one.
+    surplus_count: AtomicUsize,
     state: Mutex<State>,
 }
 
 #[derive(Default)]
 struct State {
-    queries: Vec<SampledQuery>,
+    /// Each with the bytes of its filter, oldest first.
+    queries: VecDeque<(SampledQuery, usize)>,
     hashes: FxHashSet<u64>,
+}
+
+impl State {
+    /// Adds `query`, and drops the oldest ones if their filters take too much memory.
+    fn push_query(&mut self, query: SampledQuery) {
+        let mut total_bytes: usize = self.queries.iter().map(|entry| entry.1).sum();
+        while let Some((_, bytes)) = self
+            .queries
+            .pop_front_if(|_| total_bytes > MAX_TOTAL_FILTER_BYTES)
+        {
+            total_bytes -= bytes;
+        }
+        let bytes = count_filter_bytes(query.filter.as_ref());
+        self.queries.push_back((query, bytes));
+    }
 }
 
 impl Default for QueryQueue {
     fn default() -> Self {
         Self {
             requested_count: AtomicUsize::new(MAX_QUEUED_QUERIES),
+            surplus_count: AtomicUsize::new(0),
             state: Mutex::default(),
         }
     }
 }
 
 impl QueryQueue {
-    /// Queues the result of `copy_query` if a query has been requested. Otherwise it costs one load.
+    /// Queues the result of `copy_query` if a query has been requested. Later offers compete for the
+    /// position of the newest one with equal chances, or else only the first search of a batch would be sampled.
     #[inline]
-    pub fn offer_query(&self, copy_query: impl FnOnce() -> Option<SampledQuery>) {
-        if !self.is_request_filled()
-            && let Some(mut state) = self.state.try_lock()
-            && !self.is_request_filled()
-        {
+    pub fn offer_query(&self, copy_query: impl FnOnce() -> SampledQuery) {
+        if self.is_request_filled() {
+            let surplus_count = self.surplus_count.fetch_add(1, Ordering::Relaxed);
+            if rand::random_range(0..surplus_count + 2) > 0 {
+                return;
+            }
+        }
+        let Some(mut state) = self.state.try_lock() else {
+            return;
+        };
+        let is_surplus = self.is_request_filled();
+        if !is_surplus {
             self.requested_count.fetch_sub(1, Ordering::Relaxed);
-            if state.hashes.len() >= MAX_HASH_COUNT {
-                state.hashes.clear();
-            }
-            if let Some(query) = copy_query()
-                && state
-                    .hashes
-                    .insert(xxh3_64(bytemuck::cast_slice(&query.vector)))
-            {
-                state.queries.push(query);
-            }
+            self.surplus_count.store(0, Ordering::Relaxed);
+        } else if state.queries.is_empty() {
+            return;
+        }
+        if state.hashes.len() >= MAX_HASH_COUNT {
+            state.hashes.clear();
+        }
+        let query = copy_query();
+        if state.hashes.insert(query.compute_hash()) {
+            state.queries.pop_back_if(|_| is_surplus);
+            state.push_query(query);
         }
     }
 
@@ -121,7 +173,7 @@ impl QueryQueue {
 
     /// Takes the newest query, which shows a change in the queries soonest.
     pub fn take_query(&self) -> Option<SampledQuery> {
-        self.state.lock().queries.pop()
+        Some(self.state.lock().queries.pop_back()?.0)
     }
 
     /// Accepts repeats of earlier queries, because many rows have changed since.
@@ -139,17 +191,51 @@ impl QueryQueue {
 mod tests {
     use super::*;
 
+    fn offer_filter(queue: &QueryQueue, component: usize, filter: &str) {
+        queue.offer_query(|| SampledQuery {
+            vector: [component as f32].into(),
+            filter: Some(Filter::parse(filter).unwrap()),
+            ..SampledQuery::default()
+        });
+    }
+
+    #[test]
+    fn long_filters_are_sampled_within_a_memory_limit() {
+        let queue = QueryQueue::default();
+        let filter = format!(r#"{{"a":"{}"}}"#, "x".repeat(MAX_TOTAL_FILTER_BYTES / 4));
+        (0..20).for_each(|component| offer_filter(&queue, component, &filter));
+        let components = std::iter::from_fn(|| Some(queue.take_query()?.vector[0]));
+        assert_eq!(Vec::from_iter(components), [19.0, 18.0, 17.0, 16.0]);
+    }
+
+    #[test]
+    fn each_search_of_a_batch_with_one_vector_is_sampled() {
+        let queue = QueryQueue::default();
+        let filters = [r#"{"a":0}"#, r#"{"a":1}"#, r#"{"a":2}"#];
+        let samples = Vec::from_iter((0..600).map(|step| {
+            queue.request_queries();
+            for batch in 0..4 {
+                filters
+                    .iter()
+                    .for_each(|filter| offer_filter(&queue, 4 * step + batch, filter));
+            }
+            queue.take_query().unwrap().filter.unwrap()
+        }));
+        for filter in filters.map(|filter| Filter::parse(filter).unwrap()) {
+            let count = samples.iter().filter(|&other| *other == filter).count();
+            assert!(count > 120, "{count} samples of {filter:?}");
+        }
+    }
+
     #[test]
     fn repeats_are_dropped_but_count_towards_the_request() {
         let queue = QueryQueue::default();
         let offer_queries = |distinct_count: usize| {
             for index in 0..1_000 {
                 let vector = [(index % distinct_count) as f32].into();
-                queue.offer_query(|| {
-                    Some(SampledQuery {
-                        vector,
-                        ..SampledQuery::default()
-                    })
+                queue.offer_query(|| SampledQuery {
+                    vector,
+                    ..SampledQuery::default()
                 });
             }
             assert!(queue.is_request_filled());

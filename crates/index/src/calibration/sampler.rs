@@ -1,21 +1,36 @@
 //! Measures one query on a view of an index.
 
+use std::cell::OnceCell;
+
 use rand::prelude::*;
 use tidegate_filter::Filter;
 use tidegate_kernels::ExactQuery;
 use tidegate_store::TableView;
 
 use super::audit::Reference;
-use super::curve::{Curve, get_effort, get_level};
+use super::curve::{Curve, LEVEL_COUNT, get_effort, get_level};
 use super::queries::SampledQuery;
+use super::strata::StratumEfforts;
 use super::{MIN_SAMPLED_K, SearchClass};
 use crate::collection::CollectionIndexes;
 use crate::partial::PartialIndex;
 use crate::read::search::Structure;
-use crate::read::top_hits::{Criteria, TopHits, is_match};
+use crate::read::top_hits::{Difficulty, Neighbor, TopHits, is_match};
 
 /// Most slots of a table can be unused after many deletes.
 const MAX_DRAW_COUNT: usize = 10_000;
+
+/// A reference search has at least this many times the effort that its stratum requires.
+const STRATUM_REFERENCE_RATIO: f32 = 3.0;
+
+/// What one query says about the index.
+pub(super) struct Measurement {
+    pub reference: Reference,
+    /// The recall of all hits of the reference, and that of its first hit.
+    pub curves: [Curve; 2],
+    /// What the first attempt of a real search would show.
+    pub difficulty: Difficulty,
+}
 
 /// An index in an open view.
 #[derive(Clone, Copy)]
@@ -55,7 +70,8 @@ impl Sampler<'_> {
         &self,
         sample: SampledQuery,
         [current_effort, reference_effort]: [f32; 2],
-    ) -> (Reference, Curve) {
+        stratum_efforts: &StratumEfforts,
+    ) -> Measurement {
         let SampledQuery {
             k,
             excluded_slot,
@@ -69,36 +85,52 @@ impl Sampler<'_> {
         let (table, filter) = (self.table, self.get_index_filter());
         let mut tail = (self.indexes.vectors.backlog).copy_tail(table.get_timestamp());
         tail.retain(|&slot| filter.is_none_or(|filter| is_match(table, slot, filter)));
-        let query = ExactQuery::new(table.get_collection().settings.metric, &sample.vector);
-        let search = |effort: f32| {
-            let mut hits = TopHits::new(Criteria {
-                table,
-                query: &query,
-                k,
-                filter: sample.filter.as_ref(),
-                excluded_slot,
-            });
-            structure.search(self.indexes, &tail, effort, &mut hits);
-            hits.into_neighbors()
+        let metric = table.get_collection().settings.metric;
+        let query = ExactQuery::new(metric, &sample.vector);
+        let results = [const { OnceCell::new() }; LEVEL_COUNT];
+        let search = |level: usize| -> &(Difficulty, Vec<Neighbor>) {
+            results[level].get_or_init(|| {
+                let mut hits = TopHits::new(sample.create_criteria(table, &query));
+                structure.search(self.indexes, &tail, get_effort(level as f32), &mut hits);
+                (hits.compute_difficulty(), hits.into_neighbors())
+            })
         };
-        let reference_level = get_level(reference_effort).ceil();
-        let hits = search(get_effort(reference_level));
-        let distance_bound = (hits.get(k - 1)).map_or(f64::INFINITY, |hit| hit.distance);
+        let get_distance = |level: usize, rank: usize| {
+            (search(level).1.get(rank - 1)).map_or(f64::INFINITY, |hit| hit.distance)
+        };
+        let mut reference_level = get_level(reference_effort).ceil() as usize;
+        let initial_effort = current_effort.max(stratum_efforts.get_initial_effort(false));
+        let difficulty = search(get_level(initial_effort).round() as usize).0;
+        let required_effort = stratum_efforts.get_required_effort(false, difficulty);
+        reference_level =
+            reference_level.max(get_level(STRATUM_REFERENCE_RATIO * required_effort) as usize);
+        let hits = &search(reference_level).1;
         // Rows in the tail are always found, and say nothing about the main structure.
         let miss_weight = 1.0 + tail.len() as f64 / self.row_count as f64;
-        let curve = Curve::measure(current_effort, reference_level as usize, |effort| {
-            // A row as near as the last hit counts, whichever of several ties it is.
-            let found_count = search(effort).partition_point(|hit| hit.distance <= distance_bound);
-            1.0 - miss_weight * hits.len().saturating_sub(found_count) as f64 / k as f64
+        let curves = [k, 1].map(|rank| {
+            let distance_bound = get_distance(reference_level, rank);
+            Curve::measure(current_effort, reference_level, |effort| {
+                // A row as near as the last hit counts, whichever of several ties it is.
+                let found_count = search(get_level(effort).round() as usize)
+                    .1
+                    .partition_point(|hit| hit.distance <= distance_bound);
+                1.0 - miss_weight * hits.len().min(rank).saturating_sub(found_count) as f64
+                    / rank as f64
+            })
         });
         let reference = Reference {
+            distance_bound: get_distance(reference_level, k),
+            best_distance: get_distance(reference_level, 1),
+            known_slots: (hits.iter().map(|hit| hit.slot).chain(excluded_slot)).collect(),
             query,
             k,
             filter: sample.filter,
             timestamp: table.get_timestamp(),
-            distance_bound: distance_bound as f32,
-            known_slots: (hits.iter().map(|hit| hit.slot).chain(excluded_slot)).collect(),
         };
-        (reference, curve)
+        Measurement {
+            reference,
+            curves,
+            difficulty,
+        }
     }
 }

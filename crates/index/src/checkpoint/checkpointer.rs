@@ -9,8 +9,8 @@ use tidegate_store::TableView;
 use tidegate_store::file::TEMPORARY_SUFFIX;
 
 use super::{MIN_CHANGE_COUNT, parse_collection_id, save};
+use crate::collection::CollectionIndexes;
 use crate::engine_state::EngineState;
-use crate::managed_vector_index::ManagedVectorIndex;
 use crate::pipeline::Pipeline;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -19,7 +19,7 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 fn visit_indexes(
     engine: &EngineState,
     pipeline: &Pipeline,
-    mut visit: impl FnMut(&ManagedVectorIndex, TableView<'_>),
+    mut visit: impl FnMut(&CollectionIndexes, TableView<'_>),
 ) {
     for (&id, indexes) in pipeline.feed.collections.load_full().iter() {
         let snapshot = engine.store.pin_latest();
@@ -27,16 +27,24 @@ fn visit_indexes(
             && (pipeline.feed.collections.load().get(&id))
                 .is_some_and(|current| Arc::ptr_eq(current, indexes));
         if let Some(table) = snapshot.get_table(id).filter(|_| is_current) {
-            visit(&indexes.vectors.structure, table);
+            visit(indexes, table);
         }
     }
 }
 
 /// Saves the index and updates its schedule. Returns whether it succeeded.
-fn attempt_save(managed: &ManagedVectorIndex, table: TableView<'_>) -> bool {
+fn attempt_save(engine: &EngineState, indexes: &CollectionIndexes, table: TableView<'_>) -> bool {
+    // A file that is newer than a `rebuild` request counts as its result.
+    if indexes.replacement.is_some() {
+        return false;
+    }
+    let managed = &indexes.vectors.structure;
     let (change_count, start_time) = (managed.get_change_count(), Instant::now());
     let class_count = managed.calibration.count_sampled_classes();
-    let result = save(managed, table);
+    let result = save(managed, table).and_then(|()| {
+        (engine.context.pending_rebuilds)
+            .record_save(table.get_collection().id, table.get_timestamp())
+    });
     let mut schedule = managed.checkpoint_schedule.lock();
     schedule.last_save = Some((Instant::now(), start_time.elapsed()));
     match &result {
@@ -58,13 +66,15 @@ pub(crate) fn purge_files(engine: &EngineState) -> io::Result<()> {
         return Err(io::Error::other("the indexes are not ready"));
     }
     let mut outdated_paths = Vec::new();
-    visit_indexes(engine, &pipeline, |managed, table| {
+    visit_indexes(engine, &pipeline, |indexes, table| {
+        let managed = &indexes.vectors.structure;
         let change_count = Some(managed.get_change_count());
         let is_purged = managed.checkpoint_schedule.lock().purged_change_count == change_count;
         if is_purged || engine.context.is_sharded() || !managed.checkpoint_path.exists() {
             return;
         }
-        if table.get_row_count() as u64 >= MIN_CHANGE_COUNT && attempt_save(managed, table) {
+        if table.get_row_count() as u64 >= MIN_CHANGE_COUNT && attempt_save(engine, indexes, table)
+        {
             managed.checkpoint_schedule.lock().purged_change_count = change_count;
         } else {
             outdated_paths.push(managed.checkpoint_path.clone());
@@ -83,7 +93,8 @@ pub(crate) fn run_checkpointer(engine: &EngineState) {
         let is_final = engine.context.is_stopping();
         let pipeline = engine.pipeline.load_full();
         let collections = pipeline.feed.collections.load_full();
-        visit_indexes(engine, &pipeline, |managed, table| {
+        visit_indexes(engine, &pipeline, |indexes, table| {
+            let managed = &indexes.vectors.structure;
             let (change_count, row_count) = (managed.get_change_count(), table.get_row_count());
             if (is_final || pipeline.is_ready())
                 && (managed.checkpoint_schedule.lock()).is_save_due(
@@ -93,7 +104,7 @@ pub(crate) fn run_checkpointer(engine: &EngineState) {
                     is_final,
                 )
             {
-                attempt_save(managed, table);
+                attempt_save(engine, indexes, table);
             }
         });
         let indexed = collections

@@ -7,6 +7,7 @@
 //! The attribute index is not saved: rebuilding it takes about as long as reading it would.
 
 pub(crate) mod checkpointer;
+pub(crate) mod rebuilds;
 
 use std::collections::HashSet;
 use std::io::{self, Read, Write};
@@ -22,7 +23,7 @@ use tidegate_core::{CollectionId, CollectionSettings, IndexKind, RowKey, Timesta
 use tidegate_store::TableView;
 use tidegate_store::file::{FileFormat, FileReader, FileWriter, create_corruption_error};
 
-use crate::calibration::{CalibrationResult, CalibrationResults};
+use crate::calibration::{CalibrationResult, CalibrationResults, SearchClass, StratumEfforts};
 use crate::managed_vector_index::{ManagedVectorIndex, create_index};
 use crate::slot_set::SlotSet;
 use crate::vector_index::{REMOVED_SLOT, UpdateContext, VectorIndex};
@@ -57,9 +58,12 @@ struct Header {
     /// The result of release 0.1.0, whose effort has another scale. It is ignored, and written empty.
     unused_calibration: CalibrationResult,
     slot_count: u32,
-    /// The last field, which the files of release 0.1.0 lack.
+    /// The files of release 0.1.0 end before this field.
     #[serde(skip_deserializing)]
     calibration: CalibrationResults,
+    /// Those of release 0.2.0 end before this one.
+    #[serde(skip_deserializing)]
+    stratum_efforts: [StratumEfforts; SearchClass::ALL.len()],
 }
 
 /// The key and commit timestamp of the row in a slot, little-endian. Zero marks an empty slot.
@@ -110,9 +114,11 @@ pub(crate) fn get_path(directory: &Path, id: CollectionId) -> PathBuf {
 }
 
 fn parse_collection_id(path: &Path) -> Option<CollectionId> {
-    let stem = path
-        .file_stem()
-        .filter(|_| path.extension() == Some(EXTENSION.as_ref()))?;
+    let stem = path.file_stem().filter(|_| {
+        [EXTENSION, rebuilds::EXTENSION]
+            .map(|name| Some(name.as_ref()))
+            .contains(&path.extension())
+    })?;
     Some(CollectionId(Timestamp(stem.to_str()?.parse().ok()?)))
 }
 
@@ -120,9 +126,18 @@ fn open_file(path: &Path) -> io::Result<(FileReader, Header)> {
     let mut reader = FileReader::open(path, FORMAT)?;
     let header = reader.read_frame()?.and_then(|(_, payload)| {
         let (header, remainder) = postcard::take_from_bytes::<Header>(payload).ok()?;
-        let calibration = postcard::from_bytes(remainder).unwrap_or_default();
+        let (mut calibration, remainder) =
+            postcard::take_from_bytes::<CalibrationResults>(remainder).unwrap_or_default();
+        let stratum_efforts = postcard::from_bytes(remainder).unwrap_or_else(|_| {
+            // Such a result keeps a margin, and is sampled again at once.
+            calibration
+                .iter_mut()
+                .for_each(|result| result.has_real_queries = false);
+            Default::default()
+        });
         Some(Header {
             calibration,
+            stratum_efforts,
             ..header
         })
     });
@@ -151,6 +166,8 @@ fn save(managed: &ManagedVectorIndex, table: TableView<'_>) -> io::Result<()> {
         settings: table.get_collection().settings,
         unused_calibration: CalibrationResult::default(),
         calibration: managed.calibration.get_results(),
+        stratum_efforts: SearchClass::ALL
+            .map(|class| StratumEfforts::clone(&managed.calibration.get_stratum_efforts(class))),
         slot_count: table.get_slot_count(),
     };
     let mut writer = FileWriter::create(&managed.checkpoint_path, FORMAT)?;
@@ -254,7 +271,9 @@ pub(crate) fn load(
     if reader.read(&mut [0])? != 0 {
         return Err(create_corruption_error(path, "data follows the index"));
     }
-    managed.calibration.restore_results(header.calibration);
+    managed
+        .calibration
+        .restore_results(header.calibration, header.stratum_efforts);
     managed.checkpoint_schedule.lock().saved_class_count =
         managed.calibration.count_sampled_classes();
     Ok((index, slots))

@@ -91,6 +91,10 @@ impl PartialIndex {
         self.subset.search(query, reranker);
     }
 
+    pub fn compute_distance_factor(&self, vector: &[f32]) -> f64 {
+        self.subset.compute_distance_factor(vector)
+    }
+
     /// Returns whether the index is being built, or is new and awaits its calibration. One that gets
     /// few searches may never be calibrated.
     fn is_pending(&self) -> bool {

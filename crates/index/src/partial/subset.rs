@@ -97,6 +97,10 @@ impl SubsetIndex {
         );
     }
 
+    pub fn compute_distance_factor(&self, vector: &[f32]) -> f64 {
+        self.index.compute_distance_factor(vector)
+    }
+
     fn update<R>(
         &self,
         vectors: &dyn VectorSource,
@@ -153,6 +157,14 @@ impl Reranker for Renumbered<'_, &mut dyn Reranker> {
 
     fn get_distance_bound(&self) -> f32 {
         self.inner.get_distance_bound()
+    }
+
+    fn record_contrast(&mut self, contrast: f64) {
+        self.inner.record_contrast(contrast);
+    }
+
+    fn get_precise_distance_bound(&self) -> f64 {
+        self.inner.get_precise_distance_bound()
     }
 
     fn compute_distance(&self, slot: u32) -> Option<f32> {

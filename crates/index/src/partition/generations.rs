@@ -1,7 +1,10 @@
 //! Decides when the index trains a new generation, and how much CPU the training gets.
 
+use std::io;
+
 use super::training::Training;
 use super::writer::Generation;
+use crate::slot_set::SlotSet;
 use crate::vector_index::UpdateContext;
 
 /// A smaller index has too few lists for their centroids to matter.
@@ -41,6 +44,27 @@ impl Generations {
                 .training
                 .as_ref()
                 .map_or(0, |training| training.get_memory_bytes())
+    }
+
+    /// Fills the empty index from a file, which lacks the scale of tiny rows if release 0.1.0 built it.
+    pub fn load_lists(
+        &mut self,
+        reader: &mut dyn io::Read,
+        slot_map: &[u32],
+        context: UpdateContext<'_>,
+    ) -> io::Result<SlotSet> {
+        let slots = self
+            .current
+            .create_writer(context)
+            .load_lists(reader, slot_map)?;
+        self.scale_tiny_rows(context);
+        Ok(slots)
+    }
+
+    fn scale_tiny_rows(&mut self, context: UpdateContext<'_>) {
+        if let Some(scale) = self.current.create_writer(context).find_higher_scale() {
+            self.change_scale(scale, context);
+        }
     }
 
     pub fn insert_rows(&mut self, slots: &[u32], context: UpdateContext<'_>) {
@@ -108,9 +132,7 @@ impl Generations {
             if !self.is_resized() {
                 return None;
             }
-            if let Some(scale) = self.current.create_writer(context).find_higher_scale() {
-                self.change_scale(scale, context);
-            }
+            self.scale_tiny_rows(context);
         }
         let current = self.current.create_writer(context);
         let training = self

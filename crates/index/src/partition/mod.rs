@@ -109,6 +109,10 @@ impl VectorIndex for PartitionIndex {
         search::search_tree(&self.tree.load(), query, reranker);
     }
 
+    fn compute_distance_factor(&self, vector: &[f32]) -> f64 {
+        scaling::QueryScale::new(&self.tree.load(), vector).distance_factor
+    }
+
     fn save(&self, writer: &mut dyn io::Write) -> io::Result<()> {
         persistence::save_tree(&self.tree.load(), writer)
     }
@@ -119,12 +123,7 @@ impl VectorIndex for PartitionIndex {
         slot_map: &[u32],
         context: UpdateContext<'_>,
     ) -> io::Result<SlotSet> {
-        self.update(|generations| {
-            generations
-                .current
-                .create_writer(context)
-                .load_lists(reader, slot_map)
-        })
+        self.update(|generations| generations.load_lists(reader, slot_map, context))
     }
 
     fn get_memory_bytes(&self) -> usize {

@@ -13,7 +13,7 @@ use super::layer::{Band, Entry};
 use super::scaling::QueryScale;
 use super::scanner::{LIST_BAND_WEIGHT, Scan, Scanner, Scoring};
 use super::tree::{TOP_LEVEL, Tree};
-use crate::stopping::StoppingRule;
+use crate::stopping::{MIN_LIST_COUNT, StoppingRule};
 use crate::vector_index::{IndexQuery, Reranker};
 
 /// The groups that are scanned for each list, and besides those.
@@ -182,6 +182,7 @@ impl Search<'_> {
             }
         }
         let distances = self.create_routing_distances(is_scaled);
+        let boundary_score = self.find_boundary_score();
         if tree.metric == Metric::Dot {
             self.scan_bands(first_length);
         }
@@ -196,10 +197,24 @@ impl Search<'_> {
             }
             scanned_count += self.scratch.descent.lists.get_items().len();
             match self.plan_round(rule, distances, scanned_count) {
-                0 => return,
+                0 => break,
                 length => self.scratch.descent.take_lists(tree, 0, length),
             }
         }
+        let (hit_distance, list_offset) = distances.convert_bound(self.get_score_bound());
+        (self.reranker).record_contrast(
+            f64::from(boundary_score + list_offset)
+                / f64::from(hit_distance.max(f32::MIN_POSITIVE)),
+        );
+    }
+
+    /// Returns the score of the last list that every effort scans. The first lists must have been taken.
+    fn find_boundary_score(&self) -> f32 {
+        let mut scores = SmallVec::<[f32; 64]>::from_slice(self.scratch.descent.lists.get_scores());
+        let index = scores.len().min(MIN_LIST_COUNT).checked_sub(1);
+        index.map_or(0.0, |index| {
+            *scores.select_nth_unstable_by(index, f32::total_cmp).1
+        })
     }
 
     /// Scans `list_count` lists in the query's direction, in each band whose rows are long enough to be hits.

@@ -477,3 +477,18 @@ fn short_rows_in_the_direction_of_the_query_are_found_under_dot() {
         "{failure_count} of 2,000 searches failed"
     );
 }
+
+#[test]
+fn tiny_vectors_from_a_file_without_a_scale_get_one() {
+    let vectors = generate_data(32, 2000, |_, vector| scale_vector(vector, 1e-25)).0;
+    let mut fixture = Fixture::<PartitionIndex>::new(Metric::L2, vectors);
+    let slots = Vec::from_iter(0..2000);
+    fixture.insert(&slots);
+    assert_eq!(fixture.index.tree.load().get_scale(), 1.0);
+    let mut saved = Vec::new();
+    fixture.index.save(&mut saved).unwrap();
+    let index = PartitionIndex::new(32, Metric::L2);
+    let loaded_slots = index.load(&mut &saved[..], &slots, fixture.get_context());
+    index.assert_structure(&loaded_slots.unwrap());
+    assert!(index.tree.load().get_scale() > 1e20);
+}

@@ -120,7 +120,7 @@ impl FilteredSearch<'_> {
             self.record_filter_use(self.filter, fraction, hits);
         }
         if code_bytes.is_some() {
-            scan_codes(&self.candidates, hits);
+            self.scan_all_codes(hits);
             return hits.is_full();
         }
         if self.candidates.get_max_count() <= get_max_scan_rows(hits) {
@@ -138,6 +138,26 @@ impl FilteredSearch<'_> {
             None => self.search_index(None, effort, index_cost, hits),
         }
         hits.is_full()
+    }
+
+    fn scan_all_codes(&self, hits: &mut TopHits<'_>) {
+        self.scan_codes(&self.candidates, hits);
+        self.indexes
+            .vectors
+            .structure
+            .code_scans
+            .offer_search(&hits.criteria);
+    }
+
+    fn scan_codes(&self, candidates: &Candidates<'_>, hits: &mut TopHits<'_>) {
+        let Criteria { query, k, .. } = hits.criteria;
+        let margin_factor = self
+            .indexes
+            .vectors
+            .structure
+            .code_scans
+            .get_margin_factor();
+        candidates.scan_codes(query.get_vector(), k, margin_factor, hits);
     }
 
     /// Returns the filter on columns if it rejects most other rows. Missing columns are requested.
@@ -206,7 +226,7 @@ impl FilteredSearch<'_> {
         {
             return false;
         }
-        scan_codes(&remainder, hits);
+        self.scan_codes(&remainder, hits);
         true
     }
 
@@ -262,7 +282,9 @@ impl FilteredSearch<'_> {
         } else {
             f32::INFINITY
         };
-        let search = |hits: &mut TopHits<'_>| structure.search(self.indexes, &tail, effort, hits);
+        let search = |hits: &mut TopHits<'_>| {
+            structure.search_adaptively(self.indexes, SearchClass::Filtered, &tail, effort, hits)
+        };
         let rank = hits.limit_rank(max_rank, search);
         if rank > max_rank.min(MAX_CHEAP_RANK_PER_HIT * hit_count) {
             self.record_filter_use(self.filter, fraction, hits);
@@ -270,7 +292,7 @@ impl FilteredSearch<'_> {
         if rank <= max_rank {
             (self.get_calibration()).offer_search(SearchClass::Filtered, &hits.criteria, fraction);
         } else if (self.plan_code_scan(&self.candidates, list_length, hits)).is_some() {
-            scan_codes(&self.candidates, hits);
+            self.scan_all_codes(hits);
         } else {
             search(hits);
         }
@@ -285,9 +307,4 @@ fn limit_code_scan(length: f32, hits: &TopHits<'_>) -> f32 {
 fn get_max_scan_rows(hits: &TopHits<'_>) -> usize {
     let Criteria { table, k, .. } = hits.criteria;
     SCAN_ROWS_FACTOR * table.get_row_count().isqrt() + SCAN_ROWS_PER_HIT * k
-}
-
-fn scan_codes(candidates: &Candidates<'_>, hits: &mut TopHits<'_>) {
-    let Criteria { query, k, .. } = hits.criteria;
-    candidates.scan_codes(query.get_vector(), k, hits);
 }

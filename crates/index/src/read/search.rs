@@ -1,5 +1,7 @@
 //! Runs a search on a vector index, or chooses another way to answer it.
 
+use tidegate_kernels::MIN_ACCURATE_SQUARED_NORM;
+
 use super::exact::{ScanInput, scan_exactly};
 use super::filtered::FilteredSearch;
 use super::top_hits::TopHits;
@@ -9,6 +11,9 @@ use crate::collection::CollectionIndexes;
 use crate::partial::PartialIndex;
 use crate::slot_filter::SlotFilter;
 use crate::vector_index::{IndexQuery, Reranker};
+
+/// An exact scan lists the rows from the attribute index if the table has this many slots for each.
+const MIN_SPARSE_SLOT_RATIO: usize = 16;
 
 /// The structure that an approximate search uses.
 #[derive(Clone, Copy)]
@@ -22,7 +27,58 @@ pub(crate) enum Structure<'a> {
 impl Structure<'_> {
     pub const UNFILTERED: Self = Self::Full(None, 1.0);
 
-    /// Scans `tail`, then searches the structure.
+    /// Searches with at least `effort`, and again with more if the samples with equally distant
+    /// hits need more.
+    pub fn search_adaptively(
+        self,
+        indexes: &CollectionIndexes,
+        class: SearchClass,
+        tail: &[u32],
+        effort: f32,
+        hits: &mut TopHits<'_>,
+    ) {
+        let managed = &indexes.vectors.structure;
+        let efforts = match self {
+            Self::Full(..) => managed.calibration.get_stratum_efforts(class),
+            Self::Partial(index, _) => index.calibration.get_stratum_efforts(class),
+        };
+        let effort = effort.max(efforts.get_initial_effort(hits.is_small_k));
+        if effort.is_infinite() {
+            return scan_exactly(ScanInput::AllSlots, hits);
+        }
+        self.search(indexes, tail, effort, hits);
+        if !hits.is_full() || hits.is_rank_exceeded() {
+            return;
+        }
+        let (vector, distance) = (
+            hits.criteria.query.get_vector(),
+            hits.get_precise_distance_bound(),
+        );
+        if self.has_underflow(indexes, vector, distance) {
+            return scan_exactly(ScanInput::AllSlots, hits);
+        }
+        let required_effort =
+            efforts.get_required_effort(hits.is_small_k, hits.compute_difficulty());
+        if required_effort > effort {
+            self.search(indexes, &[], required_effort, hits);
+        }
+    }
+
+    /// Returns whether the index cannot rank rows at `distance` from `vector`.
+    fn has_underflow(self, indexes: &CollectionIndexes, vector: &[f32], distance: f64) -> bool {
+        let is_tiny = |value: f64| value != 0.0 && value.abs() < MIN_ACCURATE_SQUARED_NORM.into();
+        let compute_factor = || match self {
+            Self::Full(..) => indexes
+                .vectors
+                .structure
+                .get_index()
+                .compute_distance_factor(vector),
+            Self::Partial(index, _) => index.compute_distance_factor(vector),
+        };
+        is_tiny(distance) && is_tiny(distance * compute_factor())
+    }
+
+    /// Scans `tail`, then searches the structure with exactly `effort`.
     pub fn search(
         self,
         indexes: &CollectionIndexes,
@@ -72,7 +128,7 @@ impl Planner<'_> {
             return;
         }
         let (Some(filter), Some(indexes)) = (filter, self.attributes) else {
-            return scan_exactly(ScanInput::AllSlots, hits);
+            return self.scan_all_rows(hits);
         };
         let reader = AttributeReader::new(&indexes.attributes, watermark);
         let search = FilteredSearch {
@@ -89,6 +145,21 @@ impl Planner<'_> {
         search.run(effort, hits);
     }
 
+    fn scan_all_rows(self, hits: &mut TopHits<'_>) {
+        let table = hits.criteria.table;
+        let is_sparse =
+            table.get_slot_count() as usize > MIN_SPARSE_SLOT_RATIO * table.get_row_count();
+        let slots = (self.attributes.filter(|_| is_sparse)).map(|indexes| {
+            AttributeReader::new(&indexes.attributes, table.get_timestamp()).list_slots()
+        });
+        scan_exactly(
+            slots
+                .as_deref()
+                .map_or(ScanInput::AllSlots, ScanInput::Slots),
+            hits,
+        );
+    }
+
     /// Searches the index that holds exactly the matching rows, and returns whether there is one.
     fn search_own_index(self, tail: &[u32], hits: &mut TopHits<'_>) -> bool {
         let Some((indexes, effort)) = self.vectors else {
@@ -96,7 +167,13 @@ impl Planner<'_> {
         };
         let managed = &indexes.vectors.structure;
         let Some(filter) = hits.criteria.filter else {
-            Structure::UNFILTERED.search(indexes, tail, effort, hits);
+            Structure::UNFILTERED.search_adaptively(
+                indexes,
+                SearchClass::new(hits.criteria.k, false),
+                tail,
+                effort,
+                hits,
+            );
             return true;
         };
         let Some(partial) = managed.partial_indexes.find_index(filter) else {
@@ -122,6 +199,7 @@ pub(super) fn search_partial_index(
     let Some(effort) = partial.get_effort(class) else {
         return false;
     };
-    Structure::Partial(partial, match_fraction).search(indexes, tail, effort, hits);
+    Structure::Partial(partial, match_fraction)
+        .search_adaptively(indexes, class, tail, effort, hits);
     true
 }

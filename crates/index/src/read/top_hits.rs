@@ -5,9 +5,9 @@ use std::collections::BinaryHeap;
 
 use rustc_hash::{FxBuildHasher, FxHashSet};
 use smallvec::SmallVec;
-use tidegate_core::RowKey;
 use tidegate_core::limits::MAX_OWN_ROWS;
 use tidegate_core::preemption::yield_thread;
+use tidegate_core::{Metric, RowKey};
 use tidegate_filter::Filter;
 use tidegate_kernels::ExactQuery;
 use tidegate_store::TableView;
@@ -40,6 +40,10 @@ impl PartialOrd for Neighbor {
     }
 }
 
+/// Two measures that are higher for a harder search: the distance of its last hit, and the negated
+/// [contrast](Reranker::record_contrast).
+pub(crate) type Difficulty = [f64; 2];
+
 /// What a search asks for.
 #[derive(Clone, Copy)]
 pub(crate) struct Criteria<'a> {
@@ -54,6 +58,8 @@ pub(crate) struct Criteria<'a> {
 /// The best hits so far. Of rows at equal distance, the first submitted is kept.
 pub(crate) struct TopHits<'a> {
     pub criteria: Criteria<'a>,
+    /// Whether the caller returns fewer hits than `criteria` asks for.
+    pub is_small_k: bool,
     /// The worst hit is on top.
     hits: BinaryHeap<Neighbor>,
     /// Every slot that has been a hit, and the excluded slot.
@@ -61,6 +67,7 @@ pub(crate) struct TopHits<'a> {
     distance_bound: f64,
     max_rank: f32,
     announced_rank: f32,
+    contrast: f64,
 }
 
 impl<'a> TopHits<'a> {
@@ -69,11 +76,13 @@ impl<'a> TopHits<'a> {
         seen_slots.extend(criteria.excluded_slot);
         Self {
             criteria,
+            is_small_k: false,
             hits: BinaryHeap::with_capacity(criteria.k),
             seen_slots,
             distance_bound: f64::INFINITY,
             max_rank: f32::INFINITY,
             announced_rank: 0.0,
+            contrast: 0.0,
         }
     }
 
@@ -94,6 +103,24 @@ impl<'a> TopHits<'a> {
         search(self);
         self.max_rank = f32::INFINITY;
         self.announced_rank
+    }
+
+    /// Returns whether the search within [`Self::limit_rank`] has ended early.
+    pub fn is_rank_exceeded(&self) -> bool {
+        self.announced_rank > self.max_rank
+    }
+
+    pub fn compute_difficulty(&self) -> Difficulty {
+        let Criteria { table, query, .. } = self.criteria;
+        let mut distance = self.distance_bound;
+        if table.get_collection().settings.metric == Metric::Dot {
+            let squares = query
+                .get_vector()
+                .iter()
+                .map(|&value| f64::from(value).powi(2));
+            distance /= squares.sum::<f64>().sqrt().max(f64::MIN_POSITIVE);
+        }
+        [distance, -self.contrast]
     }
 
     /// Scores one row, if it is visible.
@@ -198,6 +225,10 @@ impl Reranker for TopHits<'_> {
     fn accept_rank(&mut self, rank: f32) -> bool {
         self.announced_rank = rank;
         rank <= self.max_rank
+    }
+
+    fn record_contrast(&mut self, contrast: f64) {
+        self.contrast = contrast;
     }
 
     fn get_precise_distance_bound(&self) -> f64 {

@@ -207,11 +207,11 @@ impl ReadView {
         let mut hits = TopHits::new(Criteria {
             table,
             query: &exact_query,
-            // A prefix of the hits has at least their recall, so a lower `k` needs no calibration.
             k: query.k.max(MIN_SAMPLED_K),
             filter,
             excluded_slot,
         });
+        hits.is_small_k = query.k < MIN_SAMPLED_K;
         if let Some(score) = query.score_threshold.filter(|_| query.has_score_bound) {
             hits.set_distance_bound(get_distance_above(metric, score));
         } else if let Some(indexes) = self
@@ -285,9 +285,12 @@ impl ReadView {
         let size = TableSize::classify(table, self.exact_scan_bytes);
         let is_approximate = self.has_vector_index && !query.is_exact && size != TableSize::Small;
         let class = SearchClass::new(query.k, !query.filter.is_none_or(Filter::is_empty));
-        let calibration = &indexes.vectors.structure.calibration;
-        let effort =
-            calibration.get_effort(class, table.get_row_count(), size == TableSize::Medium);
+        let managed = &indexes.vectors.structure;
+        // A graph can have rows that no effort reaches, which only its calibration shows.
+        let can_scan = size == TableSize::Medium || managed.kind == IndexKind::Graph;
+        let effort = managed
+            .calibration
+            .get_effort(class, table.get_row_count(), can_scan);
         Planner {
             attributes: self.has_attribute_index.then_some(indexes),
             vectors: effort

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use rand::prelude::*;
 use tempfile::TempDir;
 use tidegate_core::command::{Operation, Upsert, Write};
 use tidegate_core::{CollectionSettings, Command, IndexKind, Metric, Timestamp};
@@ -46,6 +47,12 @@ pub fn generate_vector(index: u64) -> Vec<f32> {
     let mut vector = vec![0.0; DIMENSION];
     GENERATOR.fill_vector(index, &mut vector);
     vector
+}
+
+pub fn generate_uniform_vector(rng: &mut StdRng, offset: f32) -> Vec<f32> {
+    (0..DIMENSION)
+        .map(|_| offset + rng.random_range(-1.0..1.0))
+        .collect()
 }
 
 pub fn generate_rows(numbers: Range<u64>) -> Vec<TestRow> {
@@ -225,6 +232,27 @@ impl Fixture {
         }
     }
 
+    /// Creates the collection with the dimension of `vectors`, and indexes them.
+    pub fn create_from_vectors(
+        &mut self,
+        metric: Metric,
+        vectors: &[Vec<f32>],
+        get_attributes: impl Fn(usize) -> String,
+    ) {
+        let dimension = vectors[0].len();
+        self.apply(Operation::CreateCollection(CollectionSettings {
+            dimension,
+            metric,
+        }));
+        let rows = vectors.iter().enumerate().map(|(index, vector)| TestRow {
+            number: index as u64,
+            vector: vector.clone(),
+            attributes: get_attributes(index),
+        });
+        self.load(&Vec::from_iter(rows));
+        self.wait_until_indexed();
+    }
+
     /// Returns a view of all applied writes, once there is one.
     pub fn open_view(&self) -> ReadView {
         let minimum = self.store.get_applied_timestamp();
@@ -241,6 +269,14 @@ impl Fixture {
         });
     }
 
+    pub fn wait_for_calibration(&self) {
+        self.wait_until_indexed();
+        wait_until("the effort is calibrated", || {
+            self.engine.get_status().indexes[0].sampled_recall
+        });
+    }
+
+    #[track_caller]
     pub fn assert_recall(&self, queries: &[Vec<f32>], template: SearchQuery<'_>) {
         let view = self.open_view();
         let recalls = queries

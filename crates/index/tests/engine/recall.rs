@@ -16,25 +16,12 @@ test_each_kind!(
     calibration_adapts_to_queries_from_another_distribution,
 );
 
-fn generate_uniform_vector(rng: &mut StdRng, offset: f32) -> Vec<f32> {
-    (0..DIMENSION)
-        .map(|_| offset + rng.random_range(-1.0..1.0))
-        .collect()
-}
-
-fn wait_for_calibration(fixture: &Fixture) {
-    fixture.wait_until_indexed();
-    wait_until("the effort is calibrated", || {
-        fixture.engine.get_status().indexes[0].sampled_recall
-    });
-}
-
 fn holds_right_after_a_bulk_load_and_finds_rows_by_their_own_vector(kind: IndexKind) {
     let mut fixture = Fixture::new(kind, Metric::Cosine);
     let rows = generate_rows(0..15_000);
     fixture.load(&rows);
     fixture.assert_recall(&generate_queries(200), build_query(&[], 10));
-    wait_for_calibration(&fixture);
+    fixture.wait_for_calibration();
     fixture.assert_recall(&generate_queries(500), build_query(&[], 10));
     fixture.assert_recall(&generate_queries(200), build_query(&[], 1));
     fixture.assert_recall(&generate_queries(20), build_query(&[], 1_000));
@@ -48,7 +35,7 @@ fn holds_on_unclustered_rows_far_from_the_origin(kind: IndexKind) {
         .map(|number| TestRow::new(number, generate_uniform_vector(rng, 1_000.0)))
         .collect();
     fixture.load(&rows);
-    wait_for_calibration(&fixture);
+    fixture.wait_for_calibration();
     let queries: Vec<_> = (0..500)
         .map(|_| generate_uniform_vector(rng, 1_000.0))
         .collect();
@@ -66,7 +53,7 @@ fn holds_with_widely_varying_norms_under_dot(kind: IndexKind) {
     }
     rows[0].vector.fill(0.0);
     fixture.load(&rows);
-    wait_for_calibration(&fixture);
+    fixture.wait_for_calibration();
     fixture.assert_recall(&generate_queries(500), build_query(&[], 10));
 }
 
@@ -79,7 +66,7 @@ fn holds_beside_a_mass_of_identical_vectors(kind: IndexKind) {
     let other_rows = generate_rows(1_000..6_000);
     fixture.load(&other_rows);
     fixture.write(&[], &[0]);
-    wait_for_calibration(&fixture);
+    fixture.wait_for_calibration();
     fixture.assert_recall(&generate_queries(500), build_query(&[], 10));
     fixture.assert_rows_are_found(&other_rows);
 
@@ -99,7 +86,7 @@ fn holds_beside_a_mass_of_identical_vectors(kind: IndexKind) {
 fn holds_after_the_nearest_thousand_rows_are_deleted(kind: IndexKind) {
     let mut fixture = Fixture::new(kind, Metric::Cosine);
     fixture.load(&generate_rows(0..10_000));
-    wait_for_calibration(&fixture);
+    fixture.wait_for_calibration();
     let rng = &mut StdRng::seed_from_u64(4);
     let mut recalls = Vec::new();
     for center in &generate_queries(5) {
@@ -155,7 +142,7 @@ fn calibration_adapts_to_queries_from_another_distribution(kind: IndexKind) {
         )
     };
     fixture.load(&Vec::from_iter((0..12_000).map(build_row)));
-    wait_for_calibration(&fixture);
+    fixture.wait_for_calibration();
     let queries: Vec<_> = (0..500)
         .map(|_| generate_uniform_vector(rng, 0.0))
         .collect();

@@ -1,5 +1,6 @@
 //! Restarts, damaged index files and state transfer.
 
+use tidegate_core::command::Operation;
 use tidegate_core::{IndexKind, Metric, Timestamp};
 use tidegate_filter::Filter;
 use tidegate_index::SearchQuery;
@@ -165,4 +166,24 @@ fn a_state_transfer_replaces_the_indexes(kind: IndexKind) {
     );
     follower.write(&rows[..1], &[]);
     follower.assert_rows_are_found(&rows[..1]);
+}
+
+#[test]
+fn a_rebuild_that_a_restart_interrupts_starts_again_once() {
+    let kind = IndexKind::default();
+    let mut fixture = Fixture::open(create_loaded_fixture(kind, &generate_rows(0..3_000)).close());
+    // These rows make another save of the old index due.
+    fixture.load(&generate_rows(3_000..5_000));
+    fixture.wait_until_indexed();
+    fixture.engine.set_paused(true);
+    fixture.apply(Operation::SetIndexKind(Some(kind)));
+    for expected in [5_000..=7_000, 0..=0] {
+        fixture = Fixture::open(fixture.close());
+        fixture.wait_until_indexed();
+        let inserted_rows = fixture.engine.get_status().inserted_rows;
+        assert!(
+            expected.contains(&inserted_rows),
+            "{inserted_rows} rows were inserted"
+        );
+    }
 }

@@ -1,0 +1,188 @@
+//! Recall of searches that are unlike those from which the effort was calibrated.
+
+use rand::prelude::*;
+use tempfile::TempDir;
+use tidegate_core::Metric;
+use tidegate_filter::Filter;
+use tidegate_index::{EngineOptions, IndexStatus, SearchQuery};
+
+use crate::fixture::*;
+
+const TOPIC_COUNT: usize = 1_000;
+
+fn generate_wide_vector(rng: &mut StdRng) -> Vec<f32> {
+    (0..64).map(|_| rng.random_range(-1.0..1.0)).collect()
+}
+
+/// Generates vectors around random centers.
+struct Topics {
+    centers: Vec<Vec<f32>>,
+    rng: StdRng,
+}
+
+impl Topics {
+    fn new() -> Self {
+        let mut rng = StdRng::seed_from_u64(1);
+        let centers = (0..TOPIC_COUNT).map(|_| generate_wide_vector(&mut rng));
+        Self {
+            centers: centers.collect(),
+            rng,
+        }
+    }
+
+    /// Returns `count` vectors, of which number `i` is in topic `i % TOPIC_COUNT`.
+    fn generate_vectors(&mut self, count: usize, noise: f32) -> Vec<Vec<f32>> {
+        let mut add_noise = |value: &f32| value + self.rng.random_range(-noise..noise);
+        (self.centers.iter().cycle().take(count))
+            .map(|center| center.iter().map(&mut add_noise).collect())
+            .collect()
+    }
+
+    fn generate_unrelated_vectors(&mut self, count: usize) -> Vec<Vec<f32>> {
+        (0..count)
+            .map(|_| generate_wide_vector(&mut self.rng))
+            .collect()
+    }
+}
+
+/// Opens an engine that calibrates a small collection only once it has real queries.
+fn open_fixture(directory: TempDir) -> Fixture {
+    let options = EngineOptions {
+        exact_scan_bytes: 2_000 * 64 * size_of::<f32>(),
+        ..get_test_options()
+    };
+    Fixture::open_with_options(directory, options)
+}
+
+fn load_vectors(metric: Metric, vectors: &[Vec<f32>]) -> Fixture {
+    let mut fixture = open_fixture(TempDir::new().unwrap());
+    fixture.create_from_vectors(metric, vectors, |index| {
+        format!(
+            r#"{{"topic":{},"group":{}}}"#,
+            index % TOPIC_COUNT,
+            index % 7
+        )
+    });
+    fixture
+}
+
+/// Repeats `queries` until `get_recall` returns the result of their class.
+fn calibrate_effort(
+    fixture: &Fixture,
+    queries: &[Vec<f32>],
+    template: SearchQuery<'_>,
+    get_recall: fn(&IndexStatus) -> Option<f32>,
+) {
+    wait_until("the effort is calibrated", || {
+        let view = fixture.open_view();
+        for vector in queries {
+            search_numbers(&view, &SearchQuery { vector, ..template });
+        }
+        get_recall(&fixture.engine.get_status().indexes[0])
+    });
+}
+
+#[test]
+fn off_topic_queries_keep_their_recall_after_easy_traffic_and_a_restart() {
+    for metric in [Metric::Cosine, Metric::L2, Metric::Dot] {
+        let mut topics = Topics::new();
+        let fixture = load_vectors(metric, &topics.generate_vectors(40_000, 0.5));
+        let easy_queries = topics.generate_vectors(300, 0.5);
+        calibrate_effort(&fixture, &easy_queries, build_query(&[], 10), |status| {
+            status.sampled_recall
+        });
+        let queries = topics.generate_unrelated_vectors(100);
+        fixture.assert_recall(&queries[..50], build_query(&[], 10));
+        let fixture = open_fixture(fixture.close());
+        fixture.wait_until_indexed();
+        fixture.assert_recall(&queries[50..], build_query(&[], 10));
+    }
+}
+
+#[test]
+fn a_correlated_filter_keeps_its_recall_after_searches_with_an_easy_one() {
+    let mut topics = Topics::new();
+    let fixture = load_vectors(Metric::L2, &topics.generate_vectors(60_000, 0.5));
+    let [easy_filter, correlated_filter] = [r#"{"group":{"$lt":6}}"#, r#"{"topic":{"$gte":400}}"#]
+        .map(|text| Filter::parse(text).unwrap());
+    let operands = Vec::from_iter(400..3_000);
+    let long_filter = Filter::parse(&format!(r#"{{"topic":{{"$in":{operands:?}}}}}"#)).unwrap();
+    let queries = topics.generate_vectors(300, 0.5);
+    let build_template = |filter, k| SearchQuery {
+        filter,
+        ..build_query(&[], k)
+    };
+    wait_until("each class is calibrated", || {
+        let view = fixture.open_view();
+        for vector in &queries {
+            for (filter, k) in [(None, 10), (None, 100), (Some(&easy_filter), 10)] {
+                search_numbers(
+                    &view,
+                    &SearchQuery {
+                        vector,
+                        ..build_template(filter, k)
+                    },
+                );
+            }
+        }
+        let status = &fixture.engine.get_status().indexes[0];
+        status
+            .sampled_large_k_recall
+            .and(status.sampled_filtered_recall)
+    });
+    fixture.assert_recall(
+        &queries[..100],
+        build_template(Some(&correlated_filter), 10),
+    );
+    fixture.assert_recall(&queries[100..200], build_template(Some(&long_filter), 10));
+}
+
+#[test]
+fn recall_holds_right_after_most_rows_are_deleted() {
+    let mut topics = Topics::new();
+    let mut fixture = load_vectors(Metric::Cosine, &topics.generate_vectors(50_000, 0.5));
+    let queries = topics.generate_vectors(300, 0.5);
+    calibrate_effort(&fixture, &queries, build_query(&[], 10), |status| {
+        status.sampled_recall
+    });
+    fixture.write(&[], &Vec::from_iter(3_000..50_000));
+    fixture.assert_recall(&queries[..100], build_query(&[], 10));
+}
+
+#[test]
+fn the_best_hit_is_found_although_it_lies_apart_from_the_next_nine() {
+    let mut topics = Topics::new();
+    let unrelated_vectors = topics.generate_unrelated_vectors(30_000);
+    let queries = Vec::from_iter(
+        (unrelated_vectors
+            .iter()
+            .zip(topics.centers.iter().cycle())
+            .take(1_000))
+        .map(|(row, center)| Vec::from_iter(row.iter().zip(center).map(|(a, b)| a + 0.9 * b))),
+    );
+    let vectors = [unrelated_vectors, topics.generate_vectors(30_000, 0.1)].concat();
+    let fixture = load_vectors(Metric::Cosine, &vectors);
+    calibrate_effort(&fixture, &queries[..300], build_query(&[], 10), |status| {
+        status.sampled_recall
+    });
+    fixture.assert_recall(&queries[300..], build_query(&[], 1));
+}
+
+#[test]
+fn a_small_collection_is_scanned_exactly_after_overwrites_and_deletes() {
+    let mut topics = Topics::new();
+    let mut fixture = load_vectors(Metric::Cosine, &topics.generate_unrelated_vectors(3_000));
+    let queries = topics.generate_unrelated_vectors(1_000);
+    calibrate_effort(&fixture, &queries, build_query(&[], 10), |status| {
+        status.sampled_recall
+    });
+    for extra_numbers in [2_000..3_000, 2_000..40_000] {
+        let create_row = |number| TestRow::new(number, generate_wide_vector(&mut topics.rng));
+        fixture.load(&Vec::from_iter(extra_numbers.clone().map(create_row)));
+        fixture.write(&[], &Vec::from_iter(extra_numbers));
+        let view = fixture.open_view();
+        for vector in &queries {
+            assert_eq!(measure_recall(&view, &build_query(vector, 10)), 1.0);
+        }
+    }
+}
