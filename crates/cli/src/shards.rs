@@ -3,17 +3,22 @@
 use std::io::{self, Write};
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use reqwest::Method;
 use serde::Deserialize;
 use serde_json::{Map, Value, json};
+use tidegate_client::CredentialArgs;
+use tokio::time::{Instant, timeout};
 
-use crate::admin_client::{AdminClient, NodeArgs, Unreachable};
+use crate::admin_client::{AdminClient, NodeArgs};
 use crate::status::create_table;
 
 const SHARDS_PATH: &str = "/v1/cluster/shards";
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const SYNC_TIMEOUT: Duration = Duration::from_secs(5);
+/// A wait fails once no node with a leader has answered for this long.
+const OUTAGE_TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(Subcommand)]
 pub enum ShardsCommand {
@@ -139,7 +144,7 @@ pub async fn run(command: ShardsCommand) -> anyhow::Result<()> {
     let client = change.node.select_node().await?;
     client.call(method, &path, body).await?;
     if change.wait {
-        wait_until_settled(&client, 0).await?;
+        wait_until_settled(&change.node.url, &change.node.credentials, 0).await?;
         println!("the change is complete");
     } else {
         println!("the change has started; `tidegate shards status` shows the progress");
@@ -153,17 +158,48 @@ pub async fn set_shard_count(client: &AdminClient, shard_count: u16) -> anyhow::
 }
 
 /// Waits until no change of the shard map is in progress and `node_count` index nodes are ready.
-pub async fn wait_until_settled(client: &AdminClient, node_count: usize) -> anyhow::Result<()> {
-    loop {
-        match client.get::<ShardsStatus>(SHARDS_PATH).await {
-            Ok(status) => {
-                let ready_count = status.nodes.iter().filter(|node| node.is_ready).count();
-                if status.is_settled && ready_count >= node_count {
-                    return Ok(());
-                }
+/// It polls one of `urls`, and continues with the next if that fails or has no leader.
+pub async fn wait_until_settled(
+    urls: &[String],
+    credentials: &CredentialArgs,
+    node_count: usize,
+) -> anyhow::Result<()> {
+    let mut answered_at = Instant::now();
+    for url in urls.iter().cycle() {
+        let client = AdminClient::new(url, credentials)?;
+        match poll_until_settled(&client, node_count, &mut answered_at).await {
+            Ok(()) => break,
+            Err(error) if answered_at.elapsed() >= OUTAGE_TIMEOUT => {
+                return Err(error.context(format!("the change was accepted, but its progress has been unknown for {OUTAGE_TIMEOUT:?}")));
             }
-            Err(error) => ensure!(error.is::<Unreachable>(), error),
+            Err(_) => tokio::time::sleep(POLL_INTERVAL).await,
         }
+    }
+    Ok(())
+}
+
+async fn poll_until_settled(
+    client: &AdminClient,
+    node_count: usize,
+    answered_at: &mut Instant,
+) -> anyhow::Result<()> {
+    // A lagging node would report an earlier map as settled. An empty change succeeds only on a
+    // node that has the newest map.
+    let sync = timeout(
+        SYNC_TIMEOUT,
+        client.call(Method::PUT, SHARDS_PATH, json!({})),
+    );
+    sync.await
+        .context("the node did not confirm its shard map")??;
+    loop {
+        let status: ShardsStatus = client.get(SHARDS_PATH).await?;
+        let ready_count = status.nodes.iter().filter(|node| node.is_ready).count();
+        if status.is_settled && ready_count >= node_count {
+            return Ok(());
+        }
+        let node = client.get_status().await?;
+        ensure!(node.leader_id.is_some(), "{} has no leader", node.node_id);
+        *answered_at = Instant::now();
         tokio::time::sleep(POLL_INTERVAL).await;
     }
 }

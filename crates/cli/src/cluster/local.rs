@@ -10,16 +10,15 @@ use futures::future::{join_all, select_all};
 use rustix::process::{Pid, Signal, kill_process};
 use tidegate_client::CredentialArgs;
 use tokio::process::{Child, Command};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
-use super::{NodeSpec, POLL_INTERVAL, found_cluster};
-use crate::admin_client::{AdminClient, Unreachable};
+use super::readiness::ReadinessMonitor;
+use super::up::print_line;
+use super::{NodeSpec, found_cluster};
 use crate::shards::wait_until_settled;
 
 /// A node saves its indexes when it stops. After this time it is killed, which loses no write.
 const STOP_TIMEOUT: Duration = Duration::from_secs(8);
-/// How long a cluster whose majority is ready waits for the other nodes.
-const MINORITY_TIMEOUT: Duration = Duration::from_secs(15);
 const SHARD_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The processes of a cluster. Dropping it kills them.
@@ -65,47 +64,73 @@ impl LocalCluster {
         self.nodes.iter().map(|node| node.url.clone()).collect()
     }
 
-    /// Founds the cluster if `is_new`, and waits until it accepts writes. Fails if a node stops.
+    /// Founds the cluster if `is_new`, waits until it accepts writes, and returns the URLs of the
+    /// ready members. Founding fails if any node stops, and a restart if no majority remains.
     pub async fn start(
         &mut self,
         is_new: bool,
         credentials: &CredentialArgs,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<Vec<String>> {
         let urls = self.get_urls();
-        let start = async {
-            if is_new {
+        let mut readiness = ReadinessMonitor::new(&urls, credentials);
+        if is_new {
+            let start = async {
                 found_cluster(&urls, credentials).await?;
+                readiness.wait_for_members().await
+            };
+            return self.fail_on_exit(start).await;
+        }
+        loop {
+            tokio::select! {
+                result = readiness.wait_for_members() => return result,
+                exit = self.report_exit() => {
+                    let (node, status) = exit?;
+                    readiness.record_exit(&node.url, node.describe_exit(status));
+                }
             }
-            wait_until_ready(&urls, credentials).await
-        };
-        self.fail_on_exit(start).await
+        }
     }
 
-    /// Starts the index `nodes`, and waits until their shards serve. Fails if a node stops.
+    /// Starts the index `nodes`, and waits until one of `log_urls` reports that their shards serve.
+    /// If the cluster `is_new`, it fails if a node stops.
     pub async fn start_index_nodes(
         &mut self,
         nodes: Vec<NodeSpec>,
+        is_new: bool,
+        log_urls: &[String],
         credentials: &CredentialArgs,
     ) -> anyhow::Result<()> {
-        let (client, node_count) = (
-            AdminClient::new(&self.nodes[0].url, credentials)?,
-            nodes.len(),
-        );
+        let (first_index, deadline) = (self.nodes.len(), Instant::now() + SHARD_TIMEOUT);
         self.spawn_nodes(nodes, &[])?;
-        let wait = wait_until_settled(&client, node_count);
-        // Shards that take long to rebuild must not keep `cluster.json` from a restarted cluster.
-        let wait = async {
-            tokio::time::timeout(SHARD_TIMEOUT, wait)
-                .await
-                .unwrap_or(Ok(()))
-        };
-        self.fail_on_exit(wait).await
+        loop {
+            let running_count = self.children[first_index..]
+                .iter()
+                .filter_map(Child::id)
+                .count();
+            let wait = wait_until_settled(log_urls, credentials, running_count);
+            // Shards that take long to rebuild must not keep `cluster.json` from a restarted cluster.
+            let wait = async { timeout_at(deadline, wait).await.unwrap_or(Ok(())) };
+            if is_new {
+                return self.fail_on_exit(wait).await;
+            }
+            tokio::select! {
+                result = wait => return result,
+                exit = self.report_exit() => exit?,
+            };
+        }
     }
 
-    async fn fail_on_exit(
+    /// Reaps the next node that stops, and prints its id.
+    pub async fn report_exit(&mut self) -> anyhow::Result<(&NodeSpec, ExitStatus)> {
+        let (node, status) = self.wait_for_exit().await?;
+        print_line(format!("{} stopped ({status})", node.id));
+        Ok((node, status))
+    }
+
+    async fn fail_on_exit<T>(
         &mut self,
-        task: impl Future<Output = anyhow::Result<()>>,
-    ) -> anyhow::Result<()> {
+        task: impl Future<Output = anyhow::Result<T>>,
+    ) -> anyhow::Result<T> {
         tokio::select! {
             result = task => result,
             exit = self.wait_for_exit() => {
@@ -155,31 +180,5 @@ impl LocalCluster {
             }
         }
         Ok(())
-    }
-}
-
-async fn wait_until_ready(urls: &[String], credentials: &CredentialArgs) -> anyhow::Result<()> {
-    let create_client = |url: &String| AdminClient::new(url, credentials);
-    let clients: Vec<_> = urls.iter().map(create_client).collect::<Result<_, _>>()?;
-    let mut deadline = None;
-    loop {
-        let mut ready_count = 0;
-        for status in join_all(clients.iter().map(AdminClient::get_status)).await {
-            match status {
-                Ok(status) => {
-                    let is_ready = status.is_ready && status.is_voter && status.leader_id.is_some();
-                    ready_count += usize::from(is_ready);
-                }
-                Err(error) if error.is::<Unreachable>() => {}
-                Err(error) => return Err(error),
-            }
-        }
-        if ready_count > urls.len() / 2 {
-            let deadline = *deadline.get_or_insert(Instant::now() + MINORITY_TIMEOUT);
-            if ready_count == urls.len() || Instant::now() > deadline {
-                return Ok(());
-            }
-        }
-        tokio::time::sleep(POLL_INTERVAL).await;
     }
 }

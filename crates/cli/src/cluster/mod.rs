@@ -2,6 +2,7 @@
 
 mod local;
 mod plan;
+mod readiness;
 mod up;
 
 use std::time::Duration;

@@ -131,14 +131,16 @@ pub async fn run(args: UpArgs) -> anyhow::Result<()> {
             "starting {node_count} nodes; logs are in {directory:?}"
         ));
         let credentials = settings.get_admin_credentials();
-        cluster.start(is_new, &credentials).await?;
+        let ready_urls = cluster.start(is_new, &credentials).await?;
         if is_new && layout.copies.is_some() {
             let client = AdminClient::new(&cluster.nodes[0].url, &credentials)?;
             set_shard_count(&client, layout.shards).await?;
         }
         write_atomically(&directory.join(LAYOUT_FILE_NAME), &layout)?;
         if layout.copies.is_some() {
-            cluster.start_index_nodes(index_nodes, &credentials).await?;
+            cluster
+                .start_index_nodes(index_nodes, is_new, &ready_urls, &credentials)
+                .await?;
         }
         write_atomically(&cluster_file, &json!({"nodes": cluster.nodes}))?;
         for node in &cluster.nodes {
@@ -146,8 +148,7 @@ pub async fn run(args: UpArgs) -> anyhow::Result<()> {
         }
         print_line("the cluster accepts writes; Ctrl-C stops it".to_owned());
         loop {
-            let (node, status) = cluster.wait_for_exit().await?;
-            print_line(format!("{} stopped ({status})", node.id));
+            cluster.report_exit().await?;
         }
     };
     let result = tokio::select! {
@@ -160,7 +161,7 @@ pub async fn run(args: UpArgs) -> anyhow::Result<()> {
 }
 
 /// Unlike `println!`, survives a closed standard output, which must not orphan the nodes.
-fn print_line(line: String) {
+pub(super) fn print_line(line: String) {
     writeln!(io::stdout(), "{line}").ok();
 }
 

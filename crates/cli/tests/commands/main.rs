@@ -8,4 +8,5 @@ mod logging;
 mod serve;
 mod shards;
 mod status;
+mod stopped_nodes;
 mod transfer;

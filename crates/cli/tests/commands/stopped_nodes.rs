@@ -1,0 +1,86 @@
+//! `cluster up` and `shards --wait` with nodes that have stopped or were replaced.
+
+use std::fs;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::harness::*;
+
+#[tokio::test]
+async fn sharded_cluster_restarts_after_its_index_nodes_were_marked_down() {
+    let directory = tempfile::tempdir().unwrap();
+    let port = find_free_ports(2);
+    let arguments = format!("cluster up --replicas 1 --copies 1 --base-port {port}");
+    let (process, nodes) = start_cluster(&mut create_command(&arguments), directory.path());
+    let url = nodes[0]["url"].as_str().unwrap();
+    let token = save_note(&connect(url, Default::default()).await).await;
+    kill_node(&nodes[1]);
+    wait_until(|| get_status(url)["unavailable_shards"] == json!([0]));
+    drop(process);
+    let _cluster = start_cluster(&mut create_command(&arguments), directory.path());
+    assert_note_is_found(url, "r0", &token).await;
+}
+
+#[tokio::test]
+async fn cluster_restarts_after_most_founders_were_replaced() {
+    let directory = tempfile::tempdir().unwrap();
+    let port = find_free_ports(3);
+    let arguments = format!("cluster up --replicas 2 --base-port {port}");
+    let (process, nodes) = start_cluster(&mut create_command(&arguments), directory.path());
+    let url = nodes[0]["url"].as_str().unwrap();
+    let token = save_note(&connect(url, Default::default()).await).await;
+    let address = format!("127.0.0.1:{}", port + 2);
+    let serve = format!("serve --data-dir r2 --replica 2 --listen {address} --seeds {url}");
+    let _successor = Process::spawn(create_command(&serve).current_dir(&directory));
+    wait_until(|| !get_status(&format!("http://{address}")).is_null());
+    let replace = format!("member replace r1 http://{address} --url {url}");
+    expect_success(&mut create_command(&replace));
+    drop(process);
+    let _cluster = start_cluster(&mut create_command(&arguments), directory.path());
+    assert_note_is_found(url, "r0", &token).await;
+}
+
+#[test]
+fn a_restart_fails_only_if_no_majority_of_the_nodes_runs() {
+    let directory = tempfile::tempdir().unwrap();
+    let arguments = format!("cluster up --base-port {}", find_free_ports(3));
+    drop(start_cluster(
+        &mut create_command(&arguments),
+        directory.path(),
+    ));
+    let replace_directory_by_file = |node_id| {
+        let path = directory.path().join(node_id);
+        fs::remove_dir_all(&path).unwrap();
+        fs::write(path, "").unwrap();
+    };
+    replace_directory_by_file("r2");
+    let (process, nodes) = start_cluster(&mut create_command(&arguments), directory.path());
+    wait_until_ready(nodes[0]["url"].as_str().unwrap());
+    drop(process);
+    replace_directory_by_file("r1");
+    expect_failure(
+        create_command(&arguments)
+            .arg("--data-dir")
+            .arg(directory.path()),
+        "stopped (",
+    );
+}
+
+#[test]
+fn waiting_for_a_change_continues_on_another_node() {
+    let directory = tempfile::tempdir().unwrap();
+    let arguments = format!("cluster up --copies 1 --base-port {}", find_free_ports(6));
+    let (_process, nodes) = start_cluster(&mut create_command(&arguments), directory.path());
+    let [selected_url, url] = [2, 0].map(|index| nodes[index]["url"].as_str().unwrap());
+    let change = format!("shards set --shards 2 --wait --url {selected_url},{url}");
+    let mut change = Process::spawn(&mut create_command(&change));
+    let get_shards = || {
+        let mut command = create_command(&format!("shards status --json --url {url}"));
+        serde_json::from_str::<Value>(&expect_success(&mut command)).unwrap()
+    };
+    wait_until(|| get_shards()["active"]["shard_count"] == 2);
+    kill_node(&nodes[2]);
+    wait_until(|| !change.is_running());
+    assert!(change.stop(Signal::TERM).success());
+}
