@@ -3,7 +3,7 @@
 //! | Event | Next step | Uses the budget |
 //! |---|---|---|
 //! | Connection lost or refused | The next node | No |
-//! | `NOT_READY` | The next node, up to a limit | No |
+//! | `NOT_READY` | The next node, in another replica if possible, up to a limit | No |
 //! | `OVERLOADED` | The next node, up to a limit | Yes |
 //! | No answer to a cheap search | Hedge on the next node, unless that is slow too | Yes |
 //! | No answer to a costly search | Ping, and hedge if that is unanswered too | Yes |
@@ -23,11 +23,12 @@ use super::attempt::Attempt;
 use super::peer::{Peer, SubqueryTarget};
 
 /// After this many nodes have refused, the cause is more likely the watermark than the nodes.
+/// Only a repeated attempt goes on to the remaining replicas.
 const MAX_REFUSALS: usize = 3;
 /// A subquery considers this many nodes, apart from those that are down. Under overload each further
 /// one would add a stream, whose packets make still more nodes slow.
 const MAX_CANDIDATES: usize = 8;
-/// A node that is this far behind counts as down. The others no longer keep its watermark.
+/// A node that is this far behind counts as down.
 const MAX_LAG: Duration = Duration::from_secs(1);
 /// A node that waits in vain is expected to have refused this much later.
 const REFUSAL_TRANSIT_TIME: Duration = Duration::from_millis(5);
@@ -43,6 +44,10 @@ struct Call<'a> {
     target: SubqueryTarget,
     query: &'a PartialQuery,
     candidates: &'a [Arc<Peer>],
+    /// The replicas of the first `candidates`, or empty if those are log nodes.
+    replicas: &'a [u32],
+    /// The copies of a replica follow one log node, so they often lag together.
+    refusing_replicas: SmallVec<[u32; 4]>,
     /// This candidate is tried first, and the others in their order.
     first_index: usize,
     /// Indexes into `candidates`.
@@ -62,18 +67,24 @@ impl Attempt<'_> {
         query: &PartialQuery,
     ) -> Result<PartialResult> {
         self.routes.connect_fallbacks();
-        let (candidates, first_index) = match target {
+        let (candidates, replicas, first_index) = match target {
             SubqueryTarget::Shard(key) => {
                 let route = &self.routes.shards[key.shard as usize];
-                (&route.copies, route.select_first_copy(Instant::now()))
+                (
+                    &route.copies,
+                    &route.serving_replicas[..],
+                    route.select_first_copy(Instant::now()),
+                )
             }
-            SubqueryTarget::OwnRows => (&self.routes.log_nodes, 0),
+            SubqueryTarget::OwnRows => (&self.routes.log_nodes, &[][..], 0),
         };
         let call = Call {
             attempt: self,
             target,
             query,
             candidates,
+            replicas,
+            refusing_replicas: SmallVec::new(),
             first_index,
             tried: SmallVec::new(),
             pending: Attempts::default(),
@@ -169,8 +180,23 @@ impl<'a> Call<'a> {
         }
     }
 
+    /// After a refusal, returns the index of the best healthy copy in a replica that has not refused.
+    fn select_other_replica(&self, now: Instant) -> Option<usize> {
+        if self.refusing_replicas.is_empty() {
+            return None;
+        }
+        (0..self.replicas.len()).find(|index| {
+            !self.refusing_replicas.contains(&self.replicas[*index])
+                && !self.tried.contains(index)
+                && self.candidates[*index].check_health(self.attempt.usual_watermark, now)
+        })
+    }
+
     /// Returns the index of the best healthy node that has not had the query, or else of any such node.
     fn select_candidate(&self, now: Instant) -> Option<usize> {
+        if let Some(index) = self.select_other_replica(now) {
+            return Some(index);
+        }
         let mut remaining_count = MAX_CANDIDATES;
         let indexes = 0..self.candidates.len();
         let first = indexes.clone().skip(self.first_index).take(1);
@@ -226,12 +252,23 @@ impl<'a> Call<'a> {
             peer.suspect();
         }
         self.refusal_count += usize::from(is_overloaded || error.code == ErrorCode::NotReady);
+        if error.code == ErrorCode::NotReady {
+            let mut copies = self.candidates.iter().zip(self.replicas);
+            let copy = copies.find(|(candidate, _)| std::ptr::eq(candidate.as_ref(), peer));
+            self.refusing_replicas
+                .extend(copy.map(|(_, &replica)| replica));
+        }
         let rank = |error: &Error| (error.code == ErrorCode::Overloaded, error.watermark);
         if (self.failure.as_ref()).is_none_or(|(_, earlier)| rank(&error) > rank(earlier)) {
             self.failure = Some((peer, error));
         }
         let state = &self.attempt.coordinator.state;
-        let has_sent = self.refusal_count < MAX_REFUSALS
+        let may_continue = self.refusal_count < MAX_REFUSALS
+            || self.attempt.is_repeated
+                && !is_overloaded
+                && (self.target == SubqueryTarget::OwnRows
+                    || self.select_other_replica(now).is_some());
+        let has_sent = may_continue
             && (!is_overloaded || (state.lock().retry_policy).try_admit_attempt(now.into_std()))
             && self.send_request(now);
         state.lock().metrics.failovers += u64::from(has_sent);

@@ -11,6 +11,7 @@
 //! | `plan.rs` | Decides which shards to ask, and whether a log node must score the own rows |
 //! | `local.rs` | Starts a search on this node's copy |
 //! | `attempt.rs` | Asks other nodes |
+//! | `batch.rs` | Limits the concurrent searches of a batch, and renews its watermark |
 //! | `call.rs` | Gets one subquery from some node, with hedges and failover |
 //! | `routes.rs`, `peer.rs` | The order in which copies are tried, and their health |
 //! | `balance.rs` | Leaves a saturated copy |
@@ -19,6 +20,7 @@
 
 mod attempt;
 mod balance;
+mod batch;
 mod call;
 mod local;
 mod merge;
@@ -260,7 +262,7 @@ impl Coordinator {
                 watermark,
                 usual_watermark,
                 wait: if batch.may_wait { wait } else { Duration::ZERO },
-
+                is_repeated: attempt_count > 0,
                 is_single_round,
             };
             let error = match attempt.run(plan).await {

@@ -39,6 +39,8 @@ pub struct Routes {
     pub(super) prober: Arc<Prober>,
     pub(super) shards: Vec<ShardRoute>,
     pub(super) log_nodes: Vec<Arc<Peer>>,
+    /// The most shards of the layout that one node hosts.
+    pub(super) max_shards_per_node: usize,
     fallback_connection: Once,
 }
 
@@ -62,6 +64,8 @@ impl Routes {
 /// The copies of one shard, best first.
 pub(super) struct ShardRoute {
     pub copies: Vec<Arc<Peer>>,
+    /// The replicas of the serving copies, which are the first of `copies`.
+    pub serving_replicas: Vec<u32>,
     /// Whether the first of `copies` is on this node.
     pub has_own_copy: bool,
     /// The first choice moves among this many of `copies`.
@@ -185,7 +189,14 @@ impl RouteBuilder {
         let groups = map.group_copies(summary).into_iter().zip(&self.choices);
         let shards = groups.map(|(copies, choice)| {
             let (nodes, alternative_count) = sort_copies(&location, map, &copies);
+            let serving_count = (copies.iter())
+                .filter(|&&(index, state)| state == CopyState::Serving && !map.nodes[index].is_down)
+                .count();
             ShardRoute {
+                serving_replicas: nodes[..serving_count]
+                    .iter()
+                    .map(|node| node.replica)
+                    .collect(),
                 copies: nodes
                     .iter()
                     .map(|node| get_peer(&node.id, &node.url))
@@ -200,7 +211,13 @@ impl RouteBuilder {
         let shards = shards.collect();
 
         let log_nodes = (location.sort_log_nodes(map, log_nodes, leader_replica)).into_iter();
+        let count_shards = |node: &IndexNode| {
+            (node.copies.iter())
+                .filter(|copy| copy.key.layout == summary.id)
+                .count()
+        };
         Some(Routes {
+            max_shards_per_node: map.nodes.iter().map(count_shards).fold(1, usize::max),
             prober,
             shards,
             fallback_connection: Once::new(),

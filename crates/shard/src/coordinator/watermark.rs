@@ -11,7 +11,8 @@ use tokio::time::Instant;
 /// While commits arrive, a search reads this far behind the newest one. Nearly every copy has come
 /// that far, so the search does not wait for the slowest change stream.
 const MARGIN: Duration = Duration::from_millis(50);
-/// The margin grows to the lag of a shard whose copies all lag, up to this. Copies keep 1 s.
+/// The margin grows to the lag of a shard whose copies all lag, up to this. At a greater lag,
+/// each search finds its watermark by a refused attempt.
 const MAX_MARGIN: Duration = Duration::from_millis(800);
 /// How long a larger margin stays in use.
 const MARGIN_TTL: Duration = Duration::from_secs(2);

@@ -42,12 +42,16 @@ pub enum Behavior {
     At(Timestamp),
     /// Executes each search for this long.
     Slow(Duration),
+    /// Sheds the searches that arrive while this many are pending.
+    Limited(usize),
 }
 
 pub struct Request {
     pub position: f32,
     pub id: Option<&'static str>,
     pub k: usize,
+    /// The batch repeats the search this many times.
+    pub search_count: usize,
     pub is_exact: bool,
     pub score_threshold: Option<f32>,
     pub own_rows: Vec<RowKey>,
@@ -64,6 +68,7 @@ impl Default for Request {
             position: 0.0,
             id: None,
             k: 10,
+            search_count: 1,
             is_exact: false,
             score_threshold: None,
             own_rows: Vec::new(),
@@ -83,6 +88,10 @@ struct NodeState {
     primary_call_count: usize,
     busy_percent: u32,
     report: Option<Report>,
+    /// Each pending call holds a clone.
+    pending_calls: Arc<()>,
+    called_at: Option<Instant>,
+    max_call_interval: Duration,
 }
 
 struct State {
@@ -228,7 +237,19 @@ impl Link for FakeLink {
         let node = state.get_node(&self.node_id);
         node.call_count += 1;
         node.primary_call_count += usize::from(!query.is_secondary);
-        Box::pin(self.clone().answer_call(target, query))
+        if let Some(previous) = node.called_at.replace(Instant::now()) {
+            node.max_call_interval = node.max_call_interval.max(previous.elapsed());
+        }
+        let pending_count = Arc::strong_count(&node.pending_calls) - 1;
+        if matches!(node.behavior, Behavior::Limited(limit) if pending_count >= limit) {
+            return Box::pin(async { Err(Error::overloaded("shed", 20)) });
+        }
+        let answer = self.clone().answer_call(target, query);
+        let pending_call = Arc::clone(&node.pending_calls);
+        Box::pin(async move {
+            let _pending_call = pending_call;
+            answer.await
+        })
     }
 
     fn send_ping(&self) {
@@ -312,13 +333,18 @@ impl Cluster {
 
     /// The nodes drop the previous layout at once.
     pub fn activate_layout(&self, layout: Layout) {
-        let map = create_map(&layout, REPLICA_COUNT, 1);
+        self.activate_copies(layout, REPLICA_COUNT, 1);
+    }
+
+    /// Gives each of `replica_count` replicas `copy_count` copies of every shard of `layout`.
+    pub fn activate_copies(&self, layout: Layout, replica_count: u32, copy_count: u32) {
+        let map = create_map(&layout, replica_count, copy_count);
         let create_log_node = |replica| LogNode {
             replica,
             url: String::new(),
             zone: format!("zone{replica}"),
         };
-        let log_nodes: Vec<_> = (0..REPLICA_COUNT).map(create_log_node).collect();
+        let log_nodes: Vec<_> = (0..replica_count).map(create_log_node).collect();
         let layout = Arc::new(layout);
         self.state.lock().layout = Arc::clone(&layout);
         let routes = (self.route_builder.lock()).build_routes(&map, layout, &log_nodes, None);
@@ -345,6 +371,10 @@ impl Cluster {
 
     pub fn count_calls(&self, node_id: &str) -> usize {
         self.state.lock().get_node(node_id).call_count
+    }
+
+    pub fn get_max_call_interval(&self, node_id: &str) -> Duration {
+        self.state.lock().get_node(node_id).max_call_interval
     }
 
     pub fn count_primary_calls(&self, node_id: &str) -> usize {
@@ -425,7 +455,7 @@ impl Cluster {
         };
         let batch = SearchBatch {
             collection: "points",
-            searches: &[search],
+            searches: &vec![search; request.search_count],
             own_rows: &request.own_rows,
             identity: ClusterIdentity::default(),
             minimum: request.minimum,

@@ -1,6 +1,8 @@
 //! Searches over fake nodes, which answer from one list of row versions.
 
+mod batches;
 mod fake;
+mod lag;
 
 use std::time::Duration;
 

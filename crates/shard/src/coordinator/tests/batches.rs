@@ -1,0 +1,41 @@
+//! Batches that are large or slow.
+
+use super::*;
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_slows_down_for_nodes_that_shed_it() {
+    let cluster = Cluster::start_hashed(2);
+    let request = Request {
+        search_count: 256,
+        ..Request::default()
+    };
+    cluster.set_shard_behavior(0, Behavior::Limited(8));
+    let answer = search_and_check(&cluster, &request).await;
+    let expected = cluster.search_exactly(&request, answer.watermark.0);
+    assert_eq!(answer.result.unwrap(), vec![expected; 256]);
+
+    cluster.set_shard_behavior(0, Behavior::Overloaded);
+    let started_at = Instant::now();
+    let error = cluster.search(&request).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::Overloaded);
+    assert!(started_at.elapsed() < request.timeout);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_renews_its_watermark_on_the_nodes_that_wait_for_a_slow_shard() {
+    let cluster = Cluster::start_hashed(2);
+    cluster.set_shard_behavior(0, Behavior::Slow(Duration::from_secs(10)));
+    let request = Request {
+        search_count: 24,
+        id: Some("row-7"),
+        is_exact: true,
+        timeout: Duration::from_secs(60),
+        ..Request::default()
+    };
+    let answer = cluster.search(&request).await.unwrap();
+    assert_eq!(answer.result.unwrap().len(), 24);
+    for node_id in ["replica0-shard1", "r0"] {
+        let interval = cluster.get_max_call_interval(node_id);
+        assert!(interval < Duration::from_secs(2), "{node_id}: {interval:?}");
+    }
+}

@@ -1,0 +1,31 @@
+//! Replicas whose copies all lag, because their log node does.
+
+use super::*;
+
+#[tokio::test(start_paused = true)]
+async fn a_coordinator_in_a_lagging_replica_finds_the_current_replica() {
+    let lagging = at_ms(NEWEST_MS - 500);
+    for (replica_count, copy_count) in [(2, 3), (3, 9), (5, 1), (6, 3)] {
+        for (current_replica, may_wait) in
+            (1..replica_count).flat_map(|replica| [(replica, true), (replica, false)])
+        {
+            let cluster = Cluster::start_hashed(1);
+            cluster.activate_copies(crate::Layout::new(1, 1), replica_count, copy_count);
+            for replica in (0..replica_count).filter(|&replica| replica != current_replica) {
+                for copy in 0..copy_count as usize {
+                    let node_id = format!("replica{replica}-shard0{}", "+".repeat(copy));
+                    cluster.set_behavior(&node_id, Behavior::At(lagging));
+                }
+            }
+            let request = Request {
+                minimum: at_ms(NEWEST_MS),
+                newest: lagging,
+                may_wait,
+                ..Request::default()
+            };
+            let started_at = Instant::now();
+            search_and_check(&cluster, &request).await;
+            assert!(replica_count > 3 || started_at.elapsed() < LATENCY_TARGET);
+        }
+    }
+}
