@@ -113,8 +113,15 @@ impl IndexEngine {
         ReadView::open_at(&self.state, target, timestamp)
     }
 
+    /// Keeps `timestamp` available to [`open_view_at`](Self::open_view_at) for another history
+    /// duration. If it has expired already, no later timestamp expires in that time.
+    pub fn retain_history(&self, timestamp: Timestamp) {
+        self.state.pipeline.load().retain_history(timestamp);
+    }
+
     /// Declares whether other nodes keep the vector indexes. If so, this engine drops its own,
-    /// answers searches by exact scans, and retains at least 2 s of history.
+    /// answers searches by exact scans, and retains at least [`SHARDED_HISTORY_DURATION`](crate::SHARDED_HISTORY_DURATION)
+    /// of history.
     pub fn set_sharded(&self, is_sharded: bool) {
         self.state.context.set_sharded(is_sharded);
     }

@@ -41,6 +41,7 @@ pub mod vector_index;
 pub use catch_up::CatchUpProgress;
 pub use context::EngineOptions;
 pub use engine::IndexEngine;
+pub use pipeline::history::SHARDED_HISTORY_DURATION;
 pub use read::{
     CollectionInfo, Hit, Lag, ReadTarget, ReadView, ScanCursor, ScanPage, SearchQuery, ViewRefusal,
 };

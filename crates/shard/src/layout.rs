@@ -9,6 +9,7 @@ use tidegate_core::{CollectionId, Error, Result};
 use tidegate_placement::RowShards;
 use tidegate_store::Snapshot;
 
+use crate::placement::count_min_training_rows;
 use crate::{Placement, PlacementPolicy, TrainedCollection};
 
 const METADATA_KEY_PREFIX: &str = "layout/";
@@ -98,12 +99,16 @@ impl Layout {
         let mut tables: Vec<_> = snapshot.list_tables().collect();
         tables.sort_by_key(|table| Reverse(table.get_row_count()));
         let mut trained_collections = BTreeMap::new();
+        let min_row_count = count_min_training_rows(choices.policy, *choices.shard_counts.end());
         for table in tables {
             let (id, row_count) = (table.get_collection().id, table.get_row_count() as u64);
             let placement = match layout.encode().len() < MAX_LAYOUT_BYTES {
                 true => Placement::train(table, &choices),
-                false => Some((Placement::Hash, layout.shard_count)),
+                false => None,
             };
+            // The planner requests layouts until every collection of this size is reported.
+            let is_large = min_row_count.is_some_and(|count| row_count >= count);
+            let placement = placement.or(is_large.then_some((Placement::Hash, layout.shard_count)));
             let Some((placement, shard_count)) = placement else {
                 continue;
             };

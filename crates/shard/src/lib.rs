@@ -15,7 +15,8 @@ mod sketches;
 mod topology;
 
 pub use hosted::{
-    ChangeSource, CopyVerification, HostedShard, HostedShardConfig, HostedShardStatus,
+    ChangeSource, CopyVerification, EvictionPolicy, HostedShard, HostedShardConfig,
+    HostedShardStatus,
 };
 pub use layout::{Layout, LayoutChoices, LayoutId, ShardKey};
 pub use map::{

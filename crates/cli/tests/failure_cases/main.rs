@@ -11,6 +11,7 @@ mod liveness;
 mod monitoring;
 mod purge;
 mod restarts;
+mod shard_copies;
 mod shards;
 mod space;
 mod vectors;

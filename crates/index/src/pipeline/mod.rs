@@ -10,7 +10,7 @@
 
 pub(crate) mod backlog;
 pub(crate) mod feed;
-mod history;
+pub(crate) mod history;
 pub(crate) mod indexer;
 mod reclaimer;
 pub(crate) mod tracked_index;
@@ -20,6 +20,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use tidegate_core::Timestamp;
+use tidegate_core::limits::MAX_TIMEOUT_MS;
 use tidegate_store::{Store, Subscription};
 
 use self::feed::ChangeFeed;
@@ -30,6 +31,8 @@ pub(crate) struct Pipeline {
     pub feed: Arc<ChangeFeed>,
     pub subscription: Subscription,
     floor: AtomicU64,
+    /// The oldest timestamp that was requested since the reclaimer's last round, or `u64::MAX`.
+    oldest_request: AtomicU64,
 }
 
 impl Pipeline {
@@ -39,7 +42,25 @@ impl Pipeline {
             feed,
             subscription,
             floor: AtomicU64::new(0),
+            oldest_request: AtomicU64::new(u64::MAX),
         }
+    }
+
+    /// Keeps the floor from passing `timestamp` for the history duration, unless that would keep
+    /// more history than the longest request needs.
+    pub fn retain_history(&self, timestamp: Timestamp) {
+        let age = (self.feed.get_received_timestamp()).saturating_duration_since(timestamp);
+        // Most calls only read the shared value.
+        if timestamp.0 < self.oldest_request.load(Ordering::Relaxed)
+            && age.as_millis() <= MAX_TIMEOUT_MS.into()
+        {
+            self.oldest_request
+                .fetch_min(timestamp.0, Ordering::Relaxed);
+        }
+    }
+
+    fn take_oldest_request(&self) -> Timestamp {
+        Timestamp(self.oldest_request.swap(u64::MAX, Ordering::Relaxed))
     }
 
     /// Refuses new views below `target`. Returns it, or the watermark of an older open view.

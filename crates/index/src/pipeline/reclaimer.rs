@@ -69,7 +69,9 @@ impl Reclaimer {
     fn start_round(&mut self, pipeline: &Pipeline, snapshot: &Snapshot, available: Timestamp) {
         let collections = pipeline.feed.collections.load_full();
         let duration = self.context.get_history_duration();
-        let history_start = self.history.advance(Instant::now(), available, duration);
+        let (now, requested) = (Instant::now(), pipeline.take_oldest_request());
+        let history_start = (self.history.advance(now, available, duration))
+            .min(self.history.record_request(now, requested, duration));
         let target = self
             .choose_floor(pipeline, &collections, snapshot, available)
             .min(history_start);

@@ -54,6 +54,7 @@ pub(super) async fn send_heartbeats(node: Weak<IndexNode>) {
     while let Some(node) = node.upgrade() {
         (node.busy_percent).store(load_monitor.measure_busy_percent(), Ordering::Relaxed);
         node.hosting.measure_lag(previous_commit);
+        node.hosting.update_eviction_policies();
         node.reader.measure_read_rate(&mut rate_sample, INTERVAL);
         let (cluster, now) = (&node.cluster, Instant::now());
         let is_returning = now >= return_time;

@@ -1,7 +1,7 @@
 //! Hosts the shards that the map assigns to this node, and keeps the coordinator's routes current.
 
 use std::path::PathBuf;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 use std::{fs, io};
@@ -13,7 +13,7 @@ use tidegate_core::{ClusterIdentity, Error, Result, Timestamp, Watermark};
 use tidegate_index::{EngineOptions, ReadTarget, ReadView, ViewRefusal};
 use tidegate_proto::GetLayoutRequest;
 use tidegate_shard::{
-    CopyState, HostedShard, HostedShardConfig, Layout, LayoutId, ShardKey, ShardMap,
+    CopyState, EvictionPolicy, HostedShard, HostedShardConfig, Layout, LayoutId, ShardKey, ShardMap,
 };
 use tokio::sync::watch;
 
@@ -50,6 +50,10 @@ impl SubquerySource for HostedCopy {
         Ok(self.shard.open_view_at(target, identity, timestamp))
     }
 
+    fn retain_history(&self, timestamp: Timestamp) {
+        self.shard.retain_history(timestamp);
+    }
+
     fn get_watermark(&self) -> Watermark {
         self.shard.get_watermark()
     }
@@ -73,6 +77,8 @@ pub(super) struct Assignment {
 
 pub(super) struct Hosting {
     pub assignments: ArcSwap<Vec<Assignment>>,
+    /// Whether the node was leaving in the last map that listed it.
+    pub is_leaving: AtomicBool,
     directory: PathBuf,
     engine_options: EngineOptions,
     cluster: Arc<ClusterView>,
@@ -98,6 +104,7 @@ impl Hosting {
         fs::create_dir_all(&directory)?;
         Ok(Self {
             assignments: ArcSwap::default(),
+            is_leaving: AtomicBool::new(false),
             directory,
             engine_options: EngineOptions {
                 thread_count: config.thread_count,
@@ -144,6 +151,21 @@ impl Hosting {
         }
     }
 
+    /// Makes the copies of other layouts give up their memory before those of the active one.
+    pub fn update_eviction_policies(&self) {
+        let assignments = self.assignments.load();
+        let has_active_copy = assignments.iter().any(|entry| entry.is_active);
+        let has_other_copy =
+            (assignments.iter()).any(|entry| !entry.is_active && entry.copy.shard.is_loaded());
+        for entry in assignments.iter() {
+            entry.copy.shard.set_eviction_policy(match entry.is_active {
+                false if has_active_copy => EvictionPolicy::Immediate,
+                true if has_other_copy => EvictionPolicy::Never,
+                _ => EvictionPolicy::AfterTimeout,
+            });
+        }
+    }
+
     /// Returns whether a copy is loading its rows or indexing them.
     pub fn is_building(&self) -> bool {
         let assignments = self.assignments.load();
@@ -183,6 +205,9 @@ impl Hosting {
     /// Starts the copies that `map` assigns to this node, and deletes all others.
     async fn apply_map(&self, map: &ShardMap) {
         let own_node = map.find_node(&self.cluster.links.location.node_id);
+        if let Some(node) = own_node {
+            self.is_leaving.store(node.is_leaving, Ordering::Relaxed);
+        }
         let active_layout = map.active.as_ref().map(|layout| layout.id);
         let previous = {
             let indexing_delay = self.indexing_delay.lock();

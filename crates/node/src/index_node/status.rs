@@ -137,6 +137,7 @@ impl IndexNode {
             memory_limit_bytes: memory.limit_bytes,
             // Scaled, so that the memory of other processes counts too.
             memory_used_bytes: (memory.get_used_ratio() * memory.limit_bytes as f64) as u64,
+            is_leaving: self.hosting.is_leaving.load(Ordering::Relaxed),
             core_count: self.config.thread_count as u32,
             build: Some(BuildVersion::get_current()),
         }

@@ -247,6 +247,10 @@ impl SubquerySource for LogNode {
         check_history().map(|()| opened)
     }
 
+    fn retain_history(&self, timestamp: Timestamp) {
+        self.replica.engine.retain_history(timestamp);
+    }
+
     fn get_watermark(&self) -> Watermark {
         self.replica.engine.get_watermark()
     }

@@ -38,6 +38,9 @@ pub(crate) trait SubquerySource: Send + Sync {
         timestamp: Timestamp,
     ) -> Result<Result<ReadView, ViewRefusal>>;
 
+    /// Keeps `timestamp` for the subqueries that may follow.
+    fn retain_history(&self, timestamp: Timestamp);
+
     fn get_watermark(&self) -> Watermark;
 
     fn subscribe_watermarks(&self) -> watch::Receiver<()>;
@@ -59,12 +62,13 @@ pub(crate) struct Subquery {
 impl Subquery {
     /// Refuses a `target` that `node` does not have.
     pub(crate) fn new(node: &Node, target: SubqueryTarget, query: PartialQuery) -> Result<Self> {
-        let (source, shard) = match (node, target) {
+        let (source, shard): (Arc<dyn SubquerySource>, _) = match (node, target) {
             (Node::Log(node), SubqueryTarget::OwnRows) => (Arc::clone(node) as _, None),
             (Node::Index(node), SubqueryTarget::Shard(key)) => (node.find_shard(key)?, Some(key)),
             (Node::Log(node), _) => return Err(refuse_role(&node.reader.node_id, "an index node")),
             (Node::Index(node), _) => return Err(refuse_role(&node.reader.node_id, "a log node")),
         };
+        source.retain_history(Timestamp(query.watermark));
         Ok(Self {
             node: node.clone(),
             source,

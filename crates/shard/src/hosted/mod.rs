@@ -18,23 +18,22 @@ mod writer;
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tidegate_core::{ClusterIdentity, Result, Timestamp, Watermark};
-use tidegate_index::{EngineOptions, EngineStatus, ReadTarget, ReadView, ViewRefusal};
+use tidegate_index::{
+    EngineOptions, EngineStatus, ReadTarget, ReadView, SHARDED_HISTORY_DURATION, ViewRefusal,
+};
 use tidegate_proto::{PullChangesRequest, PullChangesResponse};
 use tokio::sync::watch;
 
 pub use self::checksums::CopyVerification;
 use self::reader::ShardReader;
 use crate::{ShardKey, SketchTable};
-
-/// Coordinators pick a watermark that the slowest of their shards has reached.
-const DEFAULT_HISTORY_DURATION: Duration = Duration::from_secs(1);
 
 /// A copy's index aims this far above the promised recall. Half of it covers the shards that are not
 /// asked, and half the hits at the edge of further shards, which are found less often.
@@ -65,7 +64,7 @@ pub struct HostedShardConfig {
     pub directory: PathBuf,
     /// Is replaced by the copy's rows if they have a wrong checksum. It must be on the same file system.
     pub quarantine_directory: PathBuf,
-    /// A `history_duration` of zero selects 1 s.
+    /// A `history_duration` of zero selects [`SHARDED_HISTORY_DURATION`].
     pub engine_options: EngineOptions,
     /// The memory for sketches, if the source asks the log nodes for them.
     pub sketch_bytes: usize,
@@ -80,6 +79,18 @@ pub struct HostedShardStatus {
     pub watermark: Watermark,
     /// The rows of all collections.
     pub row_count: u64,
+}
+
+/// When a copy is discarded if its node has no memory for more rows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum EvictionPolicy {
+    /// At once, because copies that serve need the memory.
+    Immediate,
+    /// Once a change has waited for memory for some time.
+    #[default]
+    AfterTimeout,
+    /// Never: changes wait, because other copies are about to be discarded.
+    Never,
 }
 
 /// What the pulling task does next.
@@ -97,6 +108,9 @@ struct Shared {
     /// Its lock also orders the changes of `reader`.
     indexing_delay: Mutex<Duration>,
     verification: Mutex<CopyVerification>,
+    eviction_policy: Mutex<EvictionPolicy>,
+    /// Unlike `reader`, it stays set until the copy has been closed.
+    is_loaded: AtomicBool,
 }
 
 impl Shared {
@@ -126,13 +140,15 @@ impl HostedShard {
         config.engine_options.extra_recall = EXTRA_RECALL;
         let history_duration = &mut config.engine_options.history_duration;
         if history_duration.is_zero() {
-            *history_duration = DEFAULT_HISTORY_DURATION;
+            *history_duration = SHARDED_HISTORY_DURATION;
         }
         let shared = Arc::new(Shared {
             config,
             reader: ArcSwapOption::empty(),
             indexing_delay: Mutex::default(),
             verification: Mutex::default(),
+            eviction_policy: Mutex::default(),
+            is_loaded: AtomicBool::new(false),
         });
         let (directive_sender, receiver) = watch::channel(Directive::Run);
         tokio::spawn(puller::run(Arc::clone(&shared), source, receiver));
@@ -158,6 +174,23 @@ impl HostedShard {
             .as_ref()
             .ok_or(reader::NOT_SERVING)?
             .open_view_at(target, identity, timestamp)
+    }
+
+    /// Keeps `timestamp` available to [`open_view_at`](Self::open_view_at) for another history duration.
+    pub fn retain_history(&self, timestamp: Timestamp) {
+        if let Some(reader) = &*self.shared.reader.load() {
+            reader.engine.retain_history(timestamp);
+        }
+    }
+
+    /// Returns whether the copy holds memory.
+    pub fn is_loaded(&self) -> bool {
+        self.shared.is_loaded.load(Ordering::Relaxed)
+    }
+
+    /// Sets what the copy does while its node's memory is exhausted.
+    pub fn set_eviction_policy(&self, policy: EvictionPolicy) {
+        *self.shared.eviction_policy.lock() = policy;
     }
 
     /// Returns the newest timestamp that all indexes cover, or zero, in constant time.

@@ -1,6 +1,7 @@
 //! The task that opens a copy, pulls its changes, and replaces it when it is unusable.
 
-use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,7 +14,7 @@ use tokio::time::{Instant, timeout_at};
 use super::checksums::quarantine_rows;
 use super::sources::Sources;
 use super::writer::{ShardWriter, remove_directory};
-use super::{ChangeSource, Directive, Shared};
+use super::{ChangeSource, Directive, EvictionPolicy, Shared};
 use crate::encoding::read_records;
 
 /// Smaller responses are applied on the task's thread, in less time than a hand-off would take on
@@ -43,7 +44,9 @@ pub(super) async fn run(
     let mut rebuild_time = Instant::now();
     let mut memory_delay = MEMORY_RETRY_DELAY;
     loop {
+        shared.is_loaded.store(true, Ordering::Relaxed);
         let result = follow_log(&shared, &mut sources, &mut directives).await;
+        shared.is_loaded.store(false, Ordering::Relaxed);
         if let Err(error) = &result {
             tracing::warn!(key = ?shared.config.key, %error, "discarding a copy of a shard");
         }
@@ -113,13 +116,18 @@ async fn follow_log(
         } else {
             pull_time = start_time;
         }
-        if let Ok(response) = &pull_result
-            && !wait_for_memory(&*sources.source, response).await
-        {
-            break Err(Error::new(
-                ErrorCode::Overloaded,
-                "the node is low on memory",
-            ));
+        if let Ok(response) = &pull_result {
+            let has_memory = tokio::select! {
+                biased;
+                has_memory = wait_for_memory(shared, &*sources.source, response) => has_memory,
+                () = wait_for_stop(directives) => break Ok(()),
+            };
+            if !has_memory {
+                break Err(Error::new(
+                    ErrorCode::Overloaded,
+                    "the node is low on memory",
+                ));
+            }
         }
         let apply_result;
         (apply_result, writer) = match pull_result {
@@ -150,8 +158,12 @@ async fn follow_log(
     result
 }
 
-/// Returns whether `response` may be applied. One that adds no row always may.
-async fn wait_for_memory(source: &dyn ChangeSource, response: &PullChangesResponse) -> bool {
+/// Returns true once `response` may be applied, or false if the copy must be discarded.
+async fn wait_for_memory(
+    shared: &Shared,
+    source: &dyn ChangeSource,
+    response: &PullChangesResponse,
+) -> bool {
     let has_upsert = |bytes: &Bytes| {
         let mut has_upsert = false;
         // A malformed record is reported when it is applied.
@@ -160,14 +172,20 @@ async fn wait_for_memory(source: &dyn ChangeSource, response: &PullChangesRespon
         });
         has_upsert
     };
-    if !source.is_memory_exhausted() || !iter_changes(response).any(has_upsert) {
-        return true;
-    }
-    let deadline = Instant::now() + MEMORY_TIMEOUT;
-    while source.is_memory_exhausted() && Instant::now() < deadline {
+    let needs_memory = LazyLock::new(|| iter_changes(response).any(has_upsert));
+    let mut deadline = Instant::now() + MEMORY_TIMEOUT;
+    while source.is_memory_exhausted() {
+        let policy = *shared.eviction_policy.lock();
+        match policy {
+            EvictionPolicy::Immediate => return false,
+            _ if !*needs_memory => break,
+            EvictionPolicy::AfterTimeout if Instant::now() >= deadline => return false,
+            EvictionPolicy::AfterTimeout => {}
+            EvictionPolicy::Never => deadline = Instant::now() + MEMORY_TIMEOUT,
+        }
         tokio::time::sleep(PULL_INTERVAL).await;
     }
-    !source.is_memory_exhausted()
+    true
 }
 
 async fn wait_for_stop(directives: &mut watch::Receiver<Directive>) {

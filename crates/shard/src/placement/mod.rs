@@ -23,6 +23,12 @@ use crate::{LayoutChoices, PlacementPolicy};
 const MAX_SAMPLE_BYTES: usize = 384 << 20;
 /// If searches would ask a greater share of the shards, hashing is simpler and as fast.
 const MAX_PROBED_SHARE: f32 = 0.85;
+/// The largest shard may have this multiple of the mean rows.
+const MAX_IMBALANCE: f64 = 1.5;
+/// Smaller shards are cheap however uneven they are.
+const MIN_IMBALANCED_ROWS: f64 = 5000.0;
+/// Gives the size of a shard within about 6%.
+const IMBALANCE_SAMPLE_ROWS_PER_SHARD: usize = 250;
 const DRIFT_SAMPLE_ROWS: usize = 3000;
 /// Rows have drifted when their squared distance to their cells has grown by this factor.
 const MAX_ERROR_GROWTH: f32 = 1.15;
@@ -94,13 +100,31 @@ impl Placement {
         let is_useful = profile.probe_count <= MAX_PROBED_SHARE * profile.shard_count as f32
             && (*choices.shard_counts.start() > 1
                 || profile.is_better(SearchProfile::UNSHARDED, choices.core_count));
-        Some(match choices.policy {
-            PlacementPolicy::Auto if !is_useful => (Self::Hash, *choices.shard_counts.start()),
-            _ => (
-                Self::Neighborhood(Box::new(neighborhoods)),
-                profile.shard_count,
-            ),
+        let placement = Self::Neighborhood(Box::new(neighborhoods));
+        // The planner would replace an uneven layout, and training would give the same one again.
+        let is_rejected = choices.policy == PlacementPolicy::Auto && !is_useful
+            || placement.has_uneven_shards(table, profile.shard_count, row_limit);
+        Some(match is_rejected {
+            true => (Self::Hash, *choices.shard_counts.start()),
+            false => (placement, profile.shard_count),
         })
+    }
+
+    /// Estimates the sizes of the shards from at most `row_limit` rows of `table`.
+    fn has_uneven_shards(&self, table: TableView<'_>, shard_count: u32, row_limit: usize) -> bool {
+        let row_limit = row_limit.min(IMBALANCE_SAMPLE_ROWS_PER_SHARD * shard_count as usize);
+        let sample = read_sample(table, row_limit);
+        let vectors = sample.chunks_exact(table.get_collection().settings.dimension);
+        let weight = table.get_row_count() as f64 / vectors.len() as f64;
+        let mut sizes = vec![0.0; shard_count as usize];
+        for (index, vector) in vectors.enumerate() {
+            let shards = self.assign_row(shard_count, &index.to_string(), || vector);
+            shards
+                .iter()
+                .for_each(|shard| sizes[shard as usize] += weight);
+        }
+        let mean_count = sizes.iter().sum::<f64>() / f64::from(shard_count);
+        is_imbalanced(sizes.into_iter().fold(0.0, f64::max), mean_count)
     }
 
     /// Returns whether an overwrite can move a row to another shard.
@@ -137,6 +161,11 @@ impl Placement {
             && neighborhoods.measure_error(&read_sample(table, DRIFT_SAMPLE_ROWS))
                 > MAX_ERROR_GROWTH * neighborhoods.mean_error + 1e-3
     }
+}
+
+/// Returns whether shards with these row counts are so uneven that their layout must be replaced.
+pub(crate) fn is_imbalanced(largest_count: f64, mean_count: f64) -> bool {
+    largest_count >= MIN_IMBALANCED_ROWS && largest_count > MAX_IMBALANCE * mean_count
 }
 
 /// Returns the rows that a collection needs for training, or `None` if it is never trained.

@@ -19,25 +19,34 @@ const K: usize = 10;
 
 /// Returns a store in which row `i` has the id `i`, and the collection's id.
 pub(crate) fn load_rows(metric: Metric, rows: &Matrix) -> (Snapshot, CollectionId) {
+    load_collections(metric, rows, &["rows"])
+}
+
+/// Stores `rows` in each of the collections `names`, and returns the id of the first.
+fn load_collections(metric: Metric, rows: &Matrix, names: &[&str]) -> (Snapshot, CollectionId) {
     let ids = Vec::from_iter((0..rows.get_row_count()).map(|row| row.to_string()));
     let upserts =
         (ids.iter().enumerate()).map(|(row, id)| Upsert::new(id, rows.get_row(row), "{}"));
     let dimension = rows.dimension;
-    let operations = [
-        Operation::CreateCollection(CollectionSettings { dimension, metric }),
-        Operation::Write(Write {
-            upserts: upserts.collect(),
-            ..Write::default()
-        }),
-    ];
-    let commands = operations.map(|operation| {
-        let command = Command {
-            request_id: None,
-            collection: "rows",
-            operation,
-        };
-        command.encode()
-    });
+    let create_operations = || {
+        [
+            Operation::CreateCollection(CollectionSettings { dimension, metric }),
+            Operation::Write(Write {
+                upserts: upserts.clone().collect(),
+                ..Write::default()
+            }),
+        ]
+    };
+    let commands = Vec::from_iter(names.iter().flat_map(|collection| {
+        create_operations().map(|operation| {
+            let command = Command {
+                request_id: None,
+                collection,
+                operation,
+            };
+            command.encode()
+        })
+    }));
     let (store, mut writer) = Store::open_in_memory();
     let results = writer.apply_batch(Timestamp(1), &commands);
     assert!(results.iter().all(Result::is_ok), "{results:?}");
@@ -423,6 +432,41 @@ fn training_adds_shards_only_if_searches_ask_few() {
         assert_eq!(
             (layout.get_shard_count() > 1, trained.len()),
             (is_sharded, 1)
+        );
+    }
+}
+
+#[test]
+fn every_large_collection_counts_as_trained_when_the_first_selects_one_shard() {
+    let mut rng = SmallRng::seed_from_u64(1);
+    let rows = Matrix {
+        dimension: 64,
+        values: (0..64 * 10_000).map(|_| rng.random()).collect(),
+    };
+    let (snapshot, _) = load_collections(Metric::L2, &rows, &["first", "second"]);
+    let choices = LayoutChoices {
+        shard_counts: 1..=2,
+        core_count: 2,
+        ..LayoutChoices::new(1, PlacementPolicy::Auto)
+    };
+    let (layout, trained) = Layout::train(&snapshot, choices);
+    assert_eq!((layout.get_shard_count(), trained.len()), (1, 2));
+}
+
+#[test]
+fn tiny_vectors_are_divided_evenly() {
+    let mut rows = generate_clusters(1, 10_000, 0.0);
+    rows.values.iter_mut().for_each(|value| *value *= 1e-30);
+    let (snapshot, collection) = load_rows(Metric::L2, &rows);
+    for policy in [PlacementPolicy::Auto, PlacementPolicy::Neighborhood] {
+        let (layout, _) = Layout::train(&snapshot, LayoutChoices::new(SHARD_COUNT, policy));
+        let mut row_counts = [0; SHARD_COUNT as usize];
+        for shards in assign_rows(&layout, collection, &rows) {
+            row_counts[shards.get_home() as usize] += 1;
+        }
+        assert!(
+            row_counts.iter().all(|&count| count < 1400),
+            "{row_counts:?}"
         );
     }
 }

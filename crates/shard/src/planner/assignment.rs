@@ -3,13 +3,14 @@
 //! A replica repairs only itself. When a zone fails its replicas have no node to move anything to,
 //! and the other replicas lack nothing.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
 
 use super::Round;
 use super::pool::{Pool, PoolNode};
 use super::timers::Condition;
-use crate::{CopyState, IndexNode, LayoutSummary, ShardKey};
+use crate::{CopyState, IndexNode, LayoutSummary, ShardCopy, ShardKey};
 
 /// Nodes that start together are given their copies together.
 pub(super) const JOIN_DELAY: Duration = Duration::from_secs(1);
@@ -54,8 +55,16 @@ impl Round<'_> {
         let previous_counts = Vec::from_iter(self.map.nodes.iter().map(|node| node.copies.len()));
         let incomplete_replicas = self.assign_layout(next, &replicas, false);
         let Some(active) = &active else { return false };
-        self.vacate_replica(active, next, &incomplete_replicas, replicas.len());
-        self.defer_builds((active, next), &is_idle, &previous_counts)
+        let can_vacate = self.can_half_of_replicas_hold(next, &replicas);
+        if can_vacate {
+            self.vacate_replica(active, next, incomplete_replicas, &replicas);
+        }
+        let is_blocked = !can_vacate && self.count_live_copies(next).contains(&0);
+        let has_deferred = self.defer_builds((active, next), &is_idle, &previous_counts);
+        if is_blocked {
+            self.assign_layout(active, &replicas, false);
+        }
+        has_deferred
     }
 
     fn list_replicas(&mut self) -> Vec<Replica> {
@@ -84,7 +93,8 @@ impl Round<'_> {
     }
 
     /// Returns the replicas that lack the memory for one copy of every shard. A layout that
-    /// `is_superseded` gets only the copies without which searches would fail.
+    /// `is_superseded` gets only the copies without which searches would fail, and replacements for
+    /// those of failed and leaving nodes.
     fn assign_layout<'r>(
         &mut self,
         layout: &LayoutSummary,
@@ -96,6 +106,7 @@ impl Round<'_> {
         let mut incomplete_replicas = Vec::new();
         for replica in replicas {
             let awaited_counts = count_copies(&self.map.nodes, &replica.awaited_nodes, layout);
+            let lost_counts = self.count_lost_copies(layout, replica);
             let is_frozen = is_superseded || replica.is_changing;
             let may_balance = is_active
                 && !is_frozen
@@ -117,7 +128,11 @@ impl Round<'_> {
             for copy_count in 1..=pool.min_copy_count {
                 for &shard in &shards {
                     let is_urgent = is_active && live_counts[shard] == 0;
-                    if pool.holders[shard].len() >= copy_count || is_frozen && !is_urgent {
+                    let is_repair = !replica.is_changing
+                        && pool.holders[shard].len() + lost_counts[shard] >= copy_count;
+                    if pool.holders[shard].len() >= copy_count
+                        || is_frozen && !is_urgent && !is_repair
+                    {
                         continue;
                     }
                     let is_awaited =
@@ -143,6 +158,12 @@ impl Round<'_> {
             }
             incomplete_replicas.extend((!is_complete).then_some(replica));
         }
+        for (shard, _) in (0..)
+            .zip(&live_counts)
+            .filter(|&(_, &count)| is_active && count == 0)
+        {
+            self.assign_to_leaving_node(layout, shard);
+        }
         if let Some(shard) = live_counts.iter().position(|&count| count == 0)
             && self.map.retired.is_none()
         {
@@ -154,30 +175,105 @@ impl Round<'_> {
         incomplete_replicas
     }
 
+    /// Gives a leaving node an outgoing copy of `shard`, unless a running node has any copy of it.
+    fn assign_to_leaving_node(&mut self, layout: &LayoutSummary, shard: u32) {
+        let key = ShardKey {
+            layout: layout.id,
+            shard,
+        };
+        let running_nodes = self.map.nodes.iter().filter(|node| !node.is_down);
+        if (running_nodes.flat_map(|node| &node.copies)).any(|copy| copy.key == key) {
+            return;
+        }
+        let index = self.list_live_nodes().find(|&index| {
+            let node = &self.map.nodes[index];
+            node.is_leaving
+                && self.estimate_free_bytes(node, layout) >= self.estimate_copy_bytes(layout)
+        });
+        if let Some(index) = index {
+            self.map.nodes[index].copies.push(ShardCopy {
+                key,
+                state: CopyState::Building,
+                is_outgoing: true,
+            });
+        }
+    }
+
+    /// Counts the copies of each shard that `replica` would keep if none of its nodes were down or
+    /// leaving.
+    fn count_lost_copies(&self, layout: &LayoutSummary, replica: &Replica) -> Vec<usize> {
+        let mut counts = vec![0; layout.shard_count as usize];
+        for node in self
+            .map
+            .nodes
+            .iter()
+            .filter(|node| node.replica == replica.number)
+        {
+            for copy in node
+                .copies
+                .iter()
+                .filter(|copy| copy.key.layout == layout.id)
+            {
+                let is_lost = node.is_leaving || node.is_down && !copy.is_outgoing;
+                counts[copy.key.shard as usize] += usize::from(is_lost);
+            }
+        }
+        counts
+    }
+
+    /// Returns how many shards of `layout` fit in `replica` if it holds no other layout.
+    fn compute_capacity(&self, layout: &LayoutSummary, replica: &Replica) -> u64 {
+        let copy_bytes = self.estimate_copy_bytes(layout).max(1);
+        (replica.usable_nodes.iter())
+            .map(|&index| self.get_usable_bytes(&self.map.nodes[index]) / copy_bytes)
+            .fold(0, u64::saturating_add)
+            .min(layout.shard_count.into())
+    }
+
+    fn can_half_of_replicas_hold(&self, layout: &LayoutSummary, replicas: &[Replica]) -> bool {
+        let mut capacities = Vec::from_iter(
+            replicas
+                .iter()
+                .map(|replica| self.compute_capacity(layout, replica)),
+        );
+        capacities.sort_unstable();
+        let largest = capacities.iter().rev().take(replicas.len() / 2);
+        largest.sum::<u64>() >= layout.shard_count.into()
+    }
+
     /// Makes room for `next` where it does not fit beside `active`, one replica at a time, until
-    /// half of the replicas can hold it. The other replicas answer the searches meanwhile.
+    /// half of the replicas hold it or have dropped `active`. The others answer the searches meanwhile.
     fn vacate_replica(
         &mut self,
         active: &LayoutSummary,
         next: &LayoutSummary,
-        incomplete_replicas: &[&Replica],
-        replica_count: usize,
+        mut incomplete_replicas: Vec<&Replica>,
+        replicas: &[Replica],
     ) {
         let is_covered = !self.count_live_copies(next).contains(&0);
-        let complete_count = replica_count - incomplete_replicas.len();
-        if is_covered && complete_count >= replica_count / 2 || self.has_outgoing_copies(active) {
+        let complete_count = replicas.len() - incomplete_replicas.len();
+        let has_layout = |replica: &Replica, layout| {
+            let mut nodes = replica
+                .usable_nodes
+                .iter()
+                .map(|&index| &self.map.nodes[index]);
+            nodes.any(|node| list_shards(node, layout).next().is_some())
+        };
+        let vacated_replicas = (replicas.iter())
+            .filter(|replica| has_layout(replica, next) && !has_layout(replica, active));
+        if is_covered && complete_count >= replicas.len() / 2
+            || vacated_replicas.count() >= replicas.len() / 2
+            || replicas.iter().any(|replica| replica.is_changing)
+            || self.has_outgoing_copies(active)
+        {
             return;
         }
+        incomplete_replicas.retain(|replica| {
+            has_layout(replica, active) && self.compute_capacity(next, replica) > 0
+        });
+        incomplete_replicas.sort_by_key(|replica| Reverse(self.compute_capacity(next, replica)));
         let ready_nodes: Vec<_> = self.list_live_nodes().collect();
         for replica in incomplete_replicas {
-            let copy_bytes = self.estimate_copy_bytes(next).max(1);
-            let capacity: u64 = (replica.usable_nodes.iter())
-                .map(|&index| self.get_usable_bytes(&self.map.nodes[index]) / copy_bytes)
-                .map(|copy_count| copy_count.min(next.shard_count.into()))
-                .sum();
-            if capacity * (replica_count as u64 / 2) < u64::from(next.shard_count) {
-                continue;
-            }
             let mut is_elsewhere = vec![false; active.shard_count as usize];
             let other_nodes = ready_nodes.iter().map(|&index| &self.map.nodes[index]);
             for node in other_nodes.filter(|node| node.replica != replica.number) {
@@ -189,45 +285,46 @@ impl Round<'_> {
                     is_elsewhere[copy.key.shard as usize] |= copy.state == CopyState::Serving;
                 }
             }
-            let mut pool = self.create_pool(active, replica);
-            if is_elsewhere.contains(&false) || pool.holders.iter().all(Vec::is_empty) {
+            if is_elsewhere.contains(&false) {
                 continue;
             }
-            for (shard, holders) in pool.holders.clone().into_iter().enumerate() {
-                holders
-                    .into_iter()
-                    .for_each(|node| pool.remove_copy(node, shard));
+            // This includes the nodes that are down, whose copies would otherwise be replaced.
+            let nodes = (self.map.nodes.iter_mut()).filter(|node| node.replica == replica.number);
+            for copy in nodes.flat_map(|node| &mut node.copies) {
+                copy.is_outgoing |= copy.key.layout == active.id;
             }
             return;
         }
     }
 
-    /// Drains each outgoing copy whose replacements serve, and drops it after [`DRAIN_DELAY`].
+    /// Drains each outgoing copy whose replacements serve. Drops it once another copy has reported
+    /// ready at least [`DRAIN_DELAY`] later, because a node that has stopped still counts as live then.
     pub(super) fn release_copies(&mut self) {
-        let mut served_shards = HashSet::new();
+        let report_ages = self.collect_serving_report_ages();
         let mut is_replaced: HashMap<(u32, ShardKey), bool> = HashMap::new();
         for node in self.list_live_nodes().map(|index| &self.map.nodes[index]) {
             for copy in node.copies.iter().filter(|copy| !copy.is_outgoing) {
                 let is_serving = copy.state == CopyState::Serving;
-                served_shards.extend(is_serving.then_some(copy.key));
                 *is_replaced.entry((node.replica, copy.key)).or_insert(true) &= is_serving;
             }
         }
         let changing_replicas: Vec<_> = (self.list_replicas().into_iter())
             .filter_map(|replica| replica.is_changing.then_some(replica.number))
             .collect();
+        let active_id = self.map.get_active_layout_id();
         let retired_id = self.map.retired.as_ref().map(|layout| layout.id);
         for node in &mut self.map.nodes {
             node.copies.retain_mut(|copy| {
                 if !copy.is_outgoing || Some(copy.key.layout) == retired_id {
                     return true;
                 }
-                let is_served = served_shards.contains(&copy.key);
+                let is_served = report_ages.contains_key(&copy.key);
                 match copy.state {
-                    CopyState::Building => return false,
+                    CopyState::Building => return copy.key.layout == active_id && !is_served,
                     CopyState::Draining if is_served => {
                         let draining = Condition::Draining(node.id.clone(), copy.key);
-                        return self.timers.measure(draining) < DRAIN_DELAY;
+                        return self.timers.measure(draining)
+                            < DRAIN_DELAY + report_ages[&copy.key];
                     }
                     CopyState::Draining => copy.state = CopyState::Serving,
                     CopyState::Serving => {
@@ -241,6 +338,23 @@ impl Round<'_> {
                 true
             });
         }
+    }
+
+    /// Returns for each shard the age of the newest report of a live copy that serves and stays.
+    pub(super) fn collect_serving_report_ages(&self) -> HashMap<ShardKey, Duration> {
+        let mut ages = HashMap::new();
+        for node in &self.map.nodes {
+            let Some(observed) = self.observation.find_live_node(&node.id) else {
+                continue;
+            };
+            for copy in (node.copies.iter())
+                .filter(|copy| copy.state == CopyState::Serving && !copy.is_outgoing)
+            {
+                let age = ages.entry(copy.key).or_insert(observed.age);
+                *age = observed.age.min(*age);
+            }
+        }
+        ages
     }
 
     /// Returns the positions of the nodes that have a recent report.
@@ -287,7 +401,14 @@ impl Round<'_> {
         }
     }
 
-    fn estimate_free_bytes(&self, node: &IndexNode) -> u64 {
+    /// Returns the memory of `node` for further copies of `layout`.
+    ///
+    /// The reported use counts only beside another layout, which can be dropped to make room. It
+    /// includes other processes and memory that is free for reuse, so it must not block a repair.
+    fn estimate_free_bytes(&self, node: &IndexNode, layout: &LayoutSummary) -> u64 {
+        let has_other_layout = node.copies.iter().any(|copy| copy.key.layout != layout.id);
+        let observed = (self.observation.nodes.get(&node.id)).filter(|_| has_other_layout);
+        let reported_bytes = observed.map_or(0, |node| node.report.memory_used_bytes);
         let used_bytes = self.map.list_layouts().map(|layout| {
             let copies = node
                 .copies
@@ -295,7 +416,8 @@ impl Round<'_> {
                 .filter(|copy| copy.key.layout == layout.id);
             copies.count() as u64 * self.estimate_copy_bytes(layout)
         });
-        self.get_usable_bytes(node).saturating_sub(used_bytes.sum())
+        self.get_usable_bytes(node)
+            .saturating_sub(reported_bytes.max(used_bytes.sum()))
     }
 
     fn create_pool(&mut self, layout: &LayoutSummary, replica: &Replica) -> Pool<'_> {
@@ -310,7 +432,7 @@ impl Round<'_> {
             nodes.push(PoolNode {
                 map_index,
                 shards,
-                free_bytes: self.estimate_free_bytes(node),
+                free_bytes: self.estimate_free_bytes(node, layout),
             });
         }
         let copy_count = self.map.settings.copy_count;

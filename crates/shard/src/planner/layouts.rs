@@ -8,8 +8,11 @@ use super::assignment::{DRAIN_DELAY, JOIN_DELAY, MEMORY_FRACTION};
 use super::timers::Condition;
 use crate::placement::{
     MAX_OVERLAP_FACTOR, count_indexing_shards, count_min_training_rows, count_sample_rows,
+    is_imbalanced,
 };
-use crate::{CopyState, LayoutChoices, LayoutId, LayoutSummary, MAX_SHARD_COUNT, ShardMap};
+use crate::{
+    CopyState, LayoutChoices, LayoutId, LayoutSummary, MAX_SHARD_COUNT, ShardKey, ShardMap,
+};
 
 /// The automatic shard count follows the number of nodes once that has been constant for this long.
 const RESIZE_DELAY: Duration = Duration::from_secs(10);
@@ -24,10 +27,6 @@ const GROWTH_REASON: &str = "a collection has grown";
 /// for this long, so that a bulk load does not cause a layout at each quadrupling.
 const GROWTH_PAUSE: Duration = Duration::from_secs(3);
 const MAX_TRAINING_DELAY: Duration = Duration::from_secs(120);
-/// The largest shard may have this multiple of the mean rows.
-const MAX_IMBALANCE: f64 = 1.5;
-/// Smaller shards are cheap however uneven they are.
-const MIN_IMBALANCED_ROWS: u64 = 5000;
 /// Imbalance and drift replace a layout only after it has been active for this long.
 const MIN_LAYOUT_LIFETIME: Duration = Duration::from_secs(60);
 /// The least time that a switch waits for the slower half of the copies.
@@ -128,7 +127,20 @@ impl Round<'_> {
             && self.activity.is_none();
         let is_overdue =
             straggler_time >= MIN_STRAGGLER_DELAY.max(build_time.saturating_sub(straggler_time));
-        if (is_complete || is_overdue) && self.map.retired.is_none() {
+        if !(is_complete || is_overdue) || self.map.retired.is_some() {
+            return;
+        }
+        // A node that has just stopped still counts as live, so each shard must report once more.
+        let due_time = self.timers.measure(Condition::SwitchDue(next.id));
+        let report_ages = self.collect_serving_report_ages();
+        let has_reported = |shard| {
+            let key = ShardKey {
+                layout: next.id,
+                shard,
+            };
+            report_ages.get(&key).is_some_and(|&age| age <= due_time)
+        };
+        if (0..next.shard_count).all(has_reported) {
             self.map.retired = std::mem::replace(&mut self.map.active, self.map.next.take());
         }
     }
@@ -231,13 +243,12 @@ impl Round<'_> {
         let collections = &self.observation.collections;
         let full_sample_count = count_sample_rows(max_shard_count) as u64;
         let grown_collections = collections.iter().filter(|collection| {
-            match active.trained_collections.get(&collection.id) {
-                None => collection.row_count >= min_row_count,
-                Some(trained) => {
+            let trained = active.trained_collections.get(&collection.id);
+            collection.row_count >= min_row_count
+                && trained.is_none_or(|trained| {
                     trained.row_count < full_sample_count
                         && collection.row_count >= GROWTH_RATIO * trained.row_count
-                }
-            }
+                })
         });
         let grown_count = grown_collections
             .map(|collection| collection.row_count)
@@ -255,9 +266,8 @@ impl Round<'_> {
         let largest_count = shard_sizes.clone().max().unwrap_or(0);
         // With overlap the shards have more rows than the collections.
         let mean_count = row_count.max(shard_sizes.sum()) as f64 / f64::from(active.shard_count);
-        let is_imbalanced = active.has_neighborhoods()
-            && largest_count >= MIN_IMBALANCED_ROWS
-            && largest_count as f64 > MAX_IMBALANCE * mean_count;
+        let is_imbalanced =
+            active.has_neighborhoods() && is_imbalanced(largest_count as f64, mean_count);
         let (reason, min_lifetime) = if grown_count.is_some() {
             (GROWTH_REASON, Duration::ZERO)
         } else if is_imbalanced {

@@ -66,6 +66,7 @@ impl Round<'_> {
             let id = report.node_id.clone();
             let node = IndexNode {
                 id,
+                is_leaving: report.is_leaving,
                 ..IndexNode::default()
             };
             self.map.nodes.insert(index, node);
@@ -95,7 +96,7 @@ impl Round<'_> {
         }
     }
 
-    /// A removed node stays in the map while it runs, or its next heartbeat would join it again.
+    /// A removed node stays in the map while it runs. If it was only paused, it returns as leaving.
     fn forget_nodes(&mut self) {
         let live_nodes = self.map.nodes.iter().filter(|node| !node.is_down);
         let live_copies: HashSet<_> = live_nodes

@@ -1,5 +1,7 @@
 //! The planner against simulated index nodes.
 
+mod map_changes;
+
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -39,6 +41,8 @@ struct Cluster {
     search_rates: Vec<f32>,
     activity: Option<String>,
     core_count: u32,
+    /// The memory that a node reports for each of its copies.
+    used_bytes_per_copy: u64,
     map_count: usize,
     built_copy_count: usize,
 }
@@ -143,6 +147,7 @@ impl Cluster {
                     replica: node.replica,
                     copies: copies.collect(),
                     memory_limit_bytes: 4 * GIB,
+                    memory_used_bytes: self.used_bytes_per_copy * node.copies.len() as u64,
                     core_count: self.core_count,
                     ..IndexNodeReport::default()
                 }),

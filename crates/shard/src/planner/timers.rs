@@ -17,6 +17,8 @@ pub(super) enum Condition {
     Building(LayoutId),
     /// Every shard of the layout has half of its copies.
     HalfBuilt(LayoutId),
+    /// The layout has all the copies that a switch waits for.
+    SwitchDue(LayoutId),
     /// The logarithm of the rows that the node has built is in this bucket.
     BuildProgress(String, u32),
     /// The shard of the active layout has no searches.

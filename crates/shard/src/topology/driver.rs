@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use rayon::ThreadPoolBuilder;
 use tidegate_core::{ClusterVersion, CollectionId, Error, Result, RowKey, Timestamp};
+use tidegate_filter::json::JsonText;
 use tidegate_store::{TableView, has_external_vectors};
 use tokio::task::JoinSet;
 
@@ -149,6 +150,7 @@ impl Shared {
 /// Returns the memory that a row of `table` takes on an index node (docs/sizing.md).
 fn estimate_row_bytes(table: TableView<'_>) -> u64 {
     const FIXED_BYTES: usize = 220;
+    const INDEX_BYTES_PER_VALUE: usize = 24;
     const SAMPLE_ROWS: usize = 64;
     let dimension = table.get_collection().settings.dimension;
     let vector_bytes = if has_external_vectors(dimension) {
@@ -162,11 +164,26 @@ fn estimate_row_bytes(table: TableView<'_>) -> u64 {
         .scan_by_key(RowKey(0))
         .take(sample_count)
         .map(|row| row.1);
-    let text_bytes: usize = table
+    let sample_bytes: usize = table
         .read_rows(slots)
-        .map(|(_, row)| row.id.len() + row.attributes.len())
+        .map(|(_, row)| {
+            row.id.len()
+                + row.attributes.len()
+                + INDEX_BYTES_PER_VALUE * count_values(row.attributes)
+        })
         .sum();
-    (FIXED_BYTES + vector_bytes + text_bytes / sample_count.max(1)) as u64
+    (FIXED_BYTES + vector_bytes + sample_bytes / sample_count.max(1)) as u64
+}
+
+/// Counts the values of `attributes`, with each element of an array as one.
+fn count_values(attributes: &str) -> usize {
+    let members = JsonText::new(attributes)
+        .iter_members()
+        .into_iter()
+        .flatten();
+    members
+        .map(|(_, value)| value.iter_elements().map_or(1, Iterator::count))
+        .sum()
 }
 
 async fn create_layout(shared: Arc<Shared>, mut request: LayoutRequest) -> Result<LayoutSummary> {

@@ -113,6 +113,7 @@ pub struct Network {
     /// The probability that a response is lost, and the source of that decision.
     pub loss: Mutex<(f64, StdRng)>,
     pub traffic: Mutex<Traffic>,
+    pub is_memory_exhausted: AtomicBool,
 }
 
 impl Network {
@@ -133,6 +134,10 @@ impl Network {
 }
 
 impl ChangeSource for Network {
+    fn is_memory_exhausted(&self) -> bool {
+        self.is_memory_exhausted.load(Ordering::Relaxed)
+    }
+
     fn pull_changes(
         &self,
         source_index: usize,
@@ -214,6 +219,7 @@ impl Cluster {
                 links: (0..log_node_count).map(|_| Link::default()).collect(),
                 loss: Mutex::new((0.0, StdRng::seed_from_u64(0))),
                 traffic: Mutex::default(),
+                is_memory_exhausted: AtomicBool::new(false),
             }),
             layouts: Vec::new(),
             copies: BTreeMap::new(),

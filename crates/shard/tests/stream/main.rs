@@ -3,4 +3,5 @@
 mod cluster;
 mod commands;
 mod model;
+mod retention;
 mod scenarios;

@@ -1,0 +1,88 @@
+//! Copies of shards that lag, lack memory or are removed.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use serde_json::json;
+use tidegate_check::cluster::ClusterOptions;
+use tidegate_check::transport::{Method, Reply};
+use tidegate_check::wait::wait_until;
+
+use crate::fixture::*;
+
+/// The only log node has the index 0.
+const INDEX_NODE: usize = 1;
+
+async fn start_fixture(shard_count: usize, copy_count: usize) -> Result<Fixture> {
+    Fixture::start_with(&ClusterOptions::new(BINARY, 1).with_shards(shard_count, copy_count)).await
+}
+
+#[tokio::test]
+async fn copies_keep_the_watermark_of_a_lagging_shard_while_searches_request_it() -> Result<()> {
+    // It exceeds the history that a copy keeps without such requests.
+    const DELAY_MS: u64 = 7500;
+    let mut fixture = start_fixture(2, 1).await?;
+    let token = fixture.clients[0].load_rows(0..20).await?.token;
+    (fixture.clients[0].read_locally("/search", build_search(0, 20), &token)).await?;
+    let faults = json!({"index_delay_ms": DELAY_MS});
+    (fixture.cluster.nodes[INDEX_NODE].inject_faults(faults)).await?;
+    let search_time = Instant::now() + Duration::from_millis(DELAY_MS);
+    let mut search = build_search(0, 20);
+    search["max_staleness_ms"] = 600_000.into();
+    let response = wait_until("a search at the lagging watermark", async || {
+        let client = &fixture.clients[0];
+        client.load_rows(0..20).await?;
+        ensure!(Instant::now() >= search_time, "the lag is still growing");
+        match client.call(Method::POST, "/search", search.clone()).await? {
+            Reply::Success(response) => Ok(response),
+            Reply::Error(error) => anyhow::bail!("{error}"),
+        }
+    });
+    let response = response.await?;
+    assert_eq!(
+        collect_keys(get_array(&response, "hits")),
+        (0..20).collect()
+    );
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_node_without_memory_discards_the_next_layout_and_keeps_serving() -> Result<()> {
+    let mut fixture = start_fixture(1, 1).await?;
+    fixture.clients[0].load_rows(0..20).await?;
+    let client = &fixture.clients[INDEX_NODE];
+    client.wait_for_hosted_rows(20).await?;
+    let mut faults = json!({"index_delay_ms": 600_000});
+    (fixture.cluster.nodes[INDEX_NODE].inject_faults(faults.clone())).await?;
+    fixture.cluster.start_resharding(json!({})).await?;
+    client.wait_for_hosted_rows(40).await?;
+    faults["memory_limit_bytes"] = (1 << 20).into();
+    (fixture.cluster.nodes[INDEX_NODE].inject_faults(faults)).await?;
+    client.wait_for_hosted_rows(20).await
+}
+
+#[tokio::test]
+async fn a_removed_node_that_was_paused_takes_no_copy() -> Result<()> {
+    let mut fixture = start_fixture(1, 2).await?;
+    fixture.cluster.remove_index_node(INDEX_NODE).await?;
+    fixture.cluster.wait_until_settled().await?;
+    let wait_for_length = async |node: usize, field: &str, expected: usize| {
+        wait_until(&format!("{expected} {field}"), async || {
+            let status = fixture.clients[node].0.get_status().await?;
+            ensure!(
+                status[field].as_array().map_or(0, Vec::len) == expected,
+                "{status}"
+            );
+            Ok(())
+        })
+        .await
+    };
+    wait_for_length(INDEX_NODE, "shards", 0).await?;
+    fixture.cluster.nodes[INDEX_NODE].pause();
+    wait_for_length(0, "index_nodes", 1).await?;
+    fixture.cluster.nodes[INDEX_NODE].resume();
+    wait_for_length(0, "index_nodes", 2).await?;
+    let status = fixture.cluster.wait_until_settled().await?;
+    assert_eq!(status["nodes"][0]["copies"], json!([]), "{status}");
+    Ok(())
+}

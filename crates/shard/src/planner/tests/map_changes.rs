@@ -1,0 +1,150 @@
+//! Changes of the map that meet a failure or a lack of memory.
+
+use super::*;
+
+fn start_cluster(
+    replica_count: u32,
+    node_count: usize,
+    shard_count: u32,
+    memory_bytes: u64,
+) -> Cluster {
+    let mut cluster = Cluster::new(replica_count, Some(shard_count), Some(1));
+    cluster.set_collection(10_000_000, memory_bytes);
+    cluster.add_nodes(node_count);
+    for (node, replica) in cluster.nodes.values_mut().zip((0..replica_count).cycle()) {
+        node.replica = Some(replica);
+    }
+    cluster.wait_until_settled();
+    cluster
+}
+
+fn run_until(cluster: &mut Cluster, condition: impl Fn(&Cluster) -> bool) {
+    let deadline = cluster.now + Duration::from_secs(300);
+    while !condition(cluster) {
+        assert!(cluster.now < deadline, "{:?}", cluster.activity);
+        cluster.run_round();
+    }
+}
+
+#[test]
+fn a_draining_copy_stays_if_its_replacement_dies() {
+    let mut cluster = start_cluster(1, 2, 1, GIB);
+    cluster.remove_node("i0");
+    run_until(&mut cluster, |cluster| {
+        cluster.get_node("i0").copies[0].state == CopyState::Draining
+    });
+    cluster.set_running("i1", false);
+    cluster.run_for(30);
+    assert_eq!(cluster.map.list_served_shards(cluster.get_node("i0")), [0]);
+    assert_eq!(cluster.built_copy_count, 2);
+    assert!(cluster.activity.is_some());
+}
+
+#[test]
+fn a_leaving_node_builds_a_shard_that_no_other_node_can() {
+    let mut cluster = start_cluster(1, 2, 1, GIB);
+    cluster.remove_node("i0");
+    cluster.wait_until_settled();
+    cluster.set_running("i1", false);
+    cluster.run_for(15);
+    assert!(cluster.is_searchable());
+    cluster.set_running("i1", true);
+    cluster.wait_until_settled();
+    assert_eq!(cluster.get_node("i0").copies, []);
+}
+
+#[test]
+fn the_last_copy_survives_a_restart_of_its_leaving_node() {
+    let mut cluster = start_cluster(1, 1, 1, GIB);
+    cluster.remove_node("i0");
+    cluster.run_for(10);
+    let copies = &mut cluster.nodes.get_mut("i0").unwrap().copies;
+    copies
+        .last_entry()
+        .unwrap()
+        .insert(cluster.now + BUILD_TIME);
+    cluster.run_for(10);
+    assert!(cluster.is_searchable());
+    assert_eq!(cluster.built_copy_count, 1);
+}
+
+#[test]
+fn searches_do_not_switch_to_a_layout_whose_only_copy_has_stopped_reporting() {
+    let mut cluster = start_cluster(1, 3, 1, GIB);
+    cluster.map.settings.shard_count = Some(2);
+    cluster.nodes.get_mut("i2").unwrap().is_stuck = true;
+    cluster.run_for(8);
+    assert_eq!(cluster.get_node("i1").copies[0].state, CopyState::Serving);
+    cluster.set_running("i1", false);
+    cluster.nodes.get_mut("i2").unwrap().is_stuck = false;
+    cluster.run_for(4);
+    assert_eq!(cluster.get_active().shard_count, 1);
+    cluster.wait_until_settled();
+    assert_eq!(cluster.get_active().shard_count, 2);
+}
+
+#[test]
+fn a_node_that_uses_more_memory_than_estimated_gets_no_second_layout() {
+    let mut cluster = start_cluster(3, 3, 1, GIB);
+    cluster.used_bytes_per_copy = 9 * GIB / 4;
+    cluster.map.rebalance_count += 1;
+    run_until(&mut cluster, |cluster| {
+        assert!(!cluster.list_node_sizes().contains(&2));
+        cluster.get_active().rebalance_count == 1 && cluster.activity.is_none()
+    });
+    (0..3).for_each(|replica| assert_eq!(cluster.count_copies(replica), [1]));
+}
+
+#[test]
+fn at_most_half_of_the_replicas_drop_the_active_layout() {
+    let mut cluster = start_cluster(4, 8, 2, 5 * GIB);
+    cluster.map.settings.shard_count = Some(3);
+    run_until(&mut cluster, |cluster| {
+        let has_switched = cluster.get_active().shard_count == 3;
+        let serving = (0..4).filter(|&replica| cluster.count_copies(replica) == [1, 1]);
+        assert!(has_switched || serving.count() >= 2);
+        has_switched
+    });
+}
+
+#[test]
+fn the_active_layout_is_repaired_while_the_next_one_cannot_be_completed() {
+    for (next_shard_count, is_removed) in [(1, false), (1, true), (16, false), (16, true)] {
+        let mut cluster = start_cluster(2, 10, 4, 4 * GIB);
+        cluster.map.settings.shard_count = Some(next_shard_count);
+        let active_id = cluster.get_active().id;
+        for round in 0..60 {
+            match round {
+                20 if is_removed => cluster.remove_node("i0"),
+                20 => cluster.set_running("i0", false),
+                _ => cluster.run_round(),
+            }
+            let copies = cluster.nodes.values_mut().flat_map(|node| &mut node.copies);
+            (copies.filter(|(key, _)| key.layout != active_id))
+                .for_each(|(_, ready_at)| *ready_at = Duration::MAX);
+        }
+        assert_eq!(cluster.count_copies(0), [1; 4]);
+    }
+}
+
+#[test]
+fn new_nodes_take_copies_while_the_next_layout_cannot_fit() {
+    let mut cluster = start_cluster(1, 2, 4, 4 * GIB);
+    cluster.map.settings.shard_count = Some(1);
+    cluster.run_for(10);
+    cluster.add_nodes(2);
+    cluster.run_for(20);
+    assert_eq!(cluster.list_node_sizes(), [1].into());
+}
+
+#[test]
+fn a_collection_below_the_training_minimum_causes_no_layout() {
+    for (trained_count, row_count) in [(0, 0), (1, 4)] {
+        let mut cluster = start_cluster(1, 2, 2, GIB);
+        let trained = &mut cluster.map.active.as_mut().unwrap().trained_collections;
+        trained.first_entry().unwrap().get_mut().row_count = trained_count;
+        cluster.set_collection(row_count, 0);
+        cluster.run_for(30);
+        assert_eq!((cluster.built_copy_count, cluster.activity), (2, None));
+    }
+}

@@ -1,0 +1,47 @@
+//! How long a copy keeps its history and its rows.
+
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use tidegate_core::limits::DEFAULT_MAX_STALENESS_MS;
+use tidegate_shard::{EvictionPolicy, Layout, PublisherOptions, ShardKey};
+
+use crate::cluster::{Cluster, History};
+use crate::commands::*;
+
+const DIMENSION: usize = DIMENSIONS[0];
+
+async fn start_cluster() -> (Cluster, ShardKey) {
+    let mut cluster = Cluster::new(1, PublisherOptions::default(), History::default());
+    cluster.history_duration = Duration::ZERO;
+    cluster.commit(encode_creation(DIMENSION));
+    cluster.commit(encode_upserts(0..10, DIMENSION, 0));
+    let key = cluster.add_layout(Layout::new(1, 1))[0];
+    cluster.start_copy(key);
+    cluster.check_all_copies(NOTES).await;
+    (cluster, key)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_copy_serves_every_timestamp_within_the_default_staleness() {
+    let (mut cluster, key) = start_cluster().await;
+    let (timestamp, start_time) = (cluster.get_timestamp(), Instant::now());
+    let max_staleness = Duration::from_millis(DEFAULT_MAX_STALENESS_MS.into());
+    while start_time.elapsed() < max_staleness {
+        cluster.commit(encode_upserts(0..10, DIMENSION, 1));
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        assert!(cluster.check_copy(key, NOTES, timestamp) || start_time.elapsed() >= max_staleness);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_copy_that_must_not_be_evicted_serves_while_it_waits_for_memory() {
+    let (mut cluster, key) = start_cluster().await;
+    let timestamp = cluster.get_timestamp();
+    cluster.copies[&key].set_eviction_policy(EvictionPolicy::Never);
+    (cluster.network.is_memory_exhausted).store(true, Ordering::Relaxed);
+    cluster.commit(encode_upserts(10..20, DIMENSION, 0));
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert!(cluster.check_copy(key, NOTES, timestamp));
+    cluster.stop_copy(key).await;
+}
