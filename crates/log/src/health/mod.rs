@@ -206,11 +206,12 @@ async fn monitor_peer(context: &Arc<Context>, replica: ReplicaId) {
             && let Some(peer) = context.get_peer(replica)
         {
             // A lane that fails to open is tried again after the next ping.
-            join_all(
-                [Lane::Replication, Lane::Forwarding, Lane::Fragments]
-                    .map(|lane| peer.connect(lane)),
-            )
-            .await;
+            let lanes = [Lane::Replication, Lane::Forwarding, Lane::Fragments];
+            let connections = join_all(lanes.map(|lane| peer.connect(lane))).await;
+            for connection in connections.into_iter().flatten() {
+                // Firewalls silently drop a connection that stays idle.
+                connection.send(Request::Ping);
+            }
         }
         let is_follower =
             (context.view.borrow().leader).is_some_and(|l| l != context.get_replica());

@@ -5,6 +5,7 @@ mod checksums;
 mod failover;
 mod growth;
 mod harness;
+mod idle_connections;
 mod membership;
 mod membership_guards;
 mod outages;
