@@ -10,8 +10,11 @@ use serde_json::{Value, json};
 use tidegate_client::{Client, ClientOptions, Route};
 use tidegate_core::priority::ThreadPriority;
 use tidegate_core::{SessionToken, Timestamp};
-use tidegate_node::NodeRole;
-use tidegate_proto::{DumpRequest, Operation, SearchRequest, WriteRequest};
+use tidegate_node::{NodeFaults, NodeRole};
+use tidegate_proto::{
+    BuildVersion, DumpRequest, HeartbeatRequest, IndexNodeReport, Operation, SearchRequest,
+    WriteRequest,
+};
 
 use self::relay::Relay;
 use crate::harness::*;
@@ -43,6 +46,21 @@ async fn start_index_node(seed_url: &str) -> TestNode {
     let node = start_joining_node(seed_url).await;
     wait_until(async || node.server.get_node().is_ready_for_writes()).await;
     node
+}
+
+/// Returns r0, which founds the cluster, and r1.
+async fn start_two_replicas() -> (TestNode, TestNode) {
+    let relay = Relay::start().await;
+    let first =
+        TestNode::start_with(|config| config.node.seed_urls = vec![relay.url.clone()]).await;
+    let second = relay.start_node(|config| {
+        config.node.member.replica = 1;
+        config.node.seed_urls = vec![first.url.clone()];
+    });
+    let second = second.await;
+    let body = json!({"urls": [first.url, relay.url]});
+    wait_until(async || first.post("/v1/cluster/init", &body).await.status == 200).await;
+    (first.create_notes().await, second)
 }
 
 fn create_upsert(timeout_ms: u32) -> Value {
@@ -111,22 +129,44 @@ async fn a_client_follows_a_cluster_that_is_founded_again_at_the_same_address() 
 
 #[tokio::test]
 async fn writes_follow_the_replacement_of_every_log_node() {
-    let old_node = TestNode::start().await;
+    let (old_node, new_node) = start_two_replicas().await;
     let node = start_index_node(&old_node.url).await;
     (node.post(WRITE, create_upsert(LONG_TIMEOUT_MS)).await).expect_success();
-    let new_node = TestNode::start_with(|config| {
-        config.node.member.replica = 1;
-        config.node.seed_urls = vec![old_node.url.clone()];
-    });
-    let new_node = new_node.await;
     let count_members = || node.server.get_node().get_status().members.len();
-    let reply = old_node.post("/v1/cluster/members", json!({"url": new_node.url}));
-    reply.await.expect_success();
     wait_until(async || count_members() == 2).await;
     let remove_member = || new_node.send(Method::DELETE, "/v1/cluster/members/r0", "");
     wait_until(async || remove_member().await.status == 200 || count_members() == 1).await;
     old_node.server.shutdown().await;
     wait_until(async || node.post(WRITE, create_upsert(5000)).await.status == 200).await;
+}
+
+#[tokio::test]
+async fn reports_reach_a_leader_that_no_node_can_call() {
+    let (leader, follower) = start_two_replicas().await;
+    let faults = NodeFaults {
+        blocked_index_nodes: vec!["r0".to_owned()],
+        ..NodeFaults::default()
+    };
+    follower.server.get_node().set_faults(faults);
+    (leader.send(Method::PUT, SHARDS, json!({"shards": 1})).await).expect_success();
+    let heartbeat = HeartbeatRequest {
+        report: Some(IndexNodeReport {
+            node_id: "i0".into(),
+            url: follower.url.clone(),
+            build: Some(BuildVersion::get_current()),
+            ..IndexNodeReport::default()
+        }),
+        ..HeartbeatRequest::default()
+    };
+    wait_until(async || {
+        follower
+            .server
+            .get_node()
+            .execute(heartbeat.clone().into_body())
+            .await;
+        !leader.server.get_node().get_status().index_nodes.is_empty()
+    })
+    .await;
 }
 
 #[tokio::test]

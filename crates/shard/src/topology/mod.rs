@@ -8,9 +8,11 @@ mod reports;
 mod state;
 mod upgrade;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::future::join_all;
 use parking_lot::Mutex;
 use tidegate_core::{Error, ErrorCode, Result};
 use tidegate_log::{ReplicaId, ReplicatedLog};
@@ -30,6 +32,9 @@ use crate::{Layout, Placement};
 
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The leader asks for a report that is this old, well before its node counts as down.
+const OVERDUE_REPORT_AGE: Duration = Duration::from_secs(2);
+const COLLECTION_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The planner's last assessment of a version of the map.
 #[derive(Clone, Default)]
@@ -46,6 +51,8 @@ struct Shared {
     reports: Mutex<Reports>,
     checksums: Mutex<ShardChecksums>,
     report_received: Notify,
+    /// When another log node last sent its reports.
+    exchanged_at: Mutex<Option<Instant>>,
     planner_status: Mutex<PlannerStatus>,
 }
 
@@ -76,10 +83,13 @@ impl Topology {
             reports: Mutex::default(),
             checksums: Mutex::default(),
             report_received: Notify::new(),
+            exchanged_at: Mutex::default(),
             planner_status: Mutex::default(),
         });
         let mut tasks = JoinSet::new();
         tasks.spawn(state::follow_map(Arc::clone(&shared), metadata_changes));
+        let exchange = Arc::new(exchange);
+        tasks.spawn(collect_reports(Arc::clone(&shared), Arc::clone(&exchange)));
         tasks.spawn(send_reports(Arc::clone(&shared), exchange));
         tasks.spawn(upgrade::raise_cluster_version(Arc::clone(&shared)));
         tasks.spawn(checksums::run_audits(Arc::clone(&shared)));
@@ -204,6 +214,7 @@ impl Topology {
     pub fn exchange_reports(&self, request: ExchangeReportsRequest) -> ExchangeReportsResponse {
         let status = self.shared.planner_status.lock().clone();
         let now = Instant::now();
+        *self.shared.exchanged_at.lock() = Some(now);
         let mut reports = self.shared.reports.lock();
         reports.merge(request.reports, now);
         self.shared.report_received.notify_waiters();
@@ -230,6 +241,18 @@ impl Shared {
             .collect()
     }
 
+    /// Returns whether the followers have been silent, or a node of the map has no recent report.
+    fn are_reports_overdue(&self, now: Instant) -> bool {
+        let reports = self.reports.lock();
+        let recent = reports
+            .list(now)
+            .filter(|node| node.age < OVERDUE_REPORT_AGE);
+        let recent_ids = BTreeSet::from_iter(recent.map(|node| node.report.node_id.clone()));
+        drop(reports);
+        (self.exchanged_at.lock()).is_none_or(|time| now - time >= OVERDUE_REPORT_AGE)
+            || (self.get_state().map.nodes.iter()).any(|node| !recent_ids.contains(&node.id))
+    }
+
     /// Waits for the next round of exchanging reports or planning. Reports and maps grow with the
     /// cluster, so a large one has fewer rounds.
     async fn wait_for_round(&self) {
@@ -250,7 +273,7 @@ impl Shared {
 /// the index nodes, and the next leader starts informed.
 async fn send_reports<F>(
     shared: Arc<Shared>,
-    exchange: impl Fn(LogNode, ExchangeReportsRequest) -> F,
+    exchange: Arc<impl Fn(LogNode, ExchangeReportsRequest) -> F>,
 ) where
     F: Future<Output = Result<ExchangeReportsResponse>>,
 {
@@ -284,5 +307,41 @@ async fn send_reports<F>(
             Ok(Err(error)) => tracing::debug!(%error, "the leader did not take the reports"),
             Err(_) => tracing::debug!("the leader did not answer the reports in time"),
         }
+    }
+}
+
+/// Fetches overdue reports from the followers while this node leads. They may be unable to call it,
+/// for example because its certificate has expired, although the log's own protocol works.
+async fn collect_reports<F>(
+    shared: Arc<Shared>,
+    exchange: Arc<impl Fn(LogNode, ExchangeReportsRequest) -> F>,
+) where
+    F: Future<Output = Result<ExchangeReportsResponse>>,
+{
+    let mut states = shared.state.subscribe();
+    while states.wait_for(|state| state.version > 0).await.is_ok() {
+        tokio::time::sleep(COLLECTION_INTERVAL).await;
+        let sent_at = Instant::now();
+        if shared.log.get_leader() != Some(shared.replica) || !shared.are_reports_overdue(sent_at) {
+            continue;
+        }
+        let request = ExchangeReportsRequest {
+            reports: shared.reports.lock().export_all(sent_at),
+        };
+        let (log_nodes, reports) = (shared.list_log_nodes(), &shared.reports);
+        let followers = log_nodes
+            .into_iter()
+            .filter(|node| node.replica != shared.replica);
+        let calls = followers.map(|follower| {
+            let response =
+                tokio::time::timeout(EXCHANGE_TIMEOUT, exchange(follower, request.clone()));
+            async move {
+                // The index nodes of a follower that fails move on to another.
+                if let Ok(Ok(response)) = response.await {
+                    reports.lock().merge(response.reports, sent_at);
+                }
+            }
+        });
+        join_all(Vec::from_iter(calls)).await;
     }
 }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tidegate_server::ServerConfig;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 
@@ -13,23 +14,38 @@ pub struct Relay {
 }
 
 impl Relay {
-    /// Starts a one-replica cluster that advertises the URL of a relay.
-    pub async fn start_with_node() -> (Self, TestNode) {
+    /// Starts a relay without a node.
+    pub async fn start() -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let url = format!("http://{}", listener.local_addr().unwrap());
-        let mut node_url = url.clone();
+        let relay = Self {
+            url: format!("http://{}", listener.local_addr().unwrap()),
+            target_address: Arc::default(),
+        };
+        tokio::spawn(accept_connections(
+            listener,
+            Arc::clone(&relay.target_address),
+        ));
+        relay
+    }
+
+    /// Starts a node that advertises the URL of the relay.
+    pub async fn start_node(&self, configure: impl FnOnce(&mut ServerConfig)) -> TestNode {
+        let mut node_url = self.url.clone();
         let mut node = TestNode::start_with(|config| {
             std::mem::swap(&mut config.node.member.url, &mut node_url);
+            configure(config);
         })
         .await;
         node.url = node_url;
-        let target_address = Arc::new(watch::Sender::new(get_address(&node)));
-        tokio::spawn(accept_connections(listener, Arc::clone(&target_address)));
-        let relay = Self {
-            url,
-            target_address,
-        };
-        (relay, node.create_notes().await)
+        self.set_target(&node);
+        node
+    }
+
+    /// Starts a relay and its one-replica cluster.
+    pub async fn start_with_node() -> (Self, TestNode) {
+        let relay = Self::start().await;
+        let node = relay.start_node(|_| {}).await.create_notes().await;
+        (relay, node)
     }
 
     /// Closes all connections, and passes new ones to `node`.
