@@ -5,6 +5,7 @@ file, as a web application would keep it in a cookie.
 """
 
 import argparse
+import fcntl
 import json
 import sys
 from pathlib import Path
@@ -102,6 +103,23 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
+def save_token(token_path: Path, token: str, *, is_continued: bool) -> None:
+    """Merge `token` into the file, to which an overlapping command may have saved a newer one."""
+    with Path(f"{token_path}.lock").open("w") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        try:
+            token = tidegate.merge_tokens(token_path.read_text(), token)
+        except FileNotFoundError:
+            pass
+        except tidegate.TidegateError:
+            # Only a new session replaces the token of another cluster.
+            if is_continued:
+                return
+        temporary_path = Path(f"{token_path}.tmp")
+        temporary_path.write_text(token)
+        temporary_path.replace(token_path)
+
+
 def run_command(arguments: argparse.Namespace, client: tidegate.Client) -> None:
     """Restore the session, run one command and save the session."""
     token_path: Path = arguments.token_file
@@ -119,7 +137,7 @@ def run_command(arguments: argparse.Namespace, client: tidegate.Client) -> None:
             desk.delete_note(arguments.id)
         case "search":
             desk.search_tickets(arguments.text, arguments.k, arguments.team, arguments.node)
-    token_path.write_text(session.get_token())
+    save_token(token_path, session.get_token(), is_continued=is_continued)
 
 
 def main() -> None:

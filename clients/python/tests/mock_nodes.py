@@ -1,11 +1,13 @@
 """Nodes that are scripted in memory, in place of the client's streams."""
 
 import queue
+import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
 import pytest
 
+from tidegate import Client
 from tidegate import _messages_pb2 as messages
 from tidegate._stream import Credentials, StreamError
 
@@ -22,22 +24,39 @@ class Node:
     members: dict[str, str]
     writes: list[messages.WriteRequest] = field(default_factory=list)
     failures: list[str] = field(default_factory=list)
-    """The error codes of the next writes."""
+    """The error codes of the next requests."""
+    max_cluster_version: int = 0
+    watermark: int = 0
+    is_ready: bool = True
+    is_paused: bool = False
+    on_request: Callable[[messages.Request, messages.Response], None] = lambda *_: None
+    """Runs last for each read and write, and may change the response."""
 
     def answer_frame(self, frame: bytes) -> bytes:
-        state = messages.NodeState(node_id=self.node_id, leader_id=min(self.members), is_ready=True)
+        state = messages.NodeState(
+            node_id=self.node_id,
+            leader_id=min(self.members),
+            is_ready=self.is_ready,
+            watermark=self.watermark,
+        )
         answer = messages.ResponseFrame(state=state)
         for request in messages.RequestFrame.FromString(frame).requests:
             response = answer.responses.add(id=request.id)
             if request.HasField("status"):
                 response.status.cluster_id = f"{self.cluster_id:016x}"
+                response.status.is_ready = self.is_ready
+                response.status.build.max_cluster_version = self.max_cluster_version
                 for node_id, url in self.members.items():
                     response.status.members.add(node_id=node_id, url=url)
             else:
-                self.writes.append(request.write)
-                response.write.commit_timestamp = 1
+                if request.HasField("count"):
+                    response.count.receipt.served_by = self.node_id
+                else:
+                    self.writes.append(request.write)
+                    response.write.commit_timestamp = 1
                 if self.failures:
                     response.error.code = self.failures.pop(0)
+                self.on_request(request, response)
         return answer.SerializeToString()
 
 
@@ -66,7 +85,9 @@ def create_network(monkeypatch: pytest.MonkeyPatch) -> Network:
                 if node is None or node is not nodes.get(self._url):
                     raise StreamError("the node has stopped")
                 if frame is not None:
-                    yield node.answer_frame(frame)
+                    answer = node.answer_frame(frame)
+                    if not node.is_paused:
+                        yield answer
                 frame = take_message()
 
     monkeypatch.setattr("tidegate._connection.Stream", Stream)
@@ -78,3 +99,10 @@ def start_nodes(network: Network, cluster_id: int, urls: list[str]) -> list[Node
     members = {f"r{index}": url for index, url in enumerate(urls)}
     network.update({url: Node(node_id, cluster_id, members) for node_id, url in members.items()})
     return [network[url] for url in urls]
+
+
+def write_until(client: Client, condition: Callable[[], object]) -> None:
+    deadline = time.monotonic() + TIMEOUT_MS / 1000
+    while not condition():
+        assert time.monotonic() < deadline
+        client.create_session().delete("notes", ["a"], timeout_ms=TIMEOUT_MS)

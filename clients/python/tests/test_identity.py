@@ -1,20 +1,11 @@
 """Nodes of other clusters and releases, and members that move."""
 
-import time
 import uuid
-from collections.abc import Callable
 
 import pytest
-from mock_nodes import TIMEOUT_MS, URLS, Network, start_nodes
+from mock_nodes import TIMEOUT_MS, URLS, Network, start_nodes, write_until
 
 from tidegate import Client, ErrorCode, TidegateError
-
-
-def write_until(client: Client, condition: Callable[[], object]) -> None:
-    deadline = time.monotonic() + TIMEOUT_MS / 1000
-    while not condition():
-        assert time.monotonic() < deadline
-        client.create_session().delete("notes", ["a"], timeout_ms=TIMEOUT_MS)
 
 
 def test_another_cluster_gets_requests_only_once_it_replaces_every_member(network: Network) -> None:

@@ -1,14 +1,17 @@
 """Loads many rows as concurrent batches."""
 
+import os
+import threading
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 
 from numpy.typing import ArrayLike
 from tqdm.auto import tqdm
+from tqdm.std import TqdmDefaultWriteLock  # type: ignore[attr-defined]
 
 from tidegate import _encoding as encoding
 from tidegate._call import Call
-from tidegate._errors import TidegateError, create_argument_error
+from tidegate._errors import ErrorCode, TidegateError, create_argument_error
 from tidegate._json import encode_attributes
 from tidegate._task import Context, Done, Task
 from tidegate._types import Attributes, RowId, WriteResult
@@ -19,8 +22,27 @@ _MAX_BATCH_ROWS = 4096
 _CONCURRENT_BATCHES = 4
 
 
+class _ProgressBar(tqdm):  # type: ignore[type-arg]
+    """Avoids tqdm's lock, which forked processes share and a killed one never releases."""
+
+    monitor_interval = 0
+
+
+def _replace_progress_lock() -> None:
+    _ProgressBar.set_lock(threading.RLock())
+
+
+_ProgressBar.set_lock(TqdmDefaultWriteLock.th_lock)
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_replace_progress_lock)
+
+
+def _is_outcome_unknown(error: Exception) -> bool:
+    return isinstance(error, TidegateError) and error.code == ErrorCode.OUTCOME_UNKNOWN
+
+
 class BulkLoad:
-    """The task that keeps a few batches in flight."""
+    """The task that keeps a few batches in flight. It fails only once all of them have ended."""
 
     def __init__(
         self,
@@ -31,8 +53,13 @@ class BulkLoad:
         self._batches = batches
         self._pending: dict[range, Call[WriteResult]] = {}
         self._commit_timestamp = 0
+        self._started_row_count = 0
+        self._errors: dict[int, Exception] = {}
+        """The error of each failed batch, by its first row."""
         is_disabled = None if progress is None else not progress
-        self._progress = tqdm(total=row_count, unit=" rows", unit_scale=True, disable=is_disabled)
+        self._progress = _ProgressBar(
+            total=row_count, unit=" rows", unit_scale=True, disable=is_disabled
+        )
 
     def close(self) -> None:
         """Release the pending batches."""
@@ -42,24 +69,45 @@ class BulkLoad:
 
     def advance(self, context: Context, now: float) -> Done[WriteResult] | float:
         """Start at most one batch, so that an event loop is never blocked for long."""
-        batch = next(self._batches, None) if len(self._pending) < _CONCURRENT_BATCHES else None
-        if batch is not None:
-            self._pending[batch[0]] = batch[1]
-        elif not self._pending:
+        has_started_batch = self._start_batch()
+        if not self._pending:
+            if self._errors:
+                raise self._select_error()
             return Done(WriteResult(self._commit_timestamp))
         next_time = min(self._advance_batch(rows, context, now) for rows in list(self._pending))
-        return next_time if batch is None else now
+        return now if has_started_batch else next_time
+
+    def _start_batch(self) -> bool:
+        if self._errors or len(self._pending) >= _CONCURRENT_BATCHES:
+            return False
+        try:
+            rows, call = next(self._batches)
+        except StopIteration:
+            return False
+        except Exception as error:
+            self._errors[self._started_row_count] = error
+            return False
+        self._pending[rows], self._started_row_count = call, rows.stop
+        return True
+
+    def _select_error(self) -> Exception:
+        """Return the error of a batch that may still commit, or else that of the first batch."""
+        errors = [self._errors[row] for row in sorted(self._errors)]
+        error = next(filter(_is_outcome_unknown, errors), errors[0])
+        if isinstance(error, TidegateError):
+            error.message += (
+                f"; the first {min(self._errors)} rows are saved, and later ones may be"
+            )
+        return error
 
     def _advance_batch(self, rows: range, context: Context, now: float) -> float:
         try:
             step = self._pending[rows].advance(context, now)
         except TidegateError as error:
-            first_pending_row = min(pending.start for pending in self._pending)
-            error.message += (
-                f" (in the batch of rows {rows.start} to {rows.stop - 1}; "
-                f"the first {first_pending_row} rows are saved)"
-            )
-            raise
+            error.message += f" (in the batch of rows {rows.start} to {rows.stop - 1})"
+            self._errors[rows.start] = error
+            self._pending.pop(rows).close()
+            return now
         if not isinstance(step, Done):
             return step
         self._pending.pop(rows).close()
@@ -79,7 +127,8 @@ def bulk_load(
 ) -> Task[WriteResult]:
     """Upsert any number of rows. Each batch is atomic, but the whole load is not.
 
-    A failed load can be repeated. `vectors` may be a memory-mapped array.
+    A failed load can be repeated. Only after `OUTCOME_UNKNOWN` may a batch still commit.
+    `vectors` may be a memory-mapped array.
 
     Args:
         collection: The name of an existing collection.

@@ -4,6 +4,7 @@ All copies of a write that may apply carry one `request_id`, so at most one does
 have applied, no error that implies "not applied" is raised.
 """
 
+import math
 import random
 import re
 from collections import deque
@@ -58,6 +59,7 @@ class Call(Generic[T]):
         node_id: If given, the only node to which the request is sent.
         parse_response: Returns the result and the token of a successful response.
         is_id_generated: Whether the client chose the `request_id`, and so may replace it.
+            Otherwise an earlier call may have sent a copy of the write.
     """
 
     def __init__(
@@ -86,6 +88,8 @@ class Call(Generic[T]):
         self._backoff = _INITIAL_BACKOFF_SECONDS
         self._attempts: dict[int, Member] = {}
         self._tried_members: list[Member] = []
+        self._repeat_time = math.inf
+        """From when a hedge may go to a member that has refused this read."""
         self._outcomes: deque[tuple[int, Outcome]] = deque()
         self._last_error: TidegateError | None = None
         self._has_uncertain_attempt = False
@@ -109,6 +113,8 @@ class Call(Generic[T]):
             id, outcome = self._outcomes.popleft()
             member = self._attempts.pop(id)
             if isinstance(outcome, TidegateError):
+                if outcome.code not in RETRYABLE_CODES:
+                    raise self._convert_final_error(outcome, is_node_local=True)
                 self._handle_failure(context, member, outcome, now)
             elif outcome.HasField("error"):
                 context.token.merge_token(outcome.error.token)
@@ -151,16 +157,22 @@ class Call(Generic[T]):
         cluster, pending = context.cluster, list(self._attempts.values())
         if not self._is_read:
             self._tried_members = pending
-        if len(pending) >= _MAX_CONCURRENT_ATTEMPTS or (
+        if sum(member.is_responsive(now) for member in pending) >= _MAX_CONCURRENT_ATTEMPTS or (
             pending and not self._is_read and not cluster.should_fail_over(pending, now)
         ):
             return None
         tried = self._tried_members
         member = cluster.select_index_node(tried, now) if self._prefers_index_node else None
         member = member or cluster.select_member(self._minimum, self._node_id, tried, now)
+        if member and len(pending) >= _MAX_CONCURRENT_ATTEMPTS and not member.is_responsive(now):
+            member = None
         if member is None and not pending:
             self._tried_members = []
             return cluster.select_member(self._minimum, self._node_id, (), now)
+        if member is None and now >= self._repeat_time:
+            # The pending attempts may be on paused nodes.
+            self._tried_members, self._repeat_time = pending, math.inf
+            self._backoff = min(2 * self._backoff, _MAX_BACKOFF_SECONDS)
         is_hedge = member is not None and bool(pending) and self._is_read
         return None if is_hedge and not cluster.withdraw_retry_credit() else member
 
@@ -214,6 +226,10 @@ class Call(Generic[T]):
         # A node's answer explains more than a later connection failure.
         if not is_disconnected or self._last_error is None:
             self._last_error = error
+        hint_seconds = (error.retry_after_ms or 0) / 1000
+        delay = max(hint_seconds, self._backoff * random.uniform(0.5, 1))
+        if self._is_read and not is_disconnected:
+            self._repeat_time = now + delay
         if self._attempts:
             return
 
@@ -221,8 +237,6 @@ class Call(Generic[T]):
         can_switch_node &= not is_overloaded or len(context.cluster.members) > 1
         if self._backoff == _INITIAL_BACKOFF_SECONDS and can_switch_node:
             delay = 0.0
-        else:
-            delay = max((error.retry_after_ms or 0) / 1000, self._backoff * random.uniform(0.5, 1))
         self._backoff = min(2 * self._backoff, _MAX_BACKOFF_SECONDS)
         self._next_attempt_time = now + delay
         # A write without a leader and a request to a dead node put no load on the cluster.
@@ -252,8 +266,12 @@ class Call(Generic[T]):
         if isinstance(self._options, messages.ReadOptions):
             return TidegateError(ErrorCode.UNAVAILABLE, error.message) if is_unknown else error
         is_node_local |= error.code in _NODE_LOCAL_CODES
-        if self._may_have_applied() and is_node_local and not is_unknown:
+        # `REQUEST_EXPIRED` already leaves an earlier call open, and ends the caller's repeats.
+        is_repeat = not self._is_id_generated and error.code != ErrorCode.REQUEST_EXPIRED
+        if (is_repeat or self._may_have_applied()) and is_node_local and not is_unknown:
             message = f"an earlier copy of the write may have applied; the last copy got {error}"
+            retry_after_ms = error.retry_after_ms
             error = TidegateError(ErrorCode.OUTCOME_UNKNOWN, message)
+            error.retry_after_ms = retry_after_ms
         error.request_id = self._options.request_id
         return error

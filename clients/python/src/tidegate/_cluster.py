@@ -5,7 +5,7 @@ import os
 import random
 import threading
 import weakref
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Sequence
 
 from tidegate import _messages_pb2 as messages
 from tidegate import _routing as routing
@@ -40,6 +40,8 @@ class Cluster:
             raise create_argument_error("urls must not be empty")
         self._credentials = credentials
         self._binding = ClusterBinding(urls)
+        self._connections: weakref.WeakSet[Connection] = weakref.WeakSet()
+        weakref.finalize(self, _close_streams, self._connections).atexit = False
         self.members = [Member(self._create_connection(url), is_seed=True) for url in urls]
         self._listed_count = 0
         self._zone = zone
@@ -51,6 +53,7 @@ class Cluster:
 
     def reset_after_fork(self) -> None:
         """Keep the cluster and its URLs, but none of the parent's connections, threads or locks."""
+        self._connections.clear()
         seed_urls = [member.connection.url for member in self.members if member.is_seed]
         self._binding = ClusterBinding(seed_urls, self._binding.cluster_id)
         self.members = [
@@ -218,6 +221,10 @@ class Cluster:
                 for member in matches:
                     member.node_id, member.zone = status.node_id, status.zone
                     member.is_listed = True
+            if not outcome.status.is_ready:
+                # A node that catches up reports the members of an earlier time.
+                members += others.values()
+                others = {}
             self.members, self._has_discovered_members = members, True
             removed = [*others.values(), *self._replace_index_nodes(outcome.status)]
         for member in removed:
@@ -236,12 +243,19 @@ class Cluster:
         return removed
 
     def _create_connection(self, url: str) -> Connection:
-        return Connection(url, self._credentials, self._binding)
+        connection = Connection(url, self._credentials, self._binding)
+        self._connections.add(connection)
+        return connection
 
     def _create_member(self, url: str) -> Member:
         connection = self._create_connection(url)
         connection.send_ping()
         return Member(connection, is_seed=False)
+
+
+def _close_streams(connections: Iterable[Connection]) -> None:
+    for connection in connections:
+        connection.close_stream()
 
 
 _clusters: weakref.WeakSet[Cluster] = weakref.WeakSet()

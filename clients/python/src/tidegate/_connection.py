@@ -94,6 +94,8 @@ class Connection:
                 error = TidegateError(ErrorCode.UNAVAILABLE, message)
             elif needs_version_2 and self.state and self._peer.max_cluster_version == 1:
                 error = self._create_version_error()
+            elif (start_error := self._start_stream()) is not None:
+                error = start_error
             else:
                 if needs_version_2:
                     self._version_2_ids.add(id)
@@ -105,7 +107,7 @@ class Connection:
     def send_ping(self) -> None:
         """Ask the node for its state, connecting if necessary."""
         with self._lock:
-            if not self._queue and not self._is_closed:
+            if not self._queue and not self._is_closed and self._start_stream() is None:
                 self._enqueue_frame(0, b"")
 
     def cancel_request(self, id: int) -> None:
@@ -122,17 +124,35 @@ class Connection:
         """Close the stream. Pending requests fail."""
         with self._lock:
             self._is_closed = True
-            if self._stream is not None:
-                self._stream.close()
+            self.close_stream()
+
+    def close_stream(self) -> None:
+        """End the current stream. A finalizer may call this on any thread, so it takes no lock."""
+        if (stream := self._stream) is not None:
+            stream.close()
+
+    def _start_stream(self) -> TidegateError | None:
+        """Start a stream unless one is running, and return the error if that fails."""
+        if self._stream is None:
+            stream = Stream(self.url, self._credentials)
+            thread = threading.Thread(
+                target=self._run_stream, args=(stream,), name="tidegate", daemon=True
+            )
+            # An interrupt during `start` leaves the thread running.
+            self._stream = stream
+            try:
+                thread.start()
+            except (RuntimeError, MemoryError) as error:
+                self._stream = None
+                return self._create_connect_error(repr(error))
+        return None
+
+    def _create_connect_error(self, cause: str) -> TidegateError:
+        return TidegateError(ErrorCode.UNAVAILABLE, f"cannot connect to {self.url}: {cause}")
 
     def _enqueue_frame(self, id: int, frame: bytes) -> None:
         self._queue.append((id, frame))
-        if self._stream is None:
-            self._stream = Stream(self.url, self._credentials)
-            threading.Thread(
-                target=self._run_stream, args=(self._stream,), name="tidegate", daemon=True
-            ).start()
-        elif len(self._queue) == 1:
+        if len(self._queue) == 1 and self._stream is not None:
             self._stream.wake_thread()
 
     def _take_frame(self) -> bytes | None:
@@ -164,7 +184,9 @@ class Connection:
                     self._dispatch_frame(frame)
         except StreamError as error:
             cause = str(error)
-            refusal = messages.Error.FromString(error.refusal) if error.refusal else None
+            # Once the node has accepted the stream, its status concerns a frame that was sent.
+            if error.refusal and self.state is None:
+                refusal = messages.Error.FromString(error.refusal)
         finally:
             self._binding.record_report(self.url, None)
             self._fail_requests(cause, refusal)
@@ -197,7 +219,7 @@ class Connection:
         return TidegateError(
             ErrorCode.FAILED_PRECONDITION,
             "a delete with both ids and filter, or by a UUID, a date-time or a large number, "
-            f"needs cluster version 2, but {self.url} runs release 0.1.0; nothing was deleted",
+            f"needs cluster version 2, but {self.url} runs release 0.1.0; the request was not sent",
         )
 
     def _fail_requests(self, cause: str, refusal: messages.Error | None) -> None:
@@ -216,5 +238,4 @@ class Connection:
             elif refusal is not None:
                 callback(convert_error(refusal))
             else:
-                message = f"cannot connect to {self.url}: {cause}"
-                callback(TidegateError(ErrorCode.UNAVAILABLE, message))
+                callback(self._create_connect_error(cause))

@@ -48,6 +48,9 @@ def convert_array(name: str, values: ArrayLike, axis_count: int) -> NDArray[Any]
             f"{name} must be a {axis_count}-dimensional array of real numbers, "
             f"got shape {array.shape} and dtype {array.dtype}"
         )
+    rows = values if axis_count == 2 and isinstance(values, Sequence) else [values]
+    if any(map(np.ma.is_masked, rows)):
+        raise create_argument_error(f"{name} has a masked component")
     return array
 
 
@@ -59,10 +62,19 @@ def encode_vectors(vectors: NDArray[Any]) -> list[bytes]:
     return [data[index * row_bytes : (index + 1) * row_bytes] for index in range(len(vectors))]
 
 
-def convert_ids(name: str, ids: Iterable[RowId]) -> list[str]:
-    """Return `ids` as strings. Integers are written in decimal, and UUIDs with hyphens."""
+def check_id_sequence(name: str, ids: object) -> None:
+    """Refuse a value whose iteration gives characters, keys or column names."""
     if isinstance(ids, str | bytes | bytearray) or not np.iterable(ids):
         raise create_argument_error(f"{name} must be a sequence of ids, got the single id {ids!r}")
+    if isinstance(ids, Mapping) or getattr(ids, "ndim", 1) != 1:
+        raise create_argument_error(
+            f"{name} must be a sequence of ids, got a mapping or table of type {type(ids).__name__}"
+        )
+
+
+def convert_ids(name: str, ids: Iterable[RowId]) -> list[str]:
+    """Return `ids` as strings. Integers are written in decimal, and UUIDs with hyphens."""
+    check_id_sequence(name, ids)
     values = ids.tolist() if isinstance(ids, np.ndarray) else list(ids)
     for value_type in set(map(type, values)):
         if value_type is bool or not issubclass(value_type, str | numbers.Integral | uuid.UUID):

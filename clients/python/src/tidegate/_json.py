@@ -1,7 +1,9 @@
 """Converts attributes and filters to and from JSON text."""
 
 import contextlib
+import dataclasses
 import datetime
+import enum
 import json
 import math
 import sys
@@ -17,26 +19,86 @@ from tidegate._types import Attributes, Filter
 _ORJSON_INTEGERS = range(-(2**63), 2**64)
 _INTEGER_CHARACTERS_TO_ZERO = bytes.maketrans(b"-123456789", b"0" * 10)
 _SHORTEST_LARGE_INTEGER = b"0" * len(str(2**64))
+_ORJSON_OPTIONS = orjson.OPT_PASSTHROUGH_DATETIME | orjson.OPT_PASSTHROUGH_DATACLASS
+"""orjson changes some times and UTC offsets, and hides the infinities in a dataclass."""
+_NARROW_FLOAT_TYPES = (np.float16, np.float32)
+_SET_OPERATORS = {"$eq": "$in", "$ne": "$nin"}
+
+
+def _format_datetime64(value: np.datetime64) -> str:
+    """Return the `isoformat` of the equal date or datetime, with any nanoseconds."""
+    # Unlike `astype`, formatting in the finest unit cannot overflow.
+    text, _, fraction = str(np.datetime_as_string(value, "as", casting="unsafe")).partition(".")
+    date = datetime.datetime.fromisoformat(text).date()
+    if np.datetime_data(value.dtype)[0] in ("Y", "M", "W", "D"):
+        return date.isoformat()
+    if fraction := fraction.rstrip("0"):
+        text += "." + fraction.ljust(6 if len(fraction) <= 6 else 9, "0")
+    return text
+
+
+def _format_date_or_time(value: datetime.date | datetime.time) -> str:
+    if isinstance(value, datetime.time) and value.tzinfo is not None:
+        raise ValueError(f"the time {value} has a tzinfo but no date")
+    if (
+        isinstance(value, datetime.datetime)
+        and (offset := value.utcoffset())
+        and offset % datetime.timedelta(minutes=1)
+    ):
+        # RFC 3339 has no seconds in an offset.
+        value = value.astimezone(datetime.UTC)
+    return value.isoformat()
+
+
+def _get_shortest_decimal(value: np.floating[Any]) -> float:
+    """Return the number that `tidegate import` stores for a float32, such as 0.7."""
+    return float(np.format_float_scientific(np.float32(value)))
+
+
+def _convert_numpy_scalar(value: np.generic) -> object:
+    if isinstance(value, np.datetime64):
+        return math.nan if np.isnat(value) else _format_datetime64(value)
+    if isinstance(value, _NARROW_FLOAT_TYPES):
+        return _get_shortest_decimal(value)
+    return value.item() if value.dtype.kind in "biu" or isinstance(value, float) else value
+
+
+def _convert_array(value: Any) -> object:
+    if isinstance(value, np.ma.MaskedArray) and value.ndim > 0:
+        return list(value)
+    array = np.asarray(value)
+    if array.ndim == 0:
+        return value
+    if isinstance(value, np.ndarray):
+        return list(array)
+    # `array` may have lost time zones, nulls and the digits of nullable integers.
+    is_narrow = array.dtype.type in _NARROW_FLOAT_TYPES
+    if hasattr(value, "to_pylist") and array.ndim == 1:
+        elements = value.to_pylist()
+        return list(np.array(elements, array.dtype)) if is_narrow else elements
+    if is_narrow:
+        return list(array)
+    return value.tolist() if hasattr(value, "tolist") else value
 
 
 def _convert_value(value: Any) -> object:
-    """Return the JSON equivalent of a NumPy or pandas value or a mapping, and others unchanged."""
+    """Return the JSON equivalent of a value that orjson must not encode, and others unchanged."""
     pandas = sys.modules.get("pandas")
     if pandas is not None and (value is pandas.NA or value is pandas.NaT):
         return math.nan
-    if isinstance(value, np.datetime64) and value != value.astype("datetime64[us]"):
-        # orjson would drop the nanoseconds.
-        return math.nan if np.isnat(value) else str(value)
-    if isinstance(value, np.number | np.bool_ | np.datetime64):
-        # Unlike `item`, this gives a float32 its shortest decimal form.
-        return orjson.Fragment(orjson.dumps(value, option=orjson.OPT_SERIALIZE_NUMPY))
-    if isinstance(value, datetime.datetime):
-        return value.isoformat()
+    if isinstance(value, np.generic):
+        return _convert_numpy_scalar(value)
+    if isinstance(value, datetime.date | datetime.time):
+        return _format_date_or_time(value)
     if isinstance(value, Mapping):
         return dict(value)
-    if hasattr(value, "__array__") and (array := np.asarray(value)).ndim > 0:
-        return list(array)
-    return value
+    if isinstance(value, enum.Enum):
+        return _convert_value(value.value)
+    if dataclasses.is_dataclass(value) and not isinstance(value, type):
+        return {field.name: getattr(value, field.name) for field in dataclasses.fields(value)}
+    if value is np.ma.masked:
+        return math.nan
+    return _convert_array(value) if hasattr(value, "__array__") else value
 
 
 def _convert_unsupported_value(value: object) -> object:
@@ -65,28 +127,65 @@ def _prepare_numbers(path: str, value: object, is_nan_allowed: bool) -> object:
     return value
 
 
-def _encode_object(name: str, value: Mapping[str, Any] | None, *, is_nan_allowed: bool) -> bytes:
+def _list_stored_forms(operand: Any) -> list[Any]:
+    """Return the values as which `operand` may be stored, in ascending order."""
+    if isinstance(operand, _NARROW_FLOAT_TYPES):
+        return sorted({float(operand), _get_shortest_decimal(operand)})
+    return [operand]
+
+
+def _expand_narrow_floats(value: object) -> object:
+    """Make each float32 operand in a filter equal to both of its stored forms.
+
+    `np.float32(0.7)` is stored as 0.7, but as 0.699999988079071 after `tolist` or `to_dict`.
+    """
+    if isinstance(value, list):
+        return [_expand_narrow_floats(form) for item in value for form in _list_stored_forms(item)]
+    if not isinstance(value, dict):
+        return value
+    expanded = {}
+    for key, operand in value.items():
+        forms = _list_stored_forms(operand)
+        if len(forms) == 1:
+            expanded[key] = _expand_narrow_floats(operand)
+        elif key in ("$lt", "$gte"):
+            expanded[key] = forms[0]
+        elif key in ("$gt", "$lte"):
+            expanded[key] = forms[1]
+        elif key not in _SET_OPERATORS:
+            expanded[key] = {"$in": forms}
+        elif _SET_OPERATORS[key] not in value:
+            expanded[_SET_OPERATORS[key]] = forms
+        else:
+            raise ValueError(f"combine a float32 {key} and {_SET_OPERATORS[key]} with $and")
+    return expanded
+
+
+def _encode_object(name: str, value: Mapping[str, Any] | None, *, is_filter: bool) -> bytes:
     if value is None:
         return b""
     with contextlib.suppress(TypeError):
         # Most objects need no pass in Python, which costs ten times as much.
-        if b"null" not in (text := orjson.dumps(value, _convert_unsupported_value)):
+        convert_value = None if is_filter else _convert_unsupported_value
+        if b"null" not in (text := orjson.dumps(value, convert_value, _ORJSON_OPTIONS)):
             return text
     try:
-        prepared = _prepare_numbers(name, value, is_nan_allowed)
-        return orjson.dumps(prepared, _convert_unsupported_value)
-    except (TypeError, ValueError, RecursionError) as error:
+        prepared = _prepare_numbers(name, value, is_nan_allowed=not is_filter)
+        if is_filter:
+            prepared = _expand_narrow_floats(prepared)
+        return orjson.dumps(prepared, _convert_unsupported_value, _ORJSON_OPTIONS)
+    except (TypeError, ValueError, OverflowError, RecursionError) as error:
         raise create_argument_error(f"{name} cannot be encoded as JSON: {error}") from None
 
 
 def encode_attributes(name: str, attributes: Attributes | None) -> bytes:
     """Return the JSON text of `attributes`, which is empty for `None`. NaN becomes null."""
-    return _encode_object(name, attributes, is_nan_allowed=True)
+    return _encode_object(name, attributes, is_filter=False)
 
 
 def encode_filter(name: str, filter: Filter | None) -> bytes:
     """Return the JSON text of `filter`. NaN is refused, since null matches missing attributes."""
-    return _encode_object(name, filter, is_nan_allowed=False)
+    return _encode_object(name, filter, is_filter=True)
 
 
 def _contains_empty_object(value: object) -> bool:

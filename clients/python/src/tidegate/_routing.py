@@ -56,6 +56,10 @@ class Member:
         is_silent = unanswered_since is not None and now - unanswered_since >= silence_limit
         return None if is_silent else self.connection.state
 
+    def is_responsive(self, now: float) -> bool:
+        """Return whether the node has answered recently enough to get reads."""
+        return self.get_state(now, _READ_RESPONSE_TIMEOUT_SECONDS) is not None
+
     def is_reachable(self, now: float) -> bool:
         """Return whether the node has answered recently enough to get writes."""
         return self.get_state(now, _WRITE_RESPONSE_TIMEOUT_SECONDS) is not None
@@ -64,7 +68,7 @@ class Member:
 def is_leader_silent(members: Sequence[Member], now: float) -> bool:
     """Return whether the leader is slow to answer, so that another node may replace it."""
     leader = find_leader(members, now)
-    return leader is not None and leader.get_state(now, _READ_RESPONSE_TIMEOUT_SECONDS) is None
+    return leader is not None and not leader.is_responsive(now)
 
 
 def find_leader(members: Sequence[Member], now: float) -> Member | None:

@@ -31,6 +31,8 @@ _MESSAGE_HEADER = struct.Struct(">xI")
 _CONNECT_TIMEOUT_SECONDS = 3.0
 _KEEPALIVE_SECONDS = 5.0
 """The time without input before a ping, and the timeout of that ping."""
+_BYTES_PER_PING = 64 << 10
+"""Pings within an upload show that it arrives. The keepalive's ping would queue behind it."""
 _WINDOW_BYTES = 16 << 20
 _READ_BYTES = 64 << 10
 _NOT_READY_ERRORS = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
@@ -105,12 +107,14 @@ class Stream:
         self._is_tls = self._url.scheme == "https"
         self._tls_lock = _fork_lock if self._is_tls else contextlib.nullcontext()
         self._wakeup_sender: socket.socket | None = None
-        self._wakeup_lock = threading.Lock()
+        # A finalizer may call `close` on the thread that holds it.
+        self._wakeup_lock = threading.RLock()
         self._is_closed = False
         self._http = H2Connection()
         self._request_body = bytearray()
         self._response_body = bytearray()
         self._unsent_bytes = bytearray()
+        self._bytes_until_ping = _BYTES_PER_PING
 
     def wake_thread(self) -> None:
         """Make `exchange_messages` ask for the next message to send."""
@@ -233,9 +237,13 @@ class Stream:
             body += _MESSAGE_HEADER.pack(len(message))
             body += message
         while body and (window := http.local_flow_control_window(_STREAM_ID)) > 0:
-            length = min(window, http.max_outbound_frame_size)
+            length = min(len(body), window, http.max_outbound_frame_size, self._bytes_until_ping)
             http.send_data(_STREAM_ID, bytes(body[:length]))
             del body[:length]
+            self._bytes_until_ping -= length
+            if self._bytes_until_ping == 0:
+                http.ping(bytes(8))
+                self._bytes_until_ping = _BYTES_PER_PING
         self._unsent_bytes += http.data_to_send()
 
     def _read_socket(self) -> bytes:

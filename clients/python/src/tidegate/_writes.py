@@ -41,7 +41,7 @@ def create_write_call(
 
 
 def _add_conditions(request: messages.WriteRequest, conditions: Mapping[str, int]) -> None:
-    condition_ids = encoding.convert_ids("conditions", conditions)
+    condition_ids = encoding.convert_ids("conditions", conditions.keys())
     for id, timestamp in zip(condition_ids, conditions.values(), strict=True):
         commit_timestamp = encoding.convert_unsigned("conditions", timestamp, 2**64 - 1)
         request.conditions.add(id=id, commit_timestamp=commit_timestamp)
@@ -112,7 +112,9 @@ def write(
     request.deletes.extend(encoding.convert_ids("deletes", deletes))
     request.delete_filter = encode_delete_filter("delete_filter", delete_filter)
     updates = updates or {}
-    for id, value in zip(encoding.convert_ids("updates", updates), updates.values(), strict=True):
+    for id, value in zip(
+        encoding.convert_ids("updates", updates.keys()), updates.values(), strict=True
+    ):
         request.updates.add(id=id, attributes=encode_attributes("updates", value))
     _add_conditions(request, conditions or {})
     return call

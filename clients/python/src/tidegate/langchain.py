@@ -1,7 +1,9 @@
 """A LangChain vector store. It needs the extra `tidegate[langchain]`."""
 
+import asyncio
 import contextlib
 import math
+import sys
 import uuid
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any, Self
@@ -12,10 +14,24 @@ from langchain_core.embeddings import Embeddings
 from langchain_core.vectorstores import VectorStore
 from langchain_core.vectorstores.utils import maximal_marginal_relevance
 
-from tidegate import Client, ErrorCode, Filter, Hit, Metric, Row, Session, TidegateError
-from tidegate._encoding import convert_ids
+from tidegate import (
+    Client,
+    ErrorCode,
+    Filter,
+    Hit,
+    Metric,
+    ReadOptions,
+    Row,
+    RowId,
+    Session,
+    TidegateError,
+)
+from tidegate._encoding import check_id_sequence, convert_ids
 
 _IDS_PER_REQUEST = 10_000
+_IDS_PER_GET = 3000
+"""This many rows of the largest size fit one response."""
+_BATCH_TIMEOUT_MS = 60_000
 
 
 @contextlib.contextmanager
@@ -28,10 +44,26 @@ def _ignore_missing_collection() -> Iterator[None]:
             raise
 
 
-def _split_ids(ids: Iterable[str]) -> Iterator[list[str]]:
+def _split_ids(ids: Iterable[RowId], batch_size: int) -> Iterator[list[str]]:
     unique_ids = list(dict.fromkeys(convert_ids("ids", ids)))
-    for start in range(0, len(unique_ids), _IDS_PER_REQUEST):
-        yield unique_ids[start : start + _IDS_PER_REQUEST]
+    for start in range(0, len(unique_ids), batch_size):
+        yield unique_ids[start : start + batch_size]
+
+
+def _fill_ids(ids: Iterable[RowId | None]) -> list[str]:
+    check_id_sequence("ids", ids)
+    return convert_ids("ids", [uuid.uuid4() if id is None or id == "" else id for id in ids])
+
+
+def _add_document_ids(documents: list[Document], arguments: dict[str, Any]) -> dict[str, Any]:
+    """LangChain passes on the documents' ids only if `ids` is absent, not if it is `None`."""
+    if arguments.get("ids") is not None:
+        return arguments
+    return arguments | {"ids": [document.id for document in documents]}
+
+
+def _get_read_options(arguments: dict[str, Any]) -> dict[str, Any]:
+    return {name: arguments[name] for name in arguments.keys() & ReadOptions.__optional_keys__}
 
 
 class TidegateVectorStore(VectorStore):
@@ -45,7 +77,8 @@ class TidegateVectorStore(VectorStore):
         embedding: Embeds documents and queries.
         collection: The name of the collection, which the first added document creates.
         session: The default is a new session of a client of http://127.0.0.1:7420.
-        metric: The similarity measure of the collection.
+        metric: The similarity measure. The default is that of the collection, or cosine for a
+            new one.
         text_key: The attribute that holds the text.
     """
 
@@ -55,15 +88,15 @@ class TidegateVectorStore(VectorStore):
         collection: str = "langchain",
         *,
         session: Session | None = None,
-        metric: Metric = "cosine",
+        metric: Metric | None = None,
         text_key: str = "page_content",
     ) -> None:
         self.session = session or Client().create_session()
         self.collection = collection
         self._embedding = embedding
-        self._metric: Metric = metric
+        self._metric: Metric | None = metric
         self._text_key = text_key
-        self._has_created_collection = False
+        self._is_metric_checked = metric is None
 
     @property
     def embeddings(self) -> Embeddings:
@@ -85,15 +118,41 @@ class TidegateVectorStore(VectorStore):
         store.add_texts(texts, metadatas, ids=ids)
         return store
 
+    @classmethod
+    def from_documents(
+        cls, documents: list[Document], embedding: Embeddings, **kwargs: Any
+    ) -> Self:
+        """Run `from_texts` for `documents`."""
+        return super().from_documents(documents, embedding, **_add_document_ids(documents, kwargs))
+
+    @classmethod
+    async def afrom_documents(
+        cls, documents: list[Document], embedding: Embeddings, **kwargs: Any
+    ) -> Self:
+        """Run `from_documents` in a thread."""
+        return await asyncio.to_thread(cls.from_documents, documents, embedding, **kwargs)
+
+    def add_documents(self, documents: list[Document], **kwargs: Any) -> list[str]:
+        """Run `add_texts` for `documents`."""
+        return super().add_documents(documents, **_add_document_ids(documents, kwargs))
+
     def add_texts(
         self,
         texts: Iterable[str],
         metadatas: list[dict[str, Any]] | None = None,
         *,
-        ids: Sequence[str | None] | None = None,
+        ids: Sequence[RowId | None] | None = None,
+        batch_size: int | None = None,
+        batch_timeout_ms: int = _BATCH_TIMEOUT_MS,
         **kwargs: Any,
     ) -> list[str]:
-        """Embed and upsert `texts`, and return their ids. A missing id is generated."""
+        """Embed and upsert `texts`, and return their ids. A missing id is generated.
+
+        `batch_size` limits the texts in one call of the embedding model. `batch_timeout_ms` is that
+        of `Session.bulk_load`.
+        """
+        if kwargs:
+            raise TypeError(f"unexpected keyword argument {min(kwargs)!r}")
         texts = list(texts)
         if not texts:
             return []
@@ -104,35 +163,58 @@ class TidegateVectorStore(VectorStore):
                     f"metadata has the key {self._text_key!r}; choose another text_key"
                 )
             attributes.append({**metadata, self._text_key: text})
-        row_ids = [id or str(uuid.uuid4()) for id in ids or [None] * len(texts)]
-        vectors = np.asarray(self._embedding.embed_documents(texts))
-        if not self._has_created_collection:
-            self.session.create_collection(self.collection, vectors.shape[1], self._metric)
-            self._has_created_collection = True
-        self.session.bulk_load(self.collection, row_ids, vectors, attributes, progress=False)
-        return row_ids
+        row_ids = _fill_ids([None] * len(texts) if ids is None else ids)
+        batch_size = batch_size or len(texts)
+        batches = (texts[start : start + batch_size] for start in range(0, len(texts), batch_size))
+        vectors = np.concatenate([self._embedding.embed_documents(batch) for batch in batches])
+
+        def load_rows() -> list[str]:
+            self.session.bulk_load(
+                self.collection,
+                row_ids,
+                vectors,
+                attributes,
+                progress=False,
+                batch_timeout_ms=batch_timeout_ms,
+            )
+            return row_ids
+
+        if self._is_metric_checked:
+            with _ignore_missing_collection():
+                return load_rows()
+        self.session.create_collection(self.collection, vectors.shape[1], self._metric or "cosine")
+        self._is_metric_checked = True
+        return load_rows()
 
     def delete(
         self, ids: list[str] | None = None, *, filter: Filter | None = None, **kwargs: Any
     ) -> bool:
-        """Delete the documents `ids`, or those that match `filter`. Given both, both must hold."""
+        """Delete the documents `ids`, or those that match `filter`. Given both, both must hold.
+
+        `kwargs` are those of `Session.delete`. With `conditions` or `request_id` it is one write,
+        of at most 10,000 ids.
+        """
         if ids is None and filter is None:
             raise ValueError("delete needs ids or filter")
+        is_single_write = kwargs.get("conditions") or kwargs.get("request_id")
         with _ignore_missing_collection():
             if ids is None:
-                self.session.delete(self.collection, filter=filter)
+                self.session.delete(self.collection, filter=filter, **kwargs)
             else:
-                for batch in _split_ids(ids):
-                    self.session.delete(self.collection, batch, filter=filter)
+                for batch in _split_ids(ids, sys.maxsize if is_single_write else _IDS_PER_REQUEST):
+                    self.session.delete(self.collection, batch, filter=filter, **kwargs)
         return True
 
     def get_by_ids(self, ids: Sequence[str], /) -> list[Document]:
         """Return the documents `ids`, leaving out absent ones."""
+        return list(map(self._create_document, self._get_rows(ids, timeout_ms=_BATCH_TIMEOUT_MS)))
+
+    def _get_rows(self, ids: Iterable[str], **options: Any) -> list[Row]:
         rows: list[Row] = []
         with _ignore_missing_collection():
-            for batch in _split_ids(ids):
-                rows += self.session.get(self.collection, batch).rows
-        return list(map(self._create_document, rows))
+            for batch in _split_ids(ids, _IDS_PER_GET):
+                rows += self.session.get(self.collection, batch, **options).rows
+        return rows
 
     def _create_document(self, row: Hit | Row) -> Document:
         metadata = dict(row.attributes)
@@ -160,9 +242,25 @@ class TidegateVectorStore(VectorStore):
         hits = self._search_hits(self._embedding.embed_query(query), k, **kwargs)
         return [(self._create_document(hit), hit.score) for hit in hits]
 
-    def _select_relevance_score_fn(self) -> Callable[[float], float]:
+    def _similarity_search_with_relevance_scores(
+        self, query: str, k: int = 4, **kwargs: Any
+    ) -> list[tuple[Document, float]]:
+        results = self.similarity_search_with_score(query, k, **kwargs)
+        with _ignore_missing_collection():
+            convert_score = self._select_relevance_score_fn(**_get_read_options(kwargs))
+            return [(document, convert_score(score)) for document, score in results]
+        return []
+
+    async def _asimilarity_search_with_relevance_scores(
+        self, query: str, k: int = 4, **kwargs: Any
+    ) -> list[tuple[Document, float]]:
+        return await asyncio.to_thread(
+            self._similarity_search_with_relevance_scores, query, k, **kwargs
+        )
+
+    def _select_relevance_score_fn(self, **options: Any) -> Callable[[float], float]:
         """Map scores of unit vectors to [0, 1], where 0 is orthogonal or worse."""
-        if self._metric == "l2":
+        if self.session.get_collection(self.collection, **options).metric == "l2":
             return lambda distance: max(1 - distance / math.sqrt(2), 0.0)
         return lambda score: min(max(score, 0.0), 1.0)
 
@@ -184,13 +282,9 @@ class TidegateVectorStore(VectorStore):
         **kwargs: Any,
     ) -> list[Document]:
         """Run `max_marginal_relevance_search` for `embedding`."""
-        hits = self._search_hits(embedding, fetch_k, **kwargs)
-        if not hits:
-            return []
-        versions = {(hit.id, hit.commit_timestamp) for hit in hits}
-        rows = self.session.get(self.collection, [hit.id for hit in hits]).rows
-        # A row that has changed since the search may no longer match the filter.
-        rows = [row for row in rows if (row.id, row.commit_timestamp) in versions]
+        hits = {hit.id: hit for hit in self._search_hits(embedding, fetch_k, **kwargs)}
+        rows = self._get_rows(hits.keys(), **_get_read_options(kwargs))
         vectors = [row.vector.tolist() for row in rows]
         indexes = maximal_marginal_relevance(np.asarray(embedding), vectors, lambda_mult, k)
-        return [self._create_document(rows[index]) for index in indexes]
+        # A row may have changed since the search. Only its hit is known to match the filter.
+        return [self._create_document(hits[rows[index].id]) for index in indexes]

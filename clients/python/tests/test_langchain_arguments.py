@@ -1,0 +1,99 @@
+"""The LangChain store follows its arguments and the current state of its collection."""
+
+import uuid
+from typing import Any
+from unittest.mock import MagicMock
+
+import pytest
+from langchain_core.documents import Document
+from langchain_core.embeddings import DeterministicFakeEmbedding
+
+from tidegate import GetResult, Session, TidegateError
+from tidegate._encoding import _create_uuid7
+from tidegate.langchain import TidegateVectorStore
+
+EMBEDDING = DeterministicFakeEmbedding(size=16)
+
+
+@pytest.fixture
+def store(session: Session) -> TidegateVectorStore:
+    return TidegateVectorStore(EMBEDDING, str(uuid.uuid4()), session=session)
+
+
+async def test_relevance_follows_the_metric_of_the_collection(store: TidegateVectorStore) -> None:
+    arguments: dict[str, Any] = {"collection": store.collection, "session": store.session}
+    assert store.similarity_search_with_relevance_scores("refund") == []
+    TidegateVectorStore.from_texts(["refund", "printer"], EMBEDDING, metric="l2", **arguments)
+    results = store.similarity_search_with_relevance_scores("refund")
+    assert [relevance for _, relevance in results] == pytest.approx([1, 0], abs=0.01)
+    assert await store.asimilarity_search_with_relevance_scores("refund") == results
+    store.add_texts(["password"])
+    with pytest.raises(TidegateError, match="ALREADY_EXISTS"):
+        TidegateVectorStore.from_texts(["invoice"], EMBEDDING, metric="dot", **arguments)
+
+
+def test_diverse_search_keeps_a_row_that_is_updated_meanwhile(
+    store: TidegateVectorStore, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    store.add_texts(["refund"], [{"team": "billing"}], ids=["a"])
+    get_rows = store.session.get
+
+    def update_and_get_rows(*arguments: Any, **options: Any) -> GetResult:
+        store.session.update(store.collection, {"a": {"team": "sales"}})
+        return get_rows(*arguments, **options)
+
+    monkeypatch.setattr(store.session, "get", update_and_get_rows)
+    documents = store.max_marginal_relevance_search("refund", filter={"team": "billing"})
+    assert documents == [Document("refund", id="a", metadata={"team": "billing"})]
+
+
+def test_id_zero_is_kept(store: TidegateVectorStore) -> None:
+    assert store.add_texts(["refund", "printer"], ids=[0, 1]) == ["0", "1"]
+
+
+async def test_ids_none_keeps_the_ids_of_documents(store: TidegateVectorStore) -> None:
+    documents = [Document("refund", id="a")]
+    arguments: dict[str, Any] = {"collection": store.collection, "session": store.session}
+    store.add_documents(documents, ids=None)
+    await store.aadd_documents(documents, ids=None)
+    TidegateVectorStore.from_documents(documents, EMBEDDING, ids=None, **arguments)
+    await TidegateVectorStore.afrom_documents(documents, EMBEDDING, ids=None, **arguments)
+    assert store.similarity_search("refund") == documents
+
+
+def test_no_argument_is_ignored(store: TidegateVectorStore) -> None:
+    ids = store.add_texts(["refund", "printer", "invoice"], batch_size=2)
+    with pytest.raises(TidegateError, match="FAILED_PRECONDITION"):
+        store.delete(ids, conditions={ids[0]: 1})
+    with pytest.raises(TypeError, match="where"):
+        store.delete(ids, where={"team": "sales"})
+    with pytest.raises(TypeError, match="namespace"):
+        store.add_texts(["password"], namespace="sales")
+    with pytest.raises(TidegateError, match="single id"):
+        store.add_texts(["password", "address"], ids="ab")
+    assert store.session.count(store.collection).count == 3
+
+
+def test_delete_with_a_request_id_is_not_split(
+    store: TidegateVectorStore, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("tidegate.langchain._IDS_PER_REQUEST", 1)
+    ids = store.add_texts(["refund", "printer"])
+    store.delete(ids, request_id=_create_uuid7())
+    assert store.get_by_ids(ids) == []
+
+
+def test_deleted_collection_is_created_again(store: TidegateVectorStore) -> None:
+    store.add_texts(["refund"])
+    store.session.delete_collection(store.collection)
+    ids = store.add_texts(["printer"])
+    assert [document.id for document in store.similarity_search("printer")] == ids
+
+
+def test_get_by_ids_requests_fit_the_response_limit_and_their_timeout() -> None:
+    session = MagicMock()
+    TidegateVectorStore(EMBEDDING, session=session).get_by_ids(list(map(str, range(10_000))))
+    calls, max_row_bytes = session.get.call_args_list, (64 << 10) + 4 * 4096
+    assert sum(len(call.args[1]) for call in calls) == 10_000
+    assert all(len(call.args[1]) * max_row_bytes < 256 << 20 for call in calls)
+    assert all(call.kwargs["timeout_ms"] >= 60_000 for call in calls)

@@ -1,0 +1,140 @@
+"""An accepted value reads back equal and matches itself. Any other is refused."""
+
+import dataclasses
+import enum
+import math
+import operator
+import subprocess
+import sys
+from datetime import UTC, date, datetime, time, timedelta, timezone
+from typing import Any
+
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pytest
+import pytz
+from conftest import DIMENSION
+
+from tidegate import Session, TidegateError
+from tidegate._json import encode_attributes, encode_filter
+
+VECTOR = [1.0] * DIMENSION
+NOON = datetime(2026, 3, 6, 12)
+INSTANT = NOON.replace(tzinfo=UTC)
+INSTANT_TEXT = "2026-03-06T12:00:00+00:00"
+
+
+@dataclasses.dataclass
+class ServiceLevel:
+    hours: float
+
+
+class Limit(enum.Enum):
+    NONE = math.inf
+    DAY = date(2026, 3, 1)
+
+
+@pytest.mark.parametrize(
+    ("value", "expected"),
+    [
+        (np.float32(0.7), 0.7),
+        (np.array([0.7], np.float16), [0.7001953]),
+        (pd.Series([0.7, None], dtype="Float32"), [0.7, None]),
+        (pa.array([0.7, None], pa.float32()), [0.7, None]),
+        (np.uint64(2**64 - 1), 2**64 - 1),
+        (
+            pytz.timezone("America/New_York").localize(NOON) + timedelta(days=3),
+            "2026-03-09T12:00:00-05:00",
+        ),
+        (NOON.replace(tzinfo=timezone(timedelta(seconds=7185))), "2026-03-06T10:00:15+00:00"),
+        (time(9, 30, 0, 40_000), "09:30:00.040000"),
+        (Limit.DAY, "2026-03-01"),
+        (np.datetime64("2026-03-01"), "2026-03-01"),
+        (np.datetime64("2026-03-01T10:17"), "2026-03-01T10:17:00"),
+        (np.datetime64("2026-03-01T10:17:05.5", "ns"), "2026-03-01T10:17:05.500000"),
+        (np.datetime64("2026-03-01T10:17:05.00000001"), "2026-03-01T10:17:05.000000010"),
+        (np.datetime64("9999-12-31T23:59:59"), "9999-12-31T23:59:59"),
+        (pd.array([2**60 + 1, None], dtype="Int64"), [2**60 + 1, None]),
+        (pd.Series([2**60 + 1, None], dtype="Int64"), [2**60 + 1, None]),
+        (pd.Series(pd.Categorical([2**60 + 1, None])), [2**60 + 1, None]),
+        (pd.Series([INSTANT]), [INSTANT_TEXT]),
+        (pa.array([2**60 + 1, None]), [2**60 + 1, None]),
+        (pa.array([INSTANT]), [INSTANT_TEXT]),
+        (pa.chunked_array([pa.array(["a", None, "b"]).dictionary_encode()]), ["a", None, "b"]),
+        (np.ma.array([1, 2], mask=[False, True]), [1, None]),
+    ],
+)
+def test_value_reads_back_equal_and_matches(
+    session: Session, collection: str, value: Any, expected: object
+) -> None:
+    # An object with a null is encoded by another path.
+    attributes = [{"value": value}, {"value": value, "other": None}, {"value": expected}]
+    session.upsert(collection, range(3), [VECTOR] * 3, attributes, timeout_ms=60_000)
+    rows = session.get(collection, range(3), timeout_ms=60_000).rows
+    assert [row.attributes["value"] for row in rows] == [expected] * 3
+    operands = value[:1] if isinstance(expected, list) else [value]
+    assert session.count(collection, {"value": {"$in": operands}}, timeout_ms=60_000).count == 3
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        ServiceLevel(math.inf),
+        Limit.NONE,
+        np.datetime64("10000-01-01"),
+        np.timedelta64(5, "ns"),
+        np.complex64(1),
+        time(9, tzinfo=UTC),
+        datetime.min.replace(tzinfo=timezone(timedelta(seconds=1))),
+        pd.DataFrame({"serial": [2**60 + 1], "score": [0.5]}),
+    ],
+)
+def test_value_without_a_json_equivalent_is_refused(value: object) -> None:
+    for encode_object in (encode_attributes, encode_filter):
+        with pytest.raises(TidegateError, match="INVALID_ARGUMENT"):
+            encode_object("object", {"value": value})
+
+
+@pytest.mark.parametrize("threshold", [np.float32(0.1), np.float32(0.7)])
+def test_float32_operand_matches_its_exact_value_and_its_shortest_decimal(
+    session: Session, collection: str, threshold: np.float32
+) -> None:
+    scores = np.array([0.05, 0.1, 0.7, 0.9], np.float32)
+    attributes = [{"score": score} for score in [*scores, *scores.tolist()]]
+    session.upsert(collection, range(8), [VECTOR] * 8, attributes, timeout_ms=60_000)
+
+    def count_rows(condition: object) -> int:
+        return session.count(collection, {"$or": [{"score": condition}]}, timeout_ms=60_000).count
+
+    for name in ("eq", "ne", "lt", "lte", "gt", "gte"):
+        matches = getattr(operator, name.replace("te", "e"))(scores, threshold)
+        assert count_rows({f"${name}": threshold}) == 2 * matches.sum()
+    assert count_rows(threshold) == count_rows({"$in": pd.Series([threshold])}) == 2
+    with pytest.raises(TidegateError, match=r"\$and"):
+        count_rows({"$eq": threshold, "$in": [1]})
+
+
+def test_no_datetime64_unit_ends_the_process() -> None:
+    script = """
+import numpy as np
+from tidegate._json import decode_attributes, encode_attributes
+for unit in ("15m", "10s", "M", "Y"):
+    value = np.datetime64("1969-12-03T10:17:15").astype(f"datetime64[{unit}]")
+    print(decode_attributes(encode_attributes("attributes", {"time": value}))["time"])
+"""
+    texts = subprocess.check_output([sys.executable, "-c", script], text=True).split()
+    assert texts == ["1969-12-03T10:15:00", "1969-12-03T10:17:10", "1969-12-01", "1969-01-01"]
+
+
+@pytest.mark.parametrize("ids", [{"team": "x"}, pd.DataFrame({"team": ["x"]})])
+def test_keys_and_column_names_are_not_ids(session: Session, collection: str, ids: Any) -> None:
+    with pytest.raises(TidegateError, match="ids must be a sequence"):
+        session.delete(collection, ids)
+
+
+def test_masked_vector_component_is_refused(session: Session, collection: str) -> None:
+    vectors = np.ma.masked_equal([range(DIMENSION)], 3)
+    for form in (vectors, list(vectors)):
+        with pytest.raises(TidegateError, match="masked"):
+            session.upsert(collection, ["a"], form)

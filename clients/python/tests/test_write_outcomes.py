@@ -1,0 +1,109 @@
+"""An error implies that a write did not apply only if no copy of it can have."""
+
+import queue
+from typing import Any
+
+import numpy as np
+import pytest
+from mock_nodes import TIMEOUT_MS, URLS, Network, start_nodes
+
+from tidegate import Client, ErrorCode, TidegateError
+from tidegate import _messages_pb2 as messages
+from tidegate._bulk_load import _MAX_BATCH_ROWS
+from tidegate._connection import Connection, Outcome
+from tidegate._stream import Credentials, StreamError
+
+ROW_COUNT = _MAX_BATCH_ROWS + 1
+
+
+def load_two_batches(last_attributes: dict[str, Any] | None = None) -> TidegateError:
+    attributes = [*[None] * _MAX_BATCH_ROWS, last_attributes]
+    with Client(URLS[0]) as client, pytest.raises(TidegateError) as caught:
+        client.create_session().bulk_load(
+            "notes", range(ROW_COUNT), np.ones((ROW_COUNT, 1)), attributes
+        )
+    return caught.value
+
+
+@pytest.mark.parametrize("last_attributes", [None, {"size": float("inf")}])
+@pytest.mark.parametrize(
+    ("first_batch_code", "expected_code", "saved_row_count"),
+    [("", "INVALID_ARGUMENT", _MAX_BATCH_ROWS), ("UNAUTHENTICATED", "OUTCOME_UNKNOWN", 0)],
+)
+def test_failed_bulk_load_awaits_its_other_batches(
+    network: Network,
+    last_attributes: dict[str, Any] | None,
+    first_batch_code: str,
+    expected_code: str,
+    saved_row_count: int,
+) -> None:
+    [node] = start_nodes(network, 7, URLS[:1])
+    first_batch_codes = ["OUTCOME_UNKNOWN"] * 3 + [first_batch_code]
+
+    def fail_batch(request: messages.Request, response: messages.Response) -> None:
+        is_first = request.write.upserts[0].id == "0"
+        if code := first_batch_codes.pop(0) if is_first else "INVALID_ARGUMENT":
+            response.error.code = code
+
+    node.on_request = fail_batch
+    error = load_two_batches(last_attributes)
+    assert first_batch_codes == []
+    assert error.code == expected_code
+    assert f"the first {saved_row_count} rows are saved" in error.message
+
+
+@pytest.mark.parametrize(
+    ("code", "expected_code"),
+    [
+        ("UNAVAILABLE", "OUTCOME_UNKNOWN"),
+        ("OVERLOADED", "OUTCOME_UNKNOWN"),
+        ("UNAUTHENTICATED", "OUTCOME_UNKNOWN"),
+        ("REQUEST_EXPIRED", "REQUEST_EXPIRED"),
+        ("FAILED_PRECONDITION", "FAILED_PRECONDITION"),
+    ],
+)
+def test_repeat_accounts_for_the_earlier_call(
+    network: Network, code: str, expected_code: str
+) -> None:
+    [node] = start_nodes(network, 7, URLS[:1])
+    refusal = messages.Error(code=code, retry_after_ms=2 * TIMEOUT_MS)
+    node.on_request = lambda _, response: response.error.CopyFrom(refusal)
+    with Client(URLS[0]) as client, pytest.raises(TidegateError) as caught:
+        client.create_session().delete("notes", ["a"], request_id="given", timeout_ms=TIMEOUT_MS)
+    assert (caught.value.code.value, caught.value.request_id) == (expected_code, "given")
+    assert caught.value.retry_after_ms == refusal.retry_after_ms
+
+
+def test_status_of_an_established_stream_is_not_given_to_unsent_requests(network: Network) -> None:
+    [node] = start_nodes(network, 7, URLS[:1])
+    connection = Connection(URLS[0], Credentials())
+    outcomes: queue.SimpleQueue[Outcome] = queue.SimpleQueue()
+
+    def send_write(id: int) -> None:
+        frame = messages.RequestFrame(requests=[{"id": id, "write": {}}])
+        connection.send_request(id, frame.SerializeToString(), outcomes.put)
+
+    def end_stream(*_: object) -> None:
+        send_write(2)
+        raise StreamError("timeout", messages.Error(code="INVALID_ARGUMENT").SerializeToString())
+
+    node.on_request = end_stream
+    send_write(1)
+    for expected_code in (ErrorCode.OUTCOME_UNKNOWN, ErrorCode.UNAVAILABLE):
+        outcome = outcomes.get(timeout=TIMEOUT_MS / 1000)
+        assert isinstance(outcome, TidegateError)
+        assert outcome.code == expected_code
+
+
+def test_retry_that_reaches_the_first_release_leaves_the_outcome_open(network: Network) -> None:
+    [node] = start_nodes(network, 7, URLS[:1])
+    node.max_cluster_version = 2
+
+    def replace_node(*_: object) -> None:
+        start_nodes(network, 7, URLS[:1])
+        raise StreamError("the node has stopped")
+
+    node.on_request = replace_node
+    with Client(URLS[0]) as client, pytest.raises(TidegateError) as caught:
+        client.create_session().delete("notes", ["a"], filter={"team": "x"}, timeout_ms=TIMEOUT_MS)
+    assert caught.value.code == ErrorCode.OUTCOME_UNKNOWN
