@@ -26,6 +26,8 @@ class Node:
     failures: list[str] = field(default_factory=list)
     """The error codes of the next requests."""
     max_cluster_version: int = 0
+    leader_id: str = ""
+    """The default is the first member."""
     watermark: int = 0
     is_ready: bool = True
     is_paused: bool = False
@@ -35,7 +37,7 @@ class Node:
     def answer_frame(self, frame: bytes) -> bytes:
         state = messages.NodeState(
             node_id=self.node_id,
-            leader_id=min(self.members),
+            leader_id=self.leader_id or min(self.members),
             is_ready=self.is_ready,
             watermark=self.watermark,
         )

@@ -119,6 +119,9 @@ def test_pandas_columns_are_accepted(session: Session, collection: str) -> None:
         [pd.NaT],
         [np.datetime64("NaT", "s")],
         pd.Series([1, None], dtype="Int64"),
+        pa.array([1, None]),
+        pa.array(["a", None]),
+        np.ma.array([1], mask=[True]),
     ],
 )
 def test_a_filter_with_nan_is_refused(session: Session, collection: str, operands: object) -> None:

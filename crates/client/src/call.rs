@@ -24,6 +24,7 @@ use tidegate_core::{Error, ErrorCode, Result};
 use tidegate_proto::Operation;
 
 use crate::cluster::{Cluster, Node, NodeList, RequestKind};
+use crate::peer::is_local_refusal;
 use crate::write_admission::WritePermit;
 use crate::{PendingResponse, Route};
 
@@ -38,6 +39,9 @@ const RESUMPTION_CHECK_INTERVAL: Duration = Duration::from_millis(1);
 const INITIAL_BACKOFF: Duration = Duration::from_millis(20);
 const WRITE_ADMISSION_DELAY: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_millis(320);
+/// One more than the usual limit, for a read whose other attempts are all on silent nodes. It is
+/// exceeded only once those are unreachable.
+const MAX_READ_ATTEMPTS: usize = 4;
 
 /// The node of an attempt, whose `reads_in_flight` counts it if it is routed like a read.
 struct Target {
@@ -81,6 +85,8 @@ pub(crate) struct Call<'a, O> {
     attempts: Attempts<Target, PendingResponse<O>>,
     /// Nodes that the next attempt avoids.
     tried_nodes: NodeList,
+    /// From when a hedge may go to a node that has refused this read.
+    repeat_time: Option<Instant>,
     backoff: Duration,
     last_error: Option<Error>,
     has_uncertain_attempt: bool,
@@ -97,6 +103,7 @@ impl<'a, O: Operation> Call<'a, O> {
             settings,
             attempts: Attempts::default(),
             tried_nodes: NodeList::new(),
+            repeat_time: None,
             backoff: INITIAL_BACKOFF,
             last_error: None,
             has_uncertain_attempt: false,
@@ -178,7 +185,7 @@ impl<'a, O: Operation> Call<'a, O> {
         Some(Target { node, is_counted })
     }
 
-    fn select_hedge_target(&self, cluster: &mut Cluster, now: Instant) -> Option<Target> {
+    fn select_hedge_target(&mut self, cluster: &mut Cluster, now: Instant) -> Option<Target> {
         let delay = cluster.retry_policy.get_hedge_delay();
         // A node that has answered later searches is waiting for another shard, and hedges that itself.
         let is_coordinated = matches!(self.settings.kind, RequestKind::ShardSearch(..))
@@ -190,8 +197,32 @@ impl<'a, O: Operation> Call<'a, O> {
         let excluded = cluster.iter_slow_nodes(now).chain(&self.tried_nodes);
         let excluded: NodeList = excluded.cloned().collect();
         let candidate = self.select_node_except(&excluded, cluster, now);
-        let try_admit = || cluster.retry_policy.try_admit_hedge(now);
+        let is_full = self.attempts.is_full();
+        let candidate = candidate.filter(|target| {
+            let mut pending = self.attempts.iter_targets();
+            let may_answer = match pending.len() < MAX_READ_ATTEMPTS {
+                true => Cluster::is_serving,
+                false => Cluster::is_reachable,
+            };
+            !is_full
+                || (cluster.is_serving(&target.node)
+                    && !pending.any(|target| may_answer(cluster, &target.node)))
+        });
+        if candidate.is_none() && self.repeat_time.take_if(|time| *time <= now).is_some() {
+            // The pending attempts may be on paused nodes.
+            self.forget_ended_attempts();
+            self.backoff = MAX_BACKOFF.min(self.backoff * 2);
+        }
+        let mut try_admit = || cluster.retry_policy.try_admit_hedge(now);
+        if is_full {
+            return candidate.filter(|_| try_admit());
+        }
         (self.attempts).select_hedge_target(candidate, delay, now, try_admit)
+    }
+
+    fn forget_ended_attempts(&mut self) {
+        let pending = self.attempts.iter_targets().map(|target| &target.node);
+        self.tried_nodes = pending.cloned().collect();
     }
 
     fn get_check_delay(&self, cluster: &Cluster) -> Duration {
@@ -286,8 +317,7 @@ impl<'a, O: Operation> Call<'a, O> {
         let mut cluster = self.cluster.lock();
         let is_retry = self.attempts.is_empty();
         if !self.is_read() {
-            let pending = self.attempts.iter_targets().map(|target| &target.node);
-            self.tried_nodes = pending.cloned().collect();
+            self.forget_ended_attempts();
         }
         let node = if is_retry {
             cluster.statistics.retries += 1;
@@ -295,12 +325,12 @@ impl<'a, O: Operation> Call<'a, O> {
                 self.tried_nodes.clear();
                 self.select_node(&mut cluster, now)
             })
-        } else if self.attempts.is_full() {
-            None
         } else if self.is_read() {
             self.select_hedge_target(&mut cluster, now)
         } else if cluster.should_fail_over(self.settings.route, &self.tried_nodes, now) {
+            // A new leader gets a copy however many are pending on paused nodes.
             self.select_node(&mut cluster, now)
+                .filter(|target| !self.attempts.is_full() || cluster.is_leader(&target.node))
         } else {
             None
         };
@@ -337,6 +367,11 @@ impl<'a, O: Operation> Call<'a, O> {
         if code == ErrorCode::Overloaded && !self.is_read() {
             cluster.write_admission.refused_at = Some(now);
         }
+        let hint = Duration::from_millis(retry_after_ms.unwrap_or(0).into());
+        let backoff = hint.max(self.backoff.mul_f32(rand::random_range(0.5..1.0)));
+        if !is_disconnected {
+            self.repeat_time = Some(now + backoff);
+        }
         if !self.attempts.is_empty() {
             return Some(now + self.get_check_delay(&cluster));
         }
@@ -348,8 +383,7 @@ impl<'a, O: Operation> Call<'a, O> {
         let delay = if is_first_failure && can_switch_node {
             Duration::ZERO
         } else {
-            let hint = Duration::from_millis(retry_after_ms.unwrap_or(0).into());
-            hint.max(self.backoff.mul_f32(rand::random_range(0.5..1.0)))
+            backoff
         };
         self.backoff = MAX_BACKOFF.min(self.backoff * 2);
         // A write without a leader and a request to a dead node put no load on the cluster.
@@ -366,7 +400,7 @@ impl<'a, O: Operation> Call<'a, O> {
             error.code,
             InvalidToken | PermissionDenied | RequestExpired | Unauthenticated
         );
-        if is_node_local {
+        if is_node_local || is_local_refusal(&error) {
             self.account_for_other_copies(error)
         } else {
             error
@@ -378,9 +412,7 @@ impl<'a, O: Operation> Call<'a, O> {
         if self.is_read() || !self.may_have_applied() {
             return error;
         }
-        Error::outcome_unknown(format!(
-            "an earlier copy of the write may have applied; the last copy got {error}"
-        ))
+        convert_to_unknown_outcome(&error)
     }
 
     fn into_error(mut self) -> Error {
@@ -400,6 +432,15 @@ impl<'a, O: Operation> Call<'a, O> {
             _ => self.account_for_other_copies(error),
         }
     }
+}
+
+/// Returns the error of a write whose last copy got `error`, and whose earlier one may have applied.
+pub(crate) fn convert_to_unknown_outcome(error: &Error) -> Error {
+    let mut converted = Error::outcome_unknown(format!(
+        "an earlier copy of the write may have applied; the last copy got {error}"
+    ));
+    converted.retry_after_ms = error.retry_after_ms;
+    converted
 }
 
 #[cfg(test)]

@@ -6,14 +6,14 @@ use std::time::{Duration, Instant, SystemTime};
 use futures::future::select_ok;
 use parking_lot::Mutex;
 use tidegate_core::limits::{DEFAULT_READ_TIMEOUT_MS, DEFAULT_WRITE_TIMEOUT_MS};
-use tidegate_core::{Error, Result, SessionToken, Timestamp};
+use tidegate_core::{Error, ErrorCode, Result, SessionToken, Timestamp};
 use tidegate_proto::{
     Consistency, GetPlacementRequest, MemberStatus, Operation, ReadOperation, StatusRequest,
     StatusResponse, WriteOperation, WriteResponse,
 };
 use uuid::Uuid;
 
-use crate::call::{Call, CallSettings};
+use crate::call::{Call, CallSettings, convert_to_unknown_outcome};
 use crate::cluster::{Cluster, RequestKind};
 use crate::placements::Placements;
 use crate::subset::RingArc;
@@ -172,15 +172,20 @@ impl Client {
 
     /// Replaces the list of members, which the client otherwise refreshes every 5 s while in use.
     pub fn set_members(&self, members: &[MemberStatus]) {
+        self.apply_members(members, true);
+    }
+
+    fn apply_members(&self, members: &[MemberStatus], is_current: bool) {
         if !members.is_empty() {
             let (mut cluster, now) = (self.cluster.lock(), Instant::now());
-            cluster.set_members(members, now);
+            cluster.set_members(members, is_current, now);
             cluster.next_discovery_time = now + DISCOVERY_INTERVAL;
         }
     }
 
     fn apply_status(&self, status: StatusResponse) -> Result<()> {
-        self.set_members(&status.members);
+        // A node that catches up reports the members of an earlier time.
+        self.apply_members(&status.members, status.is_ready);
         let index_nodes = &*self.index_nodes;
         let has_zone = index_nodes.options.zone.is_some();
         let selected = index_nodes.arc.select_nodes(&status.index_nodes, has_zone);
@@ -320,7 +325,8 @@ impl Client {
     /// # Errors
     ///
     /// `OUTCOME_UNKNOWN` and `REQUEST_EXPIRED` leave open whether the write applied. After any
-    /// other error, no copy that this call sent has applied or will apply.
+    /// other error, no copy that this call sent has applied or will apply. A request with its own
+    /// `request_id` may be a repeat, so its retryable errors become `OUTCOME_UNKNOWN`.
     pub async fn write<O: WriteOperation>(
         &self,
         mut request: O,
@@ -340,7 +346,18 @@ impl Client {
             renew_request_id: is_id_generated.then_some(renew_old_request_id),
             set_timeout_ms: |request, value| request.get_options_mut().timeout_ms = Some(value),
         };
-        Call::new(&self.cluster, request, settings).run().await
+        // A proxy relays one copy, and its caller accounts for the others.
+        let may_be_repeat = !is_id_generated && !self.get_connection_options().is_proxy;
+        match Call::new(&self.cluster, request, settings).run().await {
+            Err(error)
+                if may_be_repeat
+                    && error.code.is_retryable()
+                    && error.code != ErrorCode::OutcomeUnknown =>
+            {
+                Err(convert_to_unknown_outcome(&error))
+            }
+            result => result,
+        }
     }
 
     fn start_discovery_if_due(&self) {

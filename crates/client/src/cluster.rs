@@ -161,7 +161,9 @@ impl Cluster {
 
     /// Adds and removes members so that they match `statuses`. A connected seed takes precedence over
     /// the advertised URL of the same node, which the client may be unable to reach.
-    pub fn set_members(&mut self, statuses: &[MemberStatus], now: Instant) {
+    ///
+    /// A list that is not `is_current` removes no member.
+    pub fn set_members(&mut self, statuses: &[MemberStatus], is_current: bool, now: Instant) {
         self.update_router(now);
         let describe_members = |members: &[Member]| -> Vec<_> {
             let describe = |member: &Member| {
@@ -173,9 +175,8 @@ impl Cluster {
             members.iter().map(describe).collect()
         };
         let previous = describe_members(&self.members);
-        self.listed_count = statuses.len();
         for member in &mut self.members {
-            member.is_listed = false;
+            member.is_listed &= !is_current;
             if self.options.discover_members && member.node.connection.get_health().report.is_none()
             {
                 // The node may have moved to another URL.
@@ -189,7 +190,7 @@ impl Cluster {
         let seed_ids: Vec<_> = seeds.map(|member| member.node_id.clone()).collect();
         self.members.retain(|member| {
             let url = member.node.connection.get_url();
-            let is_listed = statuses.iter().any(|status| status.url == url);
+            let is_listed = !is_current || statuses.iter().any(|status| status.url == url);
             member.is_seed || (is_listed && !seed_ids.contains(&member.node_id))
         });
         for status in statuses {
@@ -210,6 +211,8 @@ impl Cluster {
                 member.is_listed = true;
             }
         }
+        let listed = self.members.iter().filter(|member| member.is_listed);
+        self.listed_count = statuses.len().max(listed.count());
         if describe_members(&self.members) != previous {
             self.reset_router(now);
         }
@@ -218,7 +221,7 @@ impl Cluster {
     /// Like [`Self::set_members`], with the searches that each node receives.
     pub fn set_index_nodes(&mut self, nodes: Vec<(MemberStatus, SearchShare)>, now: Instant) {
         let (statuses, shares): (Vec<_>, Vec<_>) = nodes.into_iter().unzip();
-        self.set_members(&statuses, now);
+        self.set_members(&statuses, true, now);
         for (status, share) in statuses.iter().zip(shares) {
             let mut members = self.members.iter();
             if let Some(index) = members.position(|member| member.node_id == status.node_id) {
@@ -344,6 +347,25 @@ impl Cluster {
     pub fn get_leader_id(&mut self, now: Instant) -> Option<String> {
         self.update_router_if_old(now);
         Some(self.members[self.router.get_leader()?].node_id.clone())
+    }
+
+    fn find_member_index(&self, node: &Arc<Node>) -> Option<usize> {
+        (self.members.iter()).position(|member| Arc::ptr_eq(&member.node, node))
+    }
+
+    /// Returns whether `node` is ready and answers.
+    pub fn is_serving(&self, node: &Arc<Node>) -> bool {
+        (self.find_member_index(node)).is_some_and(|index| self.router.is_serving(index))
+    }
+
+    /// Returns whether `node` has answered recently enough to get writes.
+    pub fn is_reachable(&self, node: &Arc<Node>) -> bool {
+        (self.find_member_index(node)).is_some_and(|index| self.router.is_reachable(index))
+    }
+
+    /// Returns whether `node` is the leader and is reachable.
+    pub fn is_leader(&self, node: &Arc<Node>) -> bool {
+        (self.find_member_index(node)).is_some_and(|index| self.router.get_leader() == Some(index))
     }
 
     /// Returns whether a node that `route` names or does not avoid is reachable.

@@ -1,8 +1,15 @@
 //! The cluster and the release of the node at the other end of a stream.
 
-use tidegate_core::{ClusterVersion, Result};
+use tidegate_core::{ClusterVersion, Error, Result};
 use tidegate_filter::check_delete_filters;
 use tidegate_proto::{ResponseFrame, request, response};
+
+const LOCAL_REFUSAL_SUFFIX: &str = "; the request was not sent";
+
+/// Returns whether `error` is from [`Peer::check_request`], which knows nothing of other copies.
+pub(crate) fn is_local_refusal(error: &Error) -> bool {
+    error.message.ends_with(LOCAL_REFUSAL_SUFFIX)
+}
 
 /// What the frames of one stream have shown. A process changes neither value once it has one.
 #[derive(Clone, Copy, Default)]
@@ -44,6 +51,7 @@ impl Peer {
             (request::Body::Write(write), Some(Ok(version))) => {
                 let delete_filter = Some(&*write.delete_filter).filter(|json| !json.is_empty());
                 check_delete_filters(version, delete_filter, write.delete_if.is_some())
+                    .map_err(|error| Error::new(error.code, error.message + LOCAL_REFUSAL_SUFFIX))
             }
             _ => Ok(()),
         }

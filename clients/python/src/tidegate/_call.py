@@ -21,7 +21,7 @@ from tidegate._errors import (
     convert_error,
     create_argument_error,
 )
-from tidegate._routing import Member
+from tidegate._routing import Member, find_leader
 from tidegate._task import Context, Done
 from tidegate._token import get_token_timestamp
 
@@ -157,14 +157,12 @@ class Call(Generic[T]):
         cluster, pending = context.cluster, list(self._attempts.values())
         if not self._is_read:
             self._tried_members = pending
-        if sum(member.is_responsive(now) for member in pending) >= _MAX_CONCURRENT_ATTEMPTS or (
-            pending and not self._is_read and not cluster.should_fail_over(pending, now)
-        ):
+        if pending and not self._is_read and not cluster.should_fail_over(pending, now):
             return None
         tried = self._tried_members
         member = cluster.select_index_node(tried, now) if self._prefers_index_node else None
         member = member or cluster.select_member(self._minimum, self._node_id, tried, now)
-        if member and len(pending) >= _MAX_CONCURRENT_ATTEMPTS and not member.is_responsive(now):
+        if member is not None and not self._can_add_attempt(context, member, now):
             member = None
         if member is None and not pending:
             self._tried_members = []
@@ -175,6 +173,18 @@ class Call(Generic[T]):
             self._backoff = min(2 * self._backoff, _MAX_BACKOFF_SECONDS)
         is_hedge = member is not None and bool(pending) and self._is_read
         return None if is_hedge and not cluster.withdraw_retry_credit() else member
+
+    def _can_add_attempt(self, context: Context, member: Member, now: float) -> bool:
+        """Apply `_MAX_CONCURRENT_ATTEMPTS`, unless that leaves the request on paused nodes."""
+        pending = self._attempts.values()
+        if len(pending) < _MAX_CONCURRENT_ATTEMPTS:
+            return True
+        if not self._is_read:
+            return member is find_leader(context.cluster.members, now)
+        # Large responses on a slow link look like silence too, so further attempts wait longer.
+        is_at_limit = len(pending) == _MAX_CONCURRENT_ATTEMPTS
+        may_answer = Member.is_responsive if is_at_limit else Member.is_reachable
+        return member.is_responsive(now) and not any(may_answer(other, now) for other in pending)
 
     def _get_check_delay(self, context: Context) -> float:
         if not self._attempts:

@@ -74,7 +74,7 @@ def _convert_array(value: Any) -> object:
     # `array` may have lost time zones, nulls and the digits of nullable integers.
     is_narrow = array.dtype.type in _NARROW_FLOAT_TYPES
     if hasattr(value, "to_pylist") and array.ndim == 1:
-        elements = value.to_pylist()
+        elements = [math.nan if element is None else element for element in value.to_pylist()]
         return list(np.array(elements, array.dtype)) if is_narrow else elements
     if is_narrow:
         return list(array)

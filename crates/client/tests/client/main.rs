@@ -4,6 +4,7 @@ mod identity;
 mod limits;
 mod mock;
 mod proxy;
+mod recovery;
 
 use futures::future::join_all;
 use mock::{Behavior, MockCluster, WATERMARK, create_token};

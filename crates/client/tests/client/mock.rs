@@ -41,6 +41,8 @@ pub struct NodeScript {
 pub struct MockCluster {
     pub urls: Vec<String>,
     pub nodes: Vec<Mutex<NodeScript>>,
+    /// If set, each status has these members and is not ready, as while a node catches up.
+    pub old_members: Mutex<Option<Vec<MemberStatus>>>,
     /// The nodes from this index on are listed as index nodes.
     member_count: usize,
 }
@@ -82,6 +84,7 @@ impl MockCluster {
         let cluster = Arc::new(Self {
             urls: listeners.iter().map(get_url).collect(),
             nodes: (0..node_count).map(create_script).map(Mutex::new).collect(),
+            old_members: Mutex::default(),
             member_count,
         });
         for (index, listener) in listeners.into_iter().enumerate() {
@@ -172,10 +175,12 @@ impl MockCluster {
             is_ready: true,
             ..IndexNodeStatus::default()
         });
+        let old_members = self.old_members.lock().clone();
         StatusResponse {
+            is_ready: old_members.is_none(),
             cluster_id: cluster_id.map(|id| format!("{id:016x}")),
             index_nodes: index_nodes.collect(),
-            members: members.take(self.member_count).collect(),
+            members: old_members.unwrap_or_else(|| members.take(self.member_count).collect()),
             ..StatusResponse::default()
         }
     }
