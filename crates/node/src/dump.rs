@@ -61,9 +61,9 @@ impl LogNode {
 
         // A view would keep every later expired version too. The row store is at least as new, and
         // its snapshot keeps only the versions that it shows.
-        let snapshot = self.replica.store.pin_latest();
+        let mut snapshot = self.replica.store.pin_latest();
         let get_id = |table: TableView<'_>| table.get_collection().id;
-        let collections = match name {
+        let collections: Vec<_> = match name {
             None => snapshot
                 .list_tables()
                 .filter(|table| !is_staging_name(&table.get_collection().name))
@@ -74,6 +74,9 @@ impl LogNode {
                     .with_watermark(Watermark(snapshot.get_timestamp()))
             })?],
         };
+        if let [id] = collections[..] {
+            snapshot.restrict_to_collection(id);
+        }
         Ok(Dump {
             snapshot,
             collections,

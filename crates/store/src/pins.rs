@@ -16,7 +16,7 @@ use std::sync::atomic::Ordering;
 
 use slab::Slab;
 use smallvec::SmallVec;
-use tidegate_core::Timestamp;
+use tidegate_core::{CollectionId, Timestamp};
 
 // `crate::pin_model` compiles this file again, with those of loom.
 use super::{AtomicU64, Mutex};
@@ -36,6 +36,8 @@ struct PinRecord {
     last: Timestamp,
     /// The subscription whose `raise_floor` counts this pin.
     subscription: Option<PinId>,
+    /// The only collection that the pin can read, or `None` for all.
+    collection: Option<CollectionId>,
 }
 
 impl PinRecord {
@@ -95,6 +97,7 @@ impl RegistryState {
             first,
             last,
             subscription,
+            collection: None,
         };
         Pin {
             registry: Arc::clone(registry),
@@ -129,7 +132,8 @@ impl PinRegistry {
         Timestamp(self.applied.load(Ordering::Acquire))
     }
 
-    /// Makes `applied` and the new `catalogs` visible, and returns the listeners to notify.
+    /// Makes `applied` and the new `catalogs` visible, and returns the listeners to notify. A
+    /// catalog that starts no later than its predecessor replaces it.
     pub fn publish(
         &self,
         applied: Timestamp,
@@ -138,10 +142,16 @@ impl PinRegistry {
         let mut state = self.state.lock();
         state.applied = applied;
         self.applied.store(applied.0, Ordering::Release);
-        state.catalogs.extend(catalogs);
+        let mut obsolete_catalogs = Vec::new();
+        for (start, catalog) in catalogs {
+            let replaced = state.catalogs.pop_back_if(|previous| start <= previous.0);
+            let start = replaced.as_ref().map_or(start, |previous| previous.0);
+            state.catalogs.push_back((start, catalog));
+            obsolete_catalogs.extend(replaced);
+        }
         let floors = state.subscriptions.iter().map(|record| record.floor);
         let obsolete_count = state.find_catalog_index(floors.fold(applied, Ord::min));
-        let obsolete_catalogs: Vec<_> = state.catalogs.drain(..obsolete_count).collect();
+        obsolete_catalogs.extend(state.catalogs.drain(..obsolete_count));
         let listeners = state.list_listeners();
         // Dropping a catalog can free a table, which must not happen under the lock.
         drop(state);
@@ -269,6 +279,17 @@ pub(crate) struct Pin {
 }
 
 impl Pin {
+    /// Removes all but the collection `id` from the pin's catalog.
+    pub fn restrict_to_collection(&mut self, id: CollectionId) {
+        let mut catalog = Catalog::default();
+        if let Some(entry) = self.catalog.find_by_id(id) {
+            catalog.insert(entry.clone());
+        }
+        self.catalog = Arc::new(catalog);
+        self.record.collection = Some(id);
+        self.registry.state.lock().pins[self.key] = self.record;
+    }
+
     /// Returns the end of the range.
     #[inline]
     pub fn get_timestamp(&self) -> Timestamp {
@@ -339,10 +360,13 @@ impl Protection {
         timestamp <= self.open_range_start
     }
 
-    /// Returns a timestamp such that no reader can reach a version that expired at or before it.
-    pub fn get_oldest_timestamp(&self) -> Timestamp {
-        let pinned = self.pins.iter().map(|pin| pin.first);
-        pinned.fold(self.open_range_start, Ord::min)
+    /// Returns a timestamp such that no reader can reach a version in `collection` that expired at
+    /// or before it.
+    pub fn get_oldest_timestamp(&self, collection: CollectionId) -> Timestamp {
+        (self.pins.iter())
+            .filter(|pin| pin.collection.is_none_or(|id| id == collection))
+            .map(|pin| pin.first)
+            .fold(self.open_range_start, Ord::min)
     }
 
     pub fn contains_pin(&self, id: PinId) -> bool {

@@ -25,6 +25,11 @@ impl Snapshot {
         self.0.get_timestamp()
     }
 
+    /// Hides the metadata and all collections but `id`, so that the snapshot delays no purge of others.
+    pub fn restrict_to_collection(&mut self, id: CollectionId) {
+        self.0.restrict_to_collection(id);
+    }
+
     /// Returns the collection that had `name` at this timestamp.
     pub fn find_table(&self, name: &str) -> Option<TableView<'_>> {
         self.0
@@ -153,7 +158,7 @@ impl<'a> TableView<'a> {
     /// Returns the visible slot of the row `id`.
     pub fn find_by_id(self, id: &str) -> Option<u32> {
         self.table
-            .find_visible(Tag::from_id(id), self.pin, |_, other| other == id)
+            .find_visible(Tag::from_id(id), Some(id), self.pin, |_, other| other == id)
     }
 
     /// Returns the visible rows among `ids`, in their order, prefetching the later ones.
@@ -169,7 +174,7 @@ impl<'a> TableView<'a> {
     /// Returns the visible slot of a row whose id has `key`.
     pub fn find_by_key(self, key: RowKey) -> Option<u32> {
         self.table
-            .find_visible(Tag::from_key(key), self.pin, |_, id| {
+            .find_visible(Tag::from_key(key), None, self.pin, |_, id| {
                 RowKey::from_id(id) == key
             })
     }
@@ -177,7 +182,7 @@ impl<'a> TableView<'a> {
     /// Passes the visible slot of every row whose id has `key` to `visit`, at least once.
     pub fn visit_by_key(self, key: RowKey, mut visit: impl FnMut(u32)) {
         self.table
-            .find_visible(Tag::from_key(key), self.pin, |slot, id| {
+            .find_visible(Tag::from_key(key), None, self.pin, |slot, id| {
                 if RowKey::from_id(id) == key {
                     visit(slot);
                 }

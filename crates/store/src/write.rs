@@ -8,18 +8,16 @@ mod cost;
 mod preparation;
 mod update;
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hashbrown::HashTable;
 use tidegate_core::command::{Condition, ConditionalWrite, RowChanges, Upsert, Write};
 use tidegate_core::limits::{MAX_ATTRIBUTES_BYTES, MAX_COMPONENT_MAGNITUDE};
 use tidegate_core::validation::{
     quote, validate_id, validate_range, validate_vector, validate_vector_for_collection,
 };
-use tidegate_core::{
-    ClusterVersion, CollectionSettings, Error, ErrorCode, Result, RowKey, Timestamp,
-};
+use tidegate_core::{ClusterVersion, CollectionSettings, Error, ErrorCode, Result, Timestamp};
 use tidegate_filter::Filter;
 
 pub(crate) use self::preparation::Preparation;
@@ -333,18 +331,15 @@ fn validate_distinct_ids<'a>(ids: impl Iterator<Item = &'a str>) -> Result<()> {
     if id_count < 2 {
         return Ok(());
     }
-    let hash_id = |id: &&str| RowKey::from_id(id).0;
-    let mut seen_ids = HashTable::with_capacity(id_count);
+    // The hash is keyed, because the caller chooses the ids.
+    let mut seen_ids = HashSet::with_capacity(id_count);
     for id in ids {
-        match seen_ids.entry(hash_id(&id), |&other| other == id, hash_id) {
-            hashbrown::hash_table::Entry::Vacant(entry) => entry.insert(id),
-            hashbrown::hash_table::Entry::Occupied(_) => {
-                return Err(Error::invalid_argument(format!(
-                    "id {} is named twice in one write",
-                    quote(id)
-                )));
-            }
-        };
+        if !seen_ids.insert(id) {
+            return Err(Error::invalid_argument(format!(
+                "id {} is named twice in one write",
+                quote(id)
+            )));
+        }
     }
     Ok(())
 }

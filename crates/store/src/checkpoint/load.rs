@@ -14,7 +14,9 @@ use tidegate_core::{CollectionId, RowKey};
 use super::manifest::{FileKind, Manifest, SegmentRecord};
 use super::requests::load_requests;
 use super::save::SavedState;
-use super::segment::{Block, DEAD_ROW, ERASED_TIMESTAMP, SEGMENT_FORMAT, Segment, decode_block};
+use super::segment::{
+    Block, DEAD_ROW, ERASED_TIMESTAMP, RowSize, SEGMENT_FORMAT, Segment, decode_block,
+};
 use crate::file::{FileFormat, FileReader, FileSummary, create_corruption_error};
 use crate::parallel::map_in_parallel;
 use crate::state::State;
@@ -157,6 +159,7 @@ fn load_segment(
             let (block, first_slot) = (record.blocks.get(blocks.len())?, first_slots[blocks.len()]);
             let mut slots = vec![DEAD_ROW; block.row_count as usize];
             let mut keys = Vec::with_capacity(slots.len());
+            let mut row_sizes = Vec::with_capacity(slots.len());
             let mut erased_row_count = 0;
             // The blocks of a dropped collection have no table and no live rows.
             if let Some(table) = tables.get(&block.collection) {
@@ -164,6 +167,7 @@ fn load_segment(
                 for (row_index, row) in decode_block(payload, slots.len(), vector_bytes).enumerate()
                 {
                     let (row, timestamp) = row?;
+                    row_sizes.push(RowSize::new(row.id, vector_bytes, row.attributes));
                     if timestamp >= ERASED_TIMESTAMP || timestamp.0 == 0 {
                         // The file was erased for a later manifest if the row is live in this one.
                         (!block.is_live(row_index)).then_some(())?;
@@ -177,7 +181,7 @@ fn load_segment(
                         table
                             .slots
                             .write(slots[row_index], row, timestamp, location);
-                        keys.push(RowKey::from_id(row.id));
+                        keys.push((RowKey::from_id(row.id), row.id));
                     }
                 }
                 table.id_index.lock().insert_consecutive(first_slot, &keys);
@@ -190,6 +194,7 @@ fn load_segment(
                 size_bytes: payload.len(),
                 erased_row_count,
                 slots,
+                row_sizes,
             });
             Some(())
         },

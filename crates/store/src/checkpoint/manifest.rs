@@ -10,7 +10,7 @@ use crate::Collection;
 use crate::deduplication::Expiry;
 use crate::file::{FileFormat, FileSummary, create_corruption_error, read_file, write_file};
 
-const MANIFEST_FORMAT: FileFormat = FileFormat {
+pub(super) const MANIFEST_FORMAT: FileFormat = FileFormat {
     magic: *b"TGMANIFE",
     version: 1,
 };

@@ -41,6 +41,7 @@ use tidegate_core::priority::ThreadPriority;
 use tidegate_core::{Error, Timestamp};
 
 use crate::deduplication::{RequestChunk, WindowSummary};
+use crate::file::FileReader;
 use crate::state::State;
 use crate::{ChangeBatch, Snapshot, Store, StoreError, StoreOptions};
 
@@ -91,6 +92,22 @@ pub struct CheckpointFile {
     pub size: u64,
 }
 
+impl CheckpointFile {
+    /// Reads the whole file, and fails unless its checksums hold.
+    pub fn verify(&self) -> std::io::Result<()> {
+        let (kind, _) = FileKind::parse_name(&self.name).ok_or(std::io::ErrorKind::InvalidInput)?;
+        let format = match kind {
+            FileKind::Manifest => manifest::MANIFEST_FORMAT,
+            FileKind::Rows => segment::SEGMENT_FORMAT,
+            FileKind::Requests => requests::read_format(&self.path)?,
+        };
+        let mut reader = FileReader::open(&self.path, format)?;
+        reader.retain_cache();
+        while reader.read_frame()?.is_some() {}
+        Ok(())
+    }
+}
+
 pub(crate) struct CheckpointJob {
     pub snapshot: Snapshot,
     pub log_state: Vec<u8>,
@@ -130,6 +147,8 @@ struct Shared {
     /// Makes a checkpoint due, however little was written.
     is_requested: AtomicBool,
     scarce_disk_bytes: Mutex<Option<u64>>,
+    /// The size of the writes that no durable checkpoint covers.
+    unsaved_bytes: AtomicU64,
     /// The timestamp of the last batch that expired a row or dropped a collection.
     last_expiry_timestamp: AtomicU64,
     /// Whether many vectors on the heap wait for a checkpoint that is due.
@@ -145,6 +164,7 @@ impl Shared {
     fn run_job(
         &self,
         job: CheckpointJob,
+        written_bytes: u64,
         cancellation: Arc<Cancellation>,
     ) -> Result<Arc<Checkpoint>, StoreError> {
         let Storage {
@@ -152,12 +172,15 @@ impl Shared {
             saved_state,
         } = &mut *self.storage.lock();
         saved_state.scarce_disk_bytes = *self.scarce_disk_bytes.lock();
+        saved_state.submitted_bytes += written_bytes;
         let result =
             saved_state
                 .save(job, directory, &cancellation)
                 .map(|(checkpoint, vector_moves)| {
                     self.vector_moves.lock().extend(vector_moves);
                     self.record_saved_state(saved_state);
+                    let saved_bytes = std::mem::take(&mut saved_state.submitted_bytes);
+                    self.unsaved_bytes.fetch_sub(saved_bytes, Ordering::Relaxed);
                     checkpoint
                 });
         directory.remove_obsolete_files();
@@ -166,6 +189,11 @@ impl Shared {
 }
 
 impl Store {
+    /// Returns about the disk space that the next checkpoint needs for its new rows.
+    pub fn get_unsaved_bytes(&self) -> u64 {
+        (self.storage.0.upgrade()).map_or(0, |shared| shared.unsaved_bytes.load(Ordering::Relaxed))
+    }
+
     /// Returns `OVERLOADED` while long vectors arrive faster than checkpoints write them. Large writes
     /// should then wait, before the writer has to slow all commands.
     pub fn check_checkpoint_backlog(&self) -> Result<(), Error> {
@@ -232,6 +260,7 @@ impl Checkpointer {
                 stored_sizes: ArcSwap::from_pointee(StoredSizes::measure(&saved_state.segments)),
                 is_requested: AtomicBool::new(false),
                 scarce_disk_bytes: Mutex::new(None),
+                unsaved_bytes: AtomicU64::new(0),
                 last_expiry_timestamp: AtomicU64::new(0),
                 has_backlog: AtomicBool::new(false),
                 storage: Mutex::new(Storage {
@@ -281,7 +310,12 @@ impl Checkpointer {
             .saturating_sub(self.interval_bytes.max(MAX_UNSAVED_VECTOR_BYTES));
         self.external_vector_bytes += external_vector_bytes;
         // The parts of a staged write can precede the last checkpoint.
-        self.written_bytes = (self.written_bytes + size_bytes).max(self.external_vector_bytes);
+        let added_bytes = size_bytes.max(
+            self.external_vector_bytes
+                .saturating_sub(self.written_bytes),
+        );
+        self.written_bytes += added_bytes;
+        (self.shared.unsaved_bytes).fetch_add(added_bytes, Ordering::Relaxed);
         let has_backlog =
             self.external_vector_bytes >= self.interval_bytes.max(MAX_UNSAVED_VECTOR_BYTES / 2);
         self.shared
@@ -325,9 +359,10 @@ impl Checkpointer {
         self.jobs.retain(|job| job.strong_count() > 0);
         let cancellation = Arc::default();
         self.jobs.push(Arc::downgrade(&cancellation));
+        let written_bytes = self.written_bytes;
         self.start_interval(slot_count);
         let shared = Arc::clone(&self.shared);
-        let run_job = move || on_done(shared.run_job(job, cancellation));
+        let run_job = move || on_done(shared.run_job(job, written_bytes, cancellation));
         if let Some((sender, _)) = &self.worker {
             sender
                 .send(Box::new(run_job))
@@ -373,6 +408,7 @@ impl Checkpointer {
         // Snapshots of the replaced state can share files with the new one.
         (self.shared.last_expiry_timestamp).store(state.timestamp.0, Ordering::Release);
         storage.saved_state = saved_state;
+        self.shared.unsaved_bytes.store(0, Ordering::Relaxed);
         self.shared.vector_moves.lock().clear();
         drop(storage);
         self.start_interval(state.count_slots());

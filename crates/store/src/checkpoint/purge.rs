@@ -1,6 +1,6 @@
 //! Removes deleted and overwritten rows from the store's files.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
@@ -12,8 +12,8 @@ use tidegate_core::{CollectionId, Timestamp};
 use super::erasure::{Erasure, finish_erasure};
 use super::manifest::{Manifest, SegmentRecord};
 use super::{Shared, Storage};
-use crate::Store;
 use crate::state::is_staged_part;
+use crate::{Store, has_external_vectors};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -92,16 +92,56 @@ impl Store {
         })?;
         let manifest = Manifest::read(checkpoint.get_manifest_path())?;
         drop(checkpoint);
-        // Readers get long vectors from the files.
-        handle.wait_for(
-            "a backup, an export or an index still reads deleted rows",
-            |shared| {
-                // A subscriber releases timestamps only as far as rows have expired.
-                let last_expiry = Timestamp(shared.last_expiry_timestamp.load(Ordering::Acquire));
-                let oldest_timestamp = self.registry.get_protection().get_oldest_timestamp();
-                (oldest_timestamp >= manifest.timestamp.min(last_expiry)).then_some(())
-            },
-        )?;
+        let pinned = self.find_pinned_collections(&manifest);
+        self.erase_segments(&manifest, &pinned)?;
+        if !pinned.is_empty() {
+            let cause = "a backup, an export or an index still reads deleted rows";
+            let mut pinned = pinned;
+            let released = handle.wait_for(cause, |_| {
+                self.retain_pinned(&mut pinned, manifest.timestamp);
+                pinned.is_empty().then_some(())
+            });
+            self.erase_segments(&manifest, &pinned)?;
+            released?;
+        }
+        Ok(manifest)
+    }
+
+    /// Returns the collections with dead rows in `manifest` that a reader may still get from the
+    /// files. Only long vectors are read from there.
+    fn find_pinned_collections(&self, manifest: &Manifest) -> HashSet<CollectionId> {
+        let mut collections: HashSet<_> = (manifest.segments.iter())
+            .flat_map(|segment| &segment.blocks)
+            .filter(|block| block.count_live_rows() < block.row_count as usize)
+            .map(|block| block.collection)
+            .collect();
+        for collection in &manifest.collections {
+            if !has_external_vectors(collection.settings.dimension) {
+                collections.remove(&collection.id);
+            }
+        }
+        self.retain_pinned(&mut collections, manifest.timestamp);
+        collections
+    }
+
+    /// Keeps the `collections` in which a reader may reach a version that expired by `timestamp`.
+    fn retain_pinned(&self, collections: &mut HashSet<CollectionId>, timestamp: Timestamp) {
+        if let Some(shared) = self.storage.0.upgrade() {
+            // A subscriber releases timestamps only as far as rows have expired.
+            let last_expiry = Timestamp(shared.last_expiry_timestamp.load(Ordering::Acquire));
+            let protection = self.registry.get_protection();
+            collections
+                .retain(|&id| protection.get_oldest_timestamp(id) < timestamp.min(last_expiry));
+        }
+    }
+
+    /// Erases the dead rows of `manifest` outside the `pinned` collections, and removes obsolete files.
+    fn erase_segments(
+        &self,
+        manifest: &Manifest,
+        pinned: &HashSet<CollectionId>,
+    ) -> io::Result<()> {
+        let handle = &self.storage;
         let vector_bytes = (manifest.collections.iter())
             .map(|collection| {
                 (
@@ -118,14 +158,14 @@ impl Store {
                     return None;
                 }
                 let result = finish_erasure(&storage.directory.path).and_then(|()| match record {
-                    Some(record) => storage.erase_dead_rows(record, &vector_bytes),
+                    Some(record) => storage.erase_dead_rows(record, &vector_bytes, pinned),
                     None => storage.directory.try_remove_obsolete_files(),
                 });
                 MutexGuard::unlock_fair(storage);
                 Some(result)
             })??;
         }
-        Ok(manifest)
+        Ok(())
     }
 }
 
@@ -134,12 +174,14 @@ impl Storage {
         &mut self,
         record: &SegmentRecord,
         vector_bytes: &HashMap<CollectionId, usize>,
+        pinned: &HashSet<CollectionId>,
     ) -> io::Result<()> {
         let mut segments = self.saved_state.segments.iter_mut();
         let Some(segment) = segments.find(|segment| segment.file.id == record.file.id) else {
             return Ok(());
         };
         let blocks: Vec<_> = (segment.blocks.iter_mut().zip(&record.blocks))
+            .filter(|(block, _)| !pinned.contains(&block.collection))
             .map(|(block, record)| (block.slots.len() - record.count_live_rows(), block, record))
             .filter(|(dead_row_count, block, _)| *dead_row_count > block.erased_row_count)
             .collect();

@@ -71,20 +71,24 @@ pub(super) fn load_requests(
     Ok(window)
 }
 
+pub(super) fn read_format(path: &Path) -> io::Result<FileFormat> {
+    Ok(
+        match FileReader::read_version(path)? == REQUESTS_FORMAT_V1.version {
+            true => REQUESTS_FORMAT_V1,
+            false => REQUESTS_FORMAT,
+        },
+    )
+}
+
 fn read_requests(
     record: &RequestFileRecord,
     directory: &Path,
     mut on_records: impl FnMut(&[RequestRecord]),
 ) -> io::Result<()> {
     let path = record.file.id.get_path(FileKind::Requests, directory);
-    let is_version_1 = FileReader::read_version(&path)? == REQUESTS_FORMAT_V1.version;
-    let format = if is_version_1 {
-        REQUESTS_FORMAT_V1
-    } else {
-        REQUESTS_FORMAT
-    };
+    let format = read_format(&path)?;
     read_frames(&path, format, record.file.summary, false, |_, payload| {
-        if is_version_1 {
+        if format == REQUESTS_FORMAT_V1 {
             let records: &[RequestRecordV1] = bytemuck::try_cast_slice(payload).ok()?;
             on_records(&Vec::from_iter(records.iter().map(RequestRecord::from)));
         } else {

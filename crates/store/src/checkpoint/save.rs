@@ -11,7 +11,7 @@ use super::erasure::finish_erasure;
 use super::load::read_frames;
 use super::manifest::{FileId, FileKind, Manifest, MetadataRecord, RequestFileRecord};
 use super::requests::save_requests;
-use super::segment::{DEAD_ROW, SEGMENT_FORMAT, Segment, SegmentWriter, VectorMoves};
+use super::segment::{DEAD_ROW, RowSize, SEGMENT_FORMAT, Segment, SegmentWriter, VectorMoves};
 use super::{Cancellation, Checkpoint, CheckpointJob};
 use crate::deduplication::RequestChunk;
 use crate::{Snapshot, StoreError};
@@ -36,6 +36,8 @@ pub(super) struct SavedState {
     pub request_files: Vec<RequestFileRecord>,
     /// Deduplication entries that failed checkpoints did not save.
     pub unsaved_requests: Vec<RequestChunk>,
+    /// The size of the writes in the running checkpoint and in the failed ones before it.
+    pub submitted_bytes: u64,
     /// Whether the last checkpoint left compaction to the next one.
     pub is_compaction_pending: bool,
     /// The free space of the disk, if that is scarce.
@@ -157,7 +159,7 @@ impl SavedState {
         }
     }
 
-    /// Returns the slots that were written since the saved checkpoint, and the size of their vectors.
+    /// Returns the slots that were written since the saved checkpoint, and their stored size.
     fn find_new_rows(&self, snapshot: &Snapshot) -> (BTreeMap<CollectionId, Vec<u32>>, u64) {
         let (mut slots, mut size_bytes) = (BTreeMap::new(), 0);
         for table in snapshot.list_tables() {
@@ -167,11 +169,13 @@ impl SavedState {
                     .is_some_and(|lifetime| lifetime.commit_timestamp > self.timestamp)
             };
             let new_slots: Vec<u32> = (0..table.get_slot_count()).filter(is_new).collect();
-            size_bytes +=
-                new_slots.len() * table.get_collection().settings.dimension * size_of::<f32>();
+            for (_, row) in table.read_rows(new_slots.iter().copied()) {
+                size_bytes +=
+                    RowSize::new(row.id, row.vector.get_size_bytes(), row.attributes).to_bytes();
+            }
             slots.insert(table.get_collection().id, new_slots);
         }
-        (slots, size_bytes as u64)
+        (slots, size_bytes)
     }
 
     /// Moves the segments that stay unchanged to the front and returns their number. The others,
@@ -213,7 +217,9 @@ impl SavedState {
         for (live_bytes, segment) in segments.iter().rev() {
             let is_needed = *live_bytes < MIN_LIVE_BYTES || total_bytes > max_total_bytes;
             if !is_needed || (budget_bytes == 0 && *live_bytes > 0) || *live_bytes > free_bytes {
-                self.is_compaction_pending = is_needed && has_released_bytes;
+                let has_next_more_room =
+                    has_released_bytes || (*live_bytes > free_bytes && new_bytes >= MIN_LIVE_BYTES);
+                self.is_compaction_pending = is_needed && has_next_more_room;
                 break;
             }
             budget_bytes = budget_bytes.saturating_sub(*live_bytes);

@@ -9,7 +9,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use tidegate_core::command::Upsert;
-use tidegate_core::limits::{MAX_ATTRIBUTES_BYTES, MAX_ID_BYTES};
+use tidegate_core::limits::{MAX_ATTRIBUTES_BYTES, MAX_DIMENSION, MAX_ID_BYTES};
 use tidegate_core::{CollectionId, Timestamp};
 
 use super::Cancellation;
@@ -48,6 +48,28 @@ pub(super) struct Block {
     pub erased_row_count: usize,
     /// The slot of each row, or [`DEAD_ROW`].
     pub slots: Vec<u32>,
+    /// The size of each row. It is empty for a collection that was dropped before the start.
+    pub row_sizes: Vec<RowSize>,
+}
+
+/// The stored size of a row, rounded down to an even number so that it fits into 16 bits.
+#[derive(Clone, Copy)]
+pub(super) struct RowSize(u16);
+
+impl RowSize {
+    pub fn new(id: &str, vector_bytes: usize, attributes: &str) -> Self {
+        const {
+            assert!(
+                RECORD_HEADER_BYTES + MAX_ID_BYTES + 4 * MAX_DIMENSION + MAX_ATTRIBUTES_BYTES
+                    < 1 << 17
+            )
+        };
+        Self(((RECORD_HEADER_BYTES + id.len() + vector_bytes + attributes.len()) / 2) as u16)
+    }
+
+    pub fn to_bytes(self) -> u64 {
+        2 * u64::from(self.0)
+    }
 }
 
 impl Block {
@@ -78,12 +100,11 @@ pub(super) struct Segment {
 }
 
 impl Segment {
-    /// Assumes that the rows of a block have equal sizes.
     pub fn estimate_live_bytes(&self) -> u64 {
-        let estimate = |block: &Block| {
-            (block.size_bytes * block.iter_live_slots().count()).div_ceil(block.slots.len())
-        };
-        self.blocks.iter().map(estimate).sum::<usize>() as u64
+        (self.blocks.iter())
+            .flat_map(|block| block.slots.iter().zip(&block.row_sizes))
+            .map(|(&slot, size)| u64::from(slot != DEAD_ROW) * size.to_bytes())
+            .sum()
     }
 
     pub fn create_record(&self) -> SegmentRecord {
@@ -170,6 +191,7 @@ pub(super) struct SegmentWriter<'a> {
     vector_moves: Vec<VectorMoves>,
     vectors: Vec<u8>,
     records: Vec<u8>,
+    row_sizes: Vec<RowSize>,
     slots: Vec<u32>,
 }
 
@@ -184,6 +206,7 @@ impl<'a> SegmentWriter<'a> {
             vector_moves: Vec::new(),
             vectors: Vec::new(),
             records: Vec::new(),
+            row_sizes: Vec::new(),
             slots: Vec::new(),
         }
     }
@@ -191,6 +214,11 @@ impl<'a> SegmentWriter<'a> {
     pub fn write_rows(&mut self, table: TableView<'_>, slots: &[u32]) -> Result<(), StoreError> {
         for (slot, row) in table.read_rows_with_vectors(slots.iter().copied()) {
             self.slots.push(slot);
+            self.row_sizes.push(RowSize::new(
+                row.id,
+                row.vector.get_size_bytes(),
+                row.attributes,
+            ));
             self.vectors
                 .extend_from_slice(bytemuck::cast_slice(row.vector.read()));
             self.records.extend(row.commit_timestamp.0.to_le_bytes());
@@ -248,9 +276,11 @@ impl<'a> SegmentWriter<'a> {
             size_bytes,
             erased_row_count: 0,
             slots: self.slots.clone(),
+            row_sizes: self.row_sizes.clone(),
         });
         self.vectors.clear();
         self.slots.clear();
+        self.row_sizes.clear();
         if segment.writer.get_size_bytes() >= SEGMENT_BYTES {
             self.commit_segment()?;
         }

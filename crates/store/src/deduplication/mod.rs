@@ -13,6 +13,7 @@ mod clock;
 mod expiry;
 
 use std::collections::BTreeMap;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use hashbrown::HashTable;
@@ -157,7 +158,9 @@ impl Entry {
 }
 
 fn hash_key(key: u128) -> u64 {
-    xxhash_rust::xxh3::xxh3_64(&key.to_le_bytes())
+    // The caller chooses the request ids, so the hash has a secret.
+    static SEED: LazyLock<u64> = LazyLock::new(rand::random);
+    xxhash_rust::xxh3::xxh3_64_with_seed(&key.to_le_bytes(), *SEED)
 }
 
 /// Returns the index of the oldest bucket that is still needed at `unix_millis`.

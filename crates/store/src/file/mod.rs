@@ -121,6 +121,8 @@ pub fn sync_file(file: &File) -> io::Result<()> {
 
 /// Makes the creations, renames and removals in `directory` durable.
 pub fn sync_directory(directory: &Path) -> io::Result<()> {
+    #[cfg(test)]
+    tests::SYNCED_DIRECTORIES.with_borrow_mut(|paths| paths.push(directory.to_owned()));
     let is_relative_parent = directory.as_os_str().is_empty();
     let directory = if is_relative_parent {
         Path::new(".")
@@ -130,6 +132,29 @@ pub fn sync_directory(directory: &Path) -> io::Result<()> {
     File::open(directory)
         .and_then(|file| file.sync_all())
         .map_err(add_path(directory))
+}
+
+/// The size of a file system.
+#[derive(Clone, Copy)]
+pub struct DiskSpace {
+    /// The capacity.
+    pub total_bytes: u64,
+    /// The space that this process can still use.
+    pub available_bytes: u64,
+}
+
+/// Measures the file system of `directory`. One that reports no size counts as unlimited.
+pub fn measure_disk(directory: &Path) -> DiskSpace {
+    let statistics = rustix::fs::statvfs(directory).ok();
+    let statistics = statistics.filter(|statistics| statistics.f_blocks > 0);
+    let [total_bytes, available_bytes] = statistics.map_or([u64::MAX; 2], |statistics| {
+        [statistics.f_blocks, statistics.f_bavail]
+            .map(|block_count| block_count.saturating_mul(statistics.f_frsize))
+    });
+    DiskSpace {
+        total_bytes,
+        available_bytes,
+    }
 }
 
 /// Creates `directory` and its missing ancestors durably.
@@ -154,7 +179,9 @@ pub fn create_directory(directory: &Path) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use std::cell::RefCell;
     use std::fs;
+    use std::path::PathBuf;
 
     use super::*;
 
@@ -162,6 +189,25 @@ mod tests {
         magic: *b"TESTFILE",
         version: 3,
     };
+
+    thread_local! {
+        pub(super) static SYNCED_DIRECTORIES: RefCell<Vec<PathBuf>> = RefCell::default();
+    }
+
+    #[test]
+    fn an_existing_directory_and_the_removals_of_a_purge_are_made_durable() {
+        let directory = tempfile::tempdir().unwrap();
+        create_directory(directory.path()).unwrap();
+        assert_eq!(
+            SYNCED_DIRECTORIES.take(),
+            [directory.path().parent().unwrap()]
+        );
+        let (store, mut writer) = crate::Store::open(directory.path(), Default::default()).unwrap();
+        let timestamp = writer.write_checkpoint(Vec::new()).unwrap().timestamp;
+        SYNCED_DIRECTORIES.take();
+        store.purge_expired_rows(timestamp).unwrap();
+        assert_eq!(SYNCED_DIRECTORIES.take(), [directory.path()]);
+    }
 
     #[test]
     fn content_of_any_length_round_trips() {

@@ -77,7 +77,7 @@ impl State {
                 self.discard_prepared_write(&key);
                 self.store_staged_value(format!("{key}/{index:08x}"), part);
                 self.store_staged_value(key, &[]);
-                self.record_catalog();
+                self.record_staged_values();
             }
             StagedAction::Prepare { budget } => {
                 let parts = self.list_parts(&key);
@@ -85,7 +85,7 @@ impl State {
                     return Err(create_missing_parts_error());
                 }
                 self.store_staged_value(key.clone(), &[]);
-                self.record_catalog();
+                self.record_staged_values();
                 if let Some(mut write) = self.take_prepared_write(&key, command.collection) {
                     let may_update = self
                         .prepared_writes
@@ -202,6 +202,12 @@ impl State {
         parts.map(|(_, part)| Arc::clone(&part.value)).collect()
     }
 
+    /// Replaces the newest catalog instead of adding one. Only the latest snapshot needs the staged
+    /// values, and past catalogs would keep them for as long as a subscriber is idle.
+    fn record_staged_values(&mut self) {
+        (self.effects.catalogs).push((Timestamp::ZERO, Arc::new(self.catalog.clone())));
+    }
+
     fn store_staged_value(&mut self, key: String, value: &[u8]) {
         let metadata = Metadata {
             timestamp: self.timestamp,
@@ -216,7 +222,7 @@ impl State {
         for key in keys {
             self.catalog.metadata.remove_mut(&key);
         }
-        self.record_catalog();
+        self.record_staged_values();
     }
 
     fn discard_prepared_write(&mut self, key: &str) {

@@ -6,18 +6,21 @@
 //! The bucket index is the key's top bits in reverse. So rows can be listed in key order, and yet
 //! neighboring keys lie far apart: inserting or deleting rows in that order forms no long runs.
 //!
+//! An id that would lengthen a long probe goes to the [overflow](super::id_overflow) instead.
+//!
 //! Growth has no pause. The writer copies a few buckets into a larger table at each insertion,
 //! mirrors changes to the copied part, and publishes the new table when it is complete. A reader
 //! that still uses the old table sees every version that existed when its snapshot was taken.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 use arc_swap::ArcSwap;
 use tidegate_core::RowKey;
 use tidegate_kernels::{AlignedBuffer, prefetch};
 
 use super::PREFETCH_GROUP_SIZE;
+use super::id_overflow::IdOverflow;
 
 const BUCKET_WORDS: usize = 8;
 /// Also the index of the overflow count in a bucket.
@@ -26,6 +29,9 @@ const BUCKET_ENTRIES: usize = 7;
 const MAX_MEAN_ENTRIES: usize = 6;
 const COPIED_BUCKETS_PER_INSERTION: usize = 16;
 const VACANT: u64 = 0;
+/// An insertion passes at most this many buckets, and this many entries with its own tag.
+const MAX_PROBED_BUCKETS: usize = 96;
+const MAX_EQUAL_TAGS: usize = 8;
 
 /// 32 bits of a row's key. It selects the bucket, so growth reads no rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,7 +40,17 @@ pub(crate) struct Tag(u32);
 impl Tag {
     #[inline]
     pub fn from_key(key: RowKey) -> Self {
-        Self(((key.0 >> 32) as u32).reverse_bits())
+        Self::from_key_prefix((key.0 >> 32) as u32)
+    }
+
+    #[inline]
+    pub(super) fn from_key_prefix(prefix: u32) -> Self {
+        Self(prefix.reverse_bits())
+    }
+
+    #[inline]
+    pub(super) fn get_key_prefix(self) -> u32 {
+        self.0.reverse_bits()
     }
 
     #[inline]
@@ -55,18 +71,39 @@ fn get_entry_slot(entry: u64) -> u32 {
     entry as u32 - 1
 }
 
-struct Buckets(AlignedBuffer<AtomicU64>);
+struct Buckets {
+    words: AlignedBuffer<AtomicU64>,
+    /// The most buckets that any entry has been displaced. It ends a lookup in a longer run of
+    /// buckets with displaced entries.
+    max_displacement: AtomicUsize,
+}
 
 impl Buckets {
     fn new(bucket_count: usize) -> Self {
-        Self(AlignedBuffer::new(
-            bucket_count.next_power_of_two() * BUCKET_WORDS,
-        ))
+        Self {
+            words: AlignedBuffer::new(bucket_count.next_power_of_two() * BUCKET_WORDS),
+            max_displacement: AtomicUsize::new(0),
+        }
+    }
+
+    /// Returns whether a new entry with `tag` would be within the limits of a probe.
+    #[inline]
+    fn can_insert(&self, tag: Tag) -> bool {
+        let mut equal_tag_count = 0;
+        for (_, bucket) in self.probe(tag).take(MAX_PROBED_BUCKETS) {
+            for word in &bucket[..BUCKET_ENTRIES] {
+                match word.load(Ordering::Relaxed) {
+                    VACANT => return equal_tag_count < MAX_EQUAL_TAGS,
+                    entry => equal_tag_count += usize::from(get_entry_tag(entry) == tag),
+                }
+            }
+        }
+        false
     }
 
     #[inline]
     fn get_buckets(&self) -> &[[AtomicU64; BUCKET_WORDS]] {
-        self.0.as_chunks().0
+        self.words.as_chunks().0
     }
 
     #[inline]
@@ -94,13 +131,15 @@ impl Buckets {
         tag: Tag,
         mut test_entry: impl FnMut(u64) -> Option<T>,
     ) -> Option<T> {
-        for (_, bucket) in self.probe(tag) {
+        for (displacement, (_, bucket)) in self.probe(tag).enumerate() {
             for word in &bucket[..BUCKET_ENTRIES] {
                 if let Some(result) = test_entry(word.load(Ordering::Acquire)) {
                     return Some(result);
                 }
             }
-            if bucket[BUCKET_ENTRIES].load(Ordering::Acquire) == 0 {
+            if bucket[BUCKET_ENTRIES].load(Ordering::Acquire) == 0
+                || displacement >= self.max_displacement.load(Ordering::Acquire)
+            {
                 break;
             }
         }
@@ -120,12 +159,15 @@ impl Buckets {
     #[inline]
     fn replace(&self, old: u64, new: u64) -> usize {
         let overflow_change = i64::from(old == VACANT) - i64::from(new == VACANT);
-        for (index, bucket) in self.probe(get_entry_tag(old | new)) {
+        for (displacement, (index, bucket)) in self.probe(get_entry_tag(old | new)).enumerate() {
             let [entries @ .., overflow_count] = bucket;
             if let Some(word) = entries
                 .iter()
                 .find(|word| word.load(Ordering::Relaxed) == old)
             {
+                if displacement > self.max_displacement.load(Ordering::Relaxed) {
+                    self.max_displacement.store(displacement, Ordering::Release);
+                }
                 word.store(new, Ordering::Release);
                 return index;
             }
@@ -142,6 +184,7 @@ impl Buckets {
 /// The readers' side.
 pub(crate) struct IdIndex {
     buckets: ArcSwap<Buckets>,
+    overflow: IdOverflow,
 }
 
 impl IdIndex {
@@ -171,16 +214,36 @@ impl IdIndex {
                 None::<()>
             });
         }
-        (entries, keys.next())
+        let end_key = keys.next();
+        let last_key = end_key.map_or(u64::MAX, |key| key.0 - 1);
+        entries.extend(
+            (self.overflow).list_range((first_key.0 >> 32) as u32..=(last_key >> 32) as u32),
+        );
+        (entries, end_key)
     }
 
     pub fn prefetch(&self, tag: Tag) {
         self.buckets.load().prefetch(tag);
     }
 
-    /// Returns the first result of `test_slot` among the slots that have `tag`.
+    /// Returns the first result of `test_slot` among the slots that have `tag`, without the overflow.
     pub fn find_map<T>(&self, tag: Tag, test_slot: impl FnMut(u32) -> Option<T>) -> Option<T> {
         self.buckets.load().find_map(tag, test_slot)
+    }
+
+    /// Does the same in the overflow, and only for the row `id` if that is known.
+    #[inline]
+    pub fn find_map_overflow<T>(
+        &self,
+        tag: Tag,
+        id: Option<&str>,
+        mut test_slot: impl FnMut(u32) -> Option<T>,
+    ) -> Option<T> {
+        if let Some(id) = id {
+            return test_slot(self.overflow.find_slot(tag, id)?);
+        }
+        let entries = (self.overflow).list_range(tag.get_key_prefix()..=tag.get_key_prefix());
+        entries.into_iter().find_map(|(_, slot)| test_slot(slot))
     }
 }
 
@@ -202,6 +265,7 @@ impl IdIndexWriter {
         let buckets = Arc::new(Buckets::new(entry_count.div_ceil(MAX_MEAN_ENTRIES)));
         let shared = Arc::new(IdIndex {
             buckets: ArcSwap::new(Arc::clone(&buckets)),
+            overflow: IdOverflow::default(),
         });
         Self {
             shared,
@@ -221,26 +285,47 @@ impl IdIndexWriter {
         self.buckets.prefetch(tag);
     }
 
-    /// Inserts rows with `keys` and distinct new ids, which are in the slots from `first_slot` on.
-    pub fn insert_consecutive(&mut self, first_slot: u32, keys: &[RowKey]) {
-        for (index, &key) in keys.iter().enumerate() {
-            if let Some(&key) = keys.get(index + PREFETCH_GROUP_SIZE) {
+    /// Inserts `rows` with distinct new ids, which are in the slots from `first_slot` on.
+    pub fn insert_consecutive(&mut self, first_slot: u32, rows: &[(RowKey, &str)]) {
+        for (index, &(key, id)) in rows.iter().enumerate() {
+            if let Some(&(key, _)) = rows.get(index + PREFETCH_GROUP_SIZE) {
                 self.prefetch(Tag::from_key(key));
             }
-            self.replace(Tag::from_key(key), None, Some(first_slot + index as u32));
+            self.insert(Tag::from_key(key), id, first_slot + index as u32);
         }
     }
 
-    /// Returns the first slot that has `tag` and passes `is_match`.
+    /// Adds an entry for the row `id`, which has none.
     #[inline]
-    pub fn find(&self, tag: Tag, mut is_match: impl FnMut(u32) -> bool) -> Option<u32> {
-        self.buckets
-            .find_map(tag, |slot| is_match(slot).then_some(slot))
+    pub fn insert(&mut self, tag: Tag, id: &str, slot: u32) {
+        if self.buckets.can_insert(tag) {
+            self.replace(tag, None, Some(slot));
+        } else {
+            self.shared.overflow.insert(tag, id, slot);
+        }
+    }
+
+    /// Returns a slot that is likely to hold the row with `tag`, for prefetching.
+    #[inline]
+    pub fn guess_slot(&self, tag: Tag) -> Option<u32> {
+        self.buckets.find_map(tag, Some)
+    }
+
+    /// Returns the slot of the row `id`. `has_id` tests whether a slot holds that row.
+    #[inline]
+    pub fn find(&self, tag: Tag, id: &str, mut has_id: impl FnMut(u32) -> bool) -> Option<u32> {
+        (self
+            .buckets
+            .find_map(tag, |slot| has_id(slot).then_some(slot)))
+        .or_else(|| self.shared.overflow.find_slot(tag, id))
     }
 
     /// Inserts (`old_slot` is `None`), removes (`new_slot` is `None`) or changes an entry.
     #[inline]
     pub fn replace(&mut self, tag: Tag, old_slot: Option<u32>, new_slot: Option<u32>) {
+        if old_slot.is_some_and(|slot| self.shared.overflow.replace(slot, new_slot)) {
+            return;
+        }
         let [old, new] =
             [old_slot, new_slot].map(|slot| slot.map_or(VACANT, |slot| encode_entry(tag, slot)));
         let bucket_index = self.buckets.replace(old, new);
@@ -292,6 +377,50 @@ mod tests {
     use rand::prelude::*;
 
     use super::*;
+
+    #[test]
+    fn colliding_ids_are_found_with_bounded_probes() {
+        const ROW_COUNT: u32 = 4000;
+        // Equal tags, and different tags with one home bucket.
+        for tag_step in [0, 1 << 12] {
+            let mut index = IdIndexWriter::with_capacity(0);
+            let rows =
+                (0..ROW_COUNT).map(|slot| (Tag(slot * tag_step + 5), slot.to_string(), slot));
+            for (tag, id, slot) in rows.clone() {
+                index.insert(tag, &id, slot);
+            }
+            assert!(index.buckets.max_displacement.load(Ordering::Relaxed) <= MAX_PROBED_BUCKETS);
+            let mut expected_entries = Vec::new();
+            for (tag, id, old_slot) in rows {
+                let expected = (old_slot % 3 > 0).then_some(old_slot + ROW_COUNT);
+                index.replace(tag, Some(old_slot), expected);
+                let mut comparison_count = 0;
+                let has_id = |slot| {
+                    comparison_count += 1;
+                    slot % ROW_COUNT == old_slot
+                };
+                assert_eq!(index.find(tag, &id, has_id), expected);
+                assert!(comparison_count <= MAX_EQUAL_TAGS);
+                for id in [Some(id.as_str()), None] {
+                    let test_slot = |slot| (slot % ROW_COUNT == old_slot).then_some(slot);
+                    let in_overflow = index.shared.find_map_overflow(tag, id, test_slot);
+                    assert_eq!(
+                        index.shared.find_map(tag, test_slot).xor(in_overflow),
+                        expected
+                    );
+                }
+                expected_entries.extend(expected.map(|slot| (tag, slot)));
+            }
+            let (mut entries, mut next_key) = (Vec::new(), Some(RowKey(0)));
+            while let Some(key) = next_key {
+                let range = index.shared.list_range(key);
+                entries.extend(range.0);
+                next_key = range.1;
+            }
+            entries.sort_unstable();
+            assert_eq!(entries, expected_entries);
+        }
+    }
 
     #[test]
     fn entries_survive_growth_and_collisions() {

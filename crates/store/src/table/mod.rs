@@ -4,6 +4,7 @@
 //! doubly linked list, which a reader follows from the newest one back to its own timestamp.
 
 mod id_index;
+mod id_overflow;
 mod row_counts;
 mod slots;
 mod stored_vector;
@@ -108,17 +109,18 @@ impl Table {
     }
 
     /// Passes slots that are visible to `pin`, with their ids, to `is_match` until it accepts one.
-    /// They include all whose id has `tag`.
+    /// They include the row `id`, or without that all whose id has `tag`.
     pub fn find_visible(
         &self,
         tag: Tag,
+        id: Option<&str>,
         pin: &Pin,
         mut is_match: impl FnMut(u32, &str) -> bool,
     ) -> Option<u32> {
         loop {
             let reclamation_count = self.reclamation_count.load(Ordering::Acquire);
             let mut is_stable = true;
-            let result = self.id_index.find_map(tag, |newest_slot| {
+            let mut test_slot = |newest_slot| {
                 let slot = self.find_version_at(newest_slot, pin.get_timestamp());
                 is_stable &= self.reclamation_count.load(Ordering::Acquire) == reclamation_count;
                 slot.filter(|&slot| {
@@ -126,7 +128,9 @@ impl Table {
                         .get_row(slot, pin)
                         .is_some_and(|row| is_match(slot, row.id))
                 })
-            });
+            };
+            let result = (self.id_index.find_map(tag, &mut test_slot))
+                .or_else(|| self.id_index.find_map_overflow(tag, id, test_slot));
             // A version that the pin does not cover can be reused while the list is followed, which
             // leads into another list. That can hide a row, but never yields a wrong one.
             if result.is_some() || is_stable {
@@ -150,7 +154,7 @@ impl Table {
         entries.sort_unstable();
         entries.dedup_by_key(|&mut (tag, _)| tag);
         for (tag, _) in entries {
-            self.find_visible(tag, pin, |slot, id| {
+            self.find_visible(tag, None, pin, |slot, id| {
                 let key = RowKey::from_id(id);
                 rows.extend((key >= first_key && Tag::from_key(key) == tag).then_some((key, slot)));
                 false

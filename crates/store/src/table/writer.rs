@@ -38,10 +38,7 @@ pub(crate) fn prefetch_rows<'a>(rows: impl Iterator<Item = (&'a TableWriter, &'a
     let slots: SmallVec<[_; PREFETCH_GROUP_SIZE]> = tags
         .iter()
         .filter_map(|&(table, tag)| {
-            Some((
-                table.slots.get_shared(),
-                table.id_index.find(tag, |_| true)?,
-            ))
+            Some((table.slots.get_shared(), table.id_index.guess_slot(tag)?))
         })
         .inspect(|(slots, slot)| slots.prefetch_version(*slot))
         .collect();
@@ -128,7 +125,7 @@ impl TableWriter {
 
     #[inline]
     fn find_newest_slot(&self, tag: Tag, id: &str) -> Option<u32> {
-        self.id_index.find(tag, |slot| {
+        self.id_index.find(tag, id, |slot| {
             self.slots.get_row(slot).is_some_and(|row| row.id == id)
         })
     }
@@ -185,8 +182,10 @@ impl TableWriter {
                 .newer
                 .set(Some(slot));
             self.expire_if_live(older_slot, tag, timestamp);
+            self.id_index.replace(tag, Some(older_slot), Some(slot));
+        } else {
+            self.id_index.insert(tag, id, slot);
         }
-        self.id_index.replace(tag, older_slot, Some(slot));
         self.inserted_slots.push(slot);
         self.row_count += 1;
         self.checksum_sum = self

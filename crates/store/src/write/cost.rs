@@ -20,6 +20,15 @@ pub(super) fn estimate_parse_cost(changes: &RowChanges<'_>) -> Duration {
 }
 
 impl Snapshot {
+    /// Returns the size of the stored rows that the updates of `changes` copy.
+    pub fn measure_updated_rows(&self, collection: &str, changes: &RowChanges<'_>) -> usize {
+        let ids = Vec::from_iter(changes.base.updates.iter().map(|update| update.id));
+        let tables = self.find_table(collection).into_iter();
+        (tables.flat_map(|table| table.find_rows(&ids)))
+            .map(|row| row.vector.get_size_bytes() + row.attributes.len())
+            .sum()
+    }
+
     /// Returns the cost of applying `changes` as one command, or `None` if it can exceed
     /// [`MAX_COMMAND_COST`]. An absent row counts as the largest, since the snapshot may be old.
     pub fn estimate_write_cost(

@@ -4,9 +4,10 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-use tidegate_core::command::{Operation, RowChanges, Upsert};
-use tidegate_core::{Command, Timestamp};
+use tidegate_core::command::{Operation, RowChanges, Upsert, Write};
+use tidegate_core::{CollectionId, Command, Timestamp};
 use tidegate_store::StoreWriter;
+use tidegate_store::file::simulate_full_disk;
 
 use crate::staged::{create_rows, encode_part};
 use crate::support::*;
@@ -174,4 +175,92 @@ fn a_purge_waits_until_the_parts_of_an_abandoned_write_have_left_the_files() {
         }
     });
     assert!(!is_value_stored(directory.path(), DELETED_VALUE));
+}
+
+#[test]
+fn a_purge_does_not_wait_for_readers_of_rows_that_are_in_memory() {
+    let (directory, dimension) = (tempfile::tempdir().unwrap(), DIMENSIONS[0]);
+    let (store, mut writer) = open_store(directory.path());
+    apply(&mut writer, &encode_creation(dimension)).unwrap();
+    upsert_rows(&mut writer, 0..1, DELETED_VALUE, dimension);
+    upsert_rows(&mut writer, 1..ROW_COUNT, LIVE_VALUE, dimension);
+    write_checkpoint(&mut writer);
+    let snapshot = store.pin_latest();
+    apply(&mut writer, &encode_delete("0")).unwrap();
+    (store.purge_expired_rows(write_checkpoint(&mut writer))).unwrap();
+    assert!(!is_value_stored(directory.path(), DELETED_VALUE));
+    assert_eq!(find_value(&snapshot, "0"), Some(DELETED_VALUE));
+}
+
+#[test]
+fn compaction_on_a_scarce_disk_leaves_room_for_the_attributes_of_new_rows() {
+    let directory = tempfile::tempdir().unwrap();
+    let (store, mut writer) = open_store(directory.path());
+    apply(&mut writer, &encode_creation(1)).unwrap();
+    upsert_rows(&mut writer, 0..2 * ROW_COUNT, LIVE_VALUE, 1);
+    let segment = writer.write_checkpoint(Vec::new()).unwrap().files[0].clone();
+    upsert_rows(&mut writer, 0..ROW_COUNT, LIVE_VALUE, 1);
+    store.set_scarce_disk_bytes(Some(segment.size * 3 / 4));
+    write_checkpoint(&mut writer);
+    assert!(segment.path.exists());
+    assert!(writer.is_checkpoint_due());
+    write_checkpoint(&mut writer);
+    assert!(!segment.path.exists());
+}
+
+#[test]
+fn a_purge_does_not_wait_for_the_reader_of_another_collection() {
+    let (directory, dimension) = (tempfile::tempdir().unwrap(), DIMENSIONS[1]);
+    let (store, mut writer) = open_store(directory.path());
+    let creation = encode_creation(dimension);
+    let mut other_creation = Command::decode(&creation).unwrap();
+    other_creation.collection = "other";
+    let other_id = CollectionId(apply(&mut writer, &other_creation.encode()).unwrap());
+    apply(&mut writer, &creation).unwrap();
+    upsert_rows(&mut writer, 0..1, DELETED_VALUE, dimension);
+    upsert_rows(&mut writer, 1..2000, LIVE_VALUE, dimension);
+    write_checkpoint(&mut writer);
+    let mut snapshot = store.pin_latest();
+    snapshot.restrict_to_collection(other_id);
+    assert!(snapshot.find_table(COLLECTION).is_none() && snapshot.find_table("other").is_some());
+    apply(&mut writer, &encode_delete("0")).unwrap();
+    (store.purge_expired_rows(write_checkpoint(&mut writer))).unwrap();
+    assert!(!is_value_stored(directory.path(), DELETED_VALUE));
+}
+
+#[test]
+fn writes_count_as_unsaved_until_a_checkpoint_succeeds() {
+    let directory = tempfile::tempdir().unwrap();
+    let (store, mut writer) = open_store(directory.path());
+    apply(&mut writer, &encode_creation(250)).unwrap();
+    upsert_rows(&mut writer, 0..1000, LIVE_VALUE, 250);
+    simulate_full_disk(directory.path(), true);
+    writer.write_checkpoint(Vec::new()).unwrap_err();
+    assert!(store.get_unsaved_bytes() > 1_000_000);
+    simulate_full_disk(directory.path(), false);
+    write_checkpoint(&mut writer);
+    assert_eq!(store.get_unsaved_bytes(), 0);
+}
+
+#[test]
+fn deleting_a_few_long_rows_releases_their_disk_space() {
+    let directory = tempfile::tempdir().unwrap();
+    let (_, mut writer) = open_store(directory.path());
+    apply(&mut writer, &encode_creation(1)).unwrap();
+    let attributes = format!(r#"{{"text":"{}"}}"#, "x".repeat(20_000));
+    let long_ids = Vec::from_iter((0..200).map(|index| format!("long-{index}")));
+    for (first_id, id) in (0..).step_by(4).zip(&long_ids) {
+        let write = Write {
+            upserts: [Upsert::new(id, &[1.0], &attributes)].into(),
+            ..Write::default()
+        };
+        apply(&mut writer, &encode(Operation::Write(write))).unwrap();
+        upsert_rows(&mut writer, first_id..first_id + 4, LIVE_VALUE, 1);
+    }
+    write_checkpoint(&mut writer);
+    for id in &long_ids {
+        apply(&mut writer, &encode_delete(id)).unwrap();
+    }
+    let checkpoint = writer.write_checkpoint(Vec::new()).unwrap();
+    assert!(checkpoint.files.iter().all(|file| file.size < 100_000));
 }

@@ -1,5 +1,6 @@
 //! Writes of cluster version 2: their deleted counts, and their staging over several commands.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use rand::prelude::*;
@@ -298,4 +299,15 @@ fn a_staged_write_equals_one_command_at_its_commit() {
         assert!(deleted_count > 1000, "{deleted_count} rows were deleted");
         assert!(get_slot_count(writer.get_store()) < 5 * ROW_COUNT);
     }
+}
+
+#[test]
+fn an_idle_subscriber_keeps_no_parts_of_finished_writes() {
+    let (store, mut writer) = Store::open_in_memory();
+    create_rows(&mut writer, 1, 4);
+    let _subscription = store.subscribe(Arc::new(RecordingListener::default()));
+    apply(&mut writer, &encode_part(1, 0, &RowChanges::default())).unwrap();
+    let part = Arc::downgrade(&store.pin_latest().list_metadata().last().unwrap().1.value);
+    apply(&mut writer, &encode_commit(1, 1)).unwrap();
+    assert_eq!(part.strong_count(), 0);
 }
