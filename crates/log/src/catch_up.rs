@@ -82,6 +82,7 @@ pub(crate) async fn run_catch_up(context: &Arc<Context>, consensus: &Consensus) 
     // The leader repeats its request until this node has caught up.
     while targets.changed().await.is_ok() {
         if context.gossip.get_local_report().is_space_exhausted {
+            transfer::discard_download(context).await;
             continue;
         }
         let leader = targets

@@ -18,19 +18,20 @@ use crate::host::read_boot_time;
 
 /// The largest difference from the median at which the local clock is trusted.
 const MAX_DEVIATION_MS: u64 = 250;
+/// A peer that has been silent for longer may have stopped.
+const MAX_SILENCE_MS: u64 = 3000;
 
 /// The local wall clock and estimates of the peers' clocks.
 pub(crate) struct ClusterClock {
     faults: watch::Receiver<LogFaults>,
-    /// Each peer's wall clock minus the local boot time, which a local clock jump does not change.
-    peer_offsets_ms: Mutex<BTreeMap<ReplicaId, u64>>,
+    peers: Mutex<PeerClocks>,
 }
 
 impl ClusterClock {
     pub(crate) fn new(faults: watch::Receiver<LogFaults>) -> Self {
         Self {
             faults,
-            peer_offsets_ms: Mutex::default(),
+            peers: Mutex::default(),
         }
     }
 
@@ -42,19 +43,55 @@ impl ClusterClock {
 
     /// Records the clock reading in a message that has just arrived from `peer`.
     pub(crate) fn record_peer(&self, peer: ReplicaId, clock_ms: u64) {
-        let offset_ms = clock_ms.wrapping_sub(read_boot_time().as_millis() as u64);
-        self.peer_offsets_ms.lock().insert(peer, offset_ms);
+        let boot_ms = read_boot_time().as_millis() as u64;
+        (self.peers.lock()).record_reading(peer, clock_ms, boot_ms, || self.read_local_ms());
     }
 
     /// Returns the timestamp for a new entry. A leader has heard from a quorum of `voters`.
     pub(crate) fn propose_timestamp(&self, voters: impl Iterator<Item = ReplicaId>) -> Timestamp {
         let boot_ms = read_boot_time().as_millis() as u64;
-        let offsets_ms = self.peer_offsets_ms.lock();
-        let peer_clocks_ms = voters
-            .filter_map(|voter| offsets_ms.get(&voter))
-            .map(|offset_ms| offset_ms.wrapping_add(boot_ms));
-        Timestamp::from_unix_millis(choose_clock(self.read_local_ms(), peer_clocks_ms.collect()))
+        let peer_clocks_ms = self.peers.lock().estimate_clocks(voters, boot_ms);
+        Timestamp::from_unix_millis(choose_clock(self.read_local_ms(), peer_clocks_ms))
     }
+}
+
+/// Each peer's last clock reading and the local boot time of its arrival, in milliseconds. A local
+/// clock jump changes neither.
+#[derive(Default)]
+struct PeerClocks(BTreeMap<ReplicaId, (u64, u64)>);
+
+impl PeerClocks {
+    /// Also forgets the silent peers whose clocks are wrong. Correct ones stay, because they can
+    /// decide between two running voters that differ.
+    fn record_reading(
+        &mut self,
+        peer: ReplicaId,
+        clock_ms: u64,
+        boot_ms: u64,
+        read_local_ms: impl FnOnce() -> u64,
+    ) {
+        self.0.insert(peer, (clock_ms, boot_ms));
+        let is_silent = |&(_, arrival_ms): &(u64, u64)| boot_ms > arrival_ms + MAX_SILENCE_MS;
+        if self.0.values().any(is_silent) {
+            let clocks_ms = self.estimate_clocks(self.0.keys().copied(), boot_ms);
+            let cluster_ms = choose_clock(read_local_ms(), clocks_ms);
+            self.0.retain(|_, reading| {
+                !is_silent(reading)
+                    || extrapolate_reading(*reading, boot_ms).abs_diff(cluster_ms)
+                        <= MAX_DEVIATION_MS
+            });
+        }
+    }
+
+    fn estimate_clocks(&self, peers: impl Iterator<Item = ReplicaId>, boot_ms: u64) -> Vec<u64> {
+        (peers.filter_map(|peer| self.0.get(&peer)))
+            .map(|&reading| extrapolate_reading(reading, boot_ms))
+            .collect()
+    }
+}
+
+fn extrapolate_reading((clock_ms, arrival_ms): (u64, u64), boot_ms: u64) -> u64 {
+    clock_ms.saturating_add(boot_ms.saturating_sub(arrival_ms))
 }
 
 /// Returns the local clock if it is near the median, else the median. Of two middle values the
@@ -73,6 +110,20 @@ fn choose_clock(local_ms: u64, mut clocks_ms: Vec<u64>) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_stopped_peer_counts_only_if_its_clock_was_correct() {
+        let (mut peers, correct_ms, wrong_ms) = (PeerClocks::default(), 70_000, 999_000);
+        for (peer, clock_ms) in (1..).zip([correct_ms, correct_ms, wrong_ms, wrong_ms]) {
+            peers.record_reading(peer, clock_ms, 0, || correct_ms);
+        }
+        let boot_ms = MAX_SILENCE_MS + 1;
+        for clock_ms in [correct_ms, wrong_ms] {
+            peers.record_reading(1, clock_ms + boot_ms, boot_ms, || correct_ms + boot_ms);
+        }
+        let expected = [wrong_ms + boot_ms, correct_ms + boot_ms];
+        assert_eq!(peers.estimate_clocks(0..5, boot_ms), expected);
+    }
 
     #[test]
     fn the_median_overrides_only_a_deviating_local_clock() {

@@ -1,7 +1,7 @@
 //! Decides when to write a row checkpoint, and truncates the log behind it.
 
 use std::io;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use openraft::async_runtime::WatchReceiver;
 
@@ -31,7 +31,7 @@ pub(crate) async fn run_retention(context: &Context, consensus: &Consensus) {
         };
         tokio::time::sleep(interval.clamp(MIN_CHECK_INTERVAL, CHECK_INTERVAL)).await;
         context.fragments.remove_expired();
-        context.checkpoint_leases.expire();
+        (context.checkpoint_leases).expire(&context.store, Instant::now());
         if let Err(error) = truncate_log(context, consensus).await {
             tracing::warn!(%error, "cannot write a checkpoint; the log grows until one succeeds");
             tokio::time::sleep(FAILURE_DELAY).await;

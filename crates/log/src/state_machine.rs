@@ -152,6 +152,10 @@ impl Applier {
             tracing::error!(%error, "the row store is corrupt; stopping the process");
             std::process::abort();
         }
+        if result.is_err() {
+            // Under a space alarm, no write would make the next one due.
+            self.context.store.request_checkpoint();
+        }
         Ok(result.map(drop)?)
     }
 

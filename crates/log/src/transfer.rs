@@ -17,7 +17,9 @@ use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidegate_core::Error;
-use tidegate_store::file::{check_disk_space, create_directory, sync_directory, sync_file};
+use tidegate_store::file::{
+    check_disk_space, create_directory, measure_disk, sync_directory, sync_file,
+};
 use tidegate_store::{Checkpoint, Store};
 
 use crate::catch_up::{FETCH_TIMEOUT, get_leader_vote};
@@ -65,8 +67,12 @@ pub(crate) struct CheckpointLeases {
 }
 
 impl CheckpointLeases {
-    pub(crate) fn expire(&self) {
-        (self.leases.lock()).retain(|(_, used_at)| used_at.elapsed() < LEASE_DURATION);
+    pub(crate) fn expire(&self, store: &Store, now: Instant) {
+        let is_expired = |(_, used_at): &mut (_, Instant)| now >= *used_at + LEASE_DURATION;
+        if self.leases.lock().extract_if(.., is_expired).count() > 0 {
+            // A checkpoint removes the files that only those leases kept.
+            store.request_checkpoint();
+        }
     }
 
     /// Returns the path and size of `file_name`, and renews the leases that have it.
@@ -139,8 +145,13 @@ pub(crate) async fn download_checkpoint(
             directory.clone(),
             offer.files.clone(),
         );
-        spawn_blocking(move || prepare_directory(&store, &directory, &files)).await??
+        spawn_blocking(move || prepare_directory(&store, &directory, &files)).await?
     };
+    if (present_sizes.as_ref()).is_err_and(|error| error.kind() == io::ErrorKind::StorageFull) {
+        // Each attempt takes a lease, and the source can purge only between two of them.
+        tokio::time::sleep(LEASE_DURATION + LEASE_DURATION / 10).await;
+    }
+    let present_sizes = present_sizes?;
     let progress = TransferProgress {
         source: source.replica,
         received_bytes: present_sizes.iter().sum(),
@@ -169,6 +180,7 @@ pub(crate) async fn download_checkpoint(
 }
 
 /// Leaves in `directory` only what is usable of `files`, and returns the bytes present of each.
+/// Fails with `StorageFull` if the rest does not fit.
 fn prepare_directory(
     store: &Store,
     directory: &Path,
@@ -196,13 +208,36 @@ fn prepare_directory(
         let mut own_files = own_checkpoint
             .iter()
             .flat_map(|checkpoint| &checkpoint.files);
-        if let Some(own) = own_files.find(|own| own.name == file.name && own.size == file.size) {
+        if let Some(own) = own_files.find(|own| own.name == file.name && own.size == file.size)
+            && !path.exists()
+            && own.verify().is_ok()
+        {
             // If the link cannot be made, the file is downloaded.
             let _ = fs::hard_link(&own.path, &path);
         }
         Ok(fs::metadata(path).map_or(0, |metadata| metadata.len()))
     };
-    files.iter().map(measure_file).collect()
+    let present_sizes: Vec<u64> = files.iter().map(measure_file).collect::<io::Result<_>>()?;
+    let total_bytes: u64 = files.iter().map(|file| file.size).sum();
+    let missing_bytes = total_bytes - present_sizes.iter().sum::<u64>();
+    let available_bytes = measure_disk(directory).available_bytes;
+    if missing_bytes > available_bytes {
+        let message = format!(
+            "the checkpoint needs {missing_bytes} more bytes, and the disk has {available_bytes} free"
+        );
+        return Err(io::Error::new(io::ErrorKind::StorageFull, message));
+    }
+    Ok(present_sizes)
+}
+
+/// Removes the files of an interrupted download, which can be what exhausts the disk.
+pub(crate) async fn discard_download(context: &Context) {
+    let directory = context.config.directory.join(DOWNLOAD_DIRECTORY_NAME);
+    if let Ok(Err(error)) = spawn_blocking(|| fs::remove_dir_all(directory)).await
+        && error.kind() != io::ErrorKind::NotFound
+    {
+        tracing::warn!(%error, "cannot remove the download directory");
+    }
 }
 
 struct Download<'a> {
@@ -267,5 +302,53 @@ async fn fetch_chunk(peer: Peer, file_name: String, offset: u64) -> io::Result<B
         Ok(Response::Chunk(chunk)) => Ok(chunk),
         Ok(_) => Err(io::Error::other("the source sent no chunk")),
         Err(error) => Err(io::Error::other(error)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidegate_store::StoreOptions;
+
+    use super::*;
+
+    #[test]
+    fn an_own_file_replaces_a_download_only_if_it_is_intact() {
+        let root = tempfile::tempdir().unwrap();
+        let (store, mut writer) = Store::open(root.path(), StoreOptions::default()).unwrap();
+        let own = writer.write_checkpoint(Vec::new()).unwrap().files[0].clone();
+        let (name, size) = (own.name, own.size);
+        let files = [OfferedFile { name, size }];
+        let prepare = |name| prepare_directory(&store, &root.path().join(name), &files).unwrap();
+        assert_eq!(prepare("intact"), [size]);
+        let mut content = fs::read(&own.path).unwrap();
+        content[size as usize / 2] ^= 1;
+        fs::write(own.path, content).unwrap();
+        assert_eq!(prepare("damaged"), [0]);
+    }
+
+    #[test]
+    fn a_download_that_cannot_fit_does_not_start() {
+        let directory = tempfile::tempdir().unwrap();
+        let (name, size) = ("large.rows".into(), u64::MAX / 2);
+        let (store, files) = (Store::open_in_memory().0, [OfferedFile { name, size }]);
+        let error = prepare_directory(&store, directory.path(), &files).unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::StorageFull);
+    }
+
+    #[test]
+    fn the_end_of_a_lease_removes_the_files_of_a_superseded_checkpoint() {
+        let root = tempfile::tempdir().unwrap();
+        let (store, mut writer) = Store::open(root.path(), StoreOptions::default()).unwrap();
+        let (leases, now) = (CheckpointLeases::default(), Instant::now());
+        let checkpoint = writer.write_checkpoint(Vec::new()).unwrap();
+        let path = checkpoint.files[0].path.clone();
+        leases.leases.lock().push((checkpoint, now));
+        writer.write_checkpoint(Vec::new()).unwrap();
+        leases.expire(&store, now);
+        assert!(path.exists() && !writer.is_checkpoint_due());
+        leases.expire(&store, now + LEASE_DURATION);
+        assert!(writer.is_checkpoint_due());
+        writer.write_checkpoint(Vec::new()).unwrap();
+        assert!(!path.exists());
     }
 }

@@ -221,6 +221,8 @@ impl Wal {
     /// Continues the log in a new file. No existing file is reused afterwards, so purging its
     /// entries removes their bytes.
     pub(crate) async fn seal_segment(&self) -> io::Result<SealedPaths> {
+        // A follower can apply entries before it flushes them. They must not go to the new file.
+        self.flush().await?;
         let (sender, receiver) = oneshot::channel();
         self.shared.state.lock().seal_requests.push(sender);
         self.flush().await?;

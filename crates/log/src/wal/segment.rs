@@ -9,6 +9,9 @@ use tidegate_store::file::{sync_directory, sync_file};
 
 #[cfg(test)]
 thread_local! {
+    /// The sequence number of a segment whose fsync fails on this thread.
+    pub(super) static UNSYNCABLE_SEQUENCE: std::cell::Cell<Option<u64>> =
+        const { std::cell::Cell::new(None) };
     /// The sequence number and offset at which reads fail with `EIO`.
     pub(super) static UNREADABLE_LOCATION: std::cell::Cell<Option<(u64, u64)>> = Default::default();
 }
@@ -68,6 +71,10 @@ impl Segment {
     }
 
     pub(super) fn sync(&self) -> io::Result<()> {
+        #[cfg(test)]
+        if UNSYNCABLE_SEQUENCE.get() == Some(self.sequence) {
+            return Err(rustix::io::Errno::IO.into());
+        }
         sync_file(&self.file)
     }
 

@@ -397,3 +397,31 @@ async fn a_run_of_a_release_without_an_end_file_revokes_all_confirmations() {
     assert_eq!(wal.get_fence(), Some(FENCE));
     assert!(!wal.shared.record_file.as_ref().unwrap().has_confirmation(1));
 }
+
+#[tokio::test]
+async fn starts_whose_fsync_fails_share_one_segment() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut wal, guard) = open_wal(directory.path(), None).unwrap();
+    append_flushed(&mut wal, 1, 0..2).await;
+    drop(guard);
+    for sequence in 1..5 {
+        segment::UNSYNCABLE_SEQUENCE.set(Some(sequence));
+        assert!(open_wal(directory.path(), None).is_err());
+    }
+    segment::UNSYNCABLE_SEQUENCE.set(None);
+    assert_eq!(list_segment_paths(directory.path()).len(), 2);
+    let (wal, _guard) = open_wal(directory.path(), None).unwrap();
+    assert_eq!(read_log_ids(&wal).await.len(), 2);
+}
+
+#[tokio::test]
+async fn the_sealed_segments_hold_all_entries_that_were_appended_before() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut wal, _guard) = open_wal(directory.path(), None).unwrap();
+    for index in 0..20 {
+        let entries = [make_entry(make_log_id(1, index))];
+        wal.append(entries, IOFlushed::noop()).await.unwrap();
+        let (_, end_index) = wal.seal_segment().await.unwrap().pop().unwrap();
+        assert_eq!(end_index, index + 1);
+    }
+}

@@ -144,10 +144,13 @@ impl Writer {
         let (frame, start) = Frame::encode(&mut self.buffer, salt, hard_state, previous, &entries)?;
         let offset = self.active_length;
         let started_at = Instant::now();
-        self.active
-            .file
-            .write_all_at(&self.buffer[start..], offset)?;
-        self.active.sync()?;
+        let written = (self.active.file.write_all_at(&self.buffer[start..], offset))
+            .and_then(|()| self.active.sync());
+        if written.is_err() && offset == 0 {
+            // The next attempt reuses an empty segment instead of adding one.
+            let _ = self.active.file.set_len(0);
+        }
+        written?;
         let last_log_id = frame.get_last_log_id();
         self.end_file.write_end(FlushedEnd {
             frame_location: (self.active.sequence, offset),

@@ -1,9 +1,12 @@
-//! The capacity of the write path returns after writes that fail.
+//! Failed writes and state transfers leave nothing behind that blocks later ones.
 
+use std::fs;
 use std::time::Instant;
 
 use tidegate_core::ErrorCode;
+use tidegate_log::NodeReport;
 
+use crate::checksums::{list_nodes, truncate_logs};
 use crate::harness::*;
 
 #[tokio::test]
@@ -21,4 +24,29 @@ async fn writes_commit_after_many_have_expired_in_the_queue() {
             node.commit(command.clone()).await;
         }
     }
+}
+
+#[tokio::test]
+async fn a_replica_without_space_removes_its_partial_download() {
+    let cluster = Cluster::start(3, |_| {}).await;
+    let [leader, follower, receiver] = list_nodes(&cluster).await;
+    receiver.stop();
+    truncate_logs([leader, follower]).await;
+    let download = receiver.config.directory.join("download");
+    fs::create_dir(&download).unwrap();
+    fs::write(download.join("partial.rows"), "rows").unwrap();
+    for node in [leader, follower] {
+        node.block_peers([receiver.config.member.replica as usize]);
+    }
+    receiver.start();
+    receiver.get_log().set_local_report(NodeReport {
+        is_space_exhausted: true,
+        ..NodeReport::default()
+    });
+    for node in [leader, follower] {
+        node.block_peers([]);
+    }
+    wait_until("the download's removal", || !download.exists()).await;
+    receiver.get_log().set_local_report(NodeReport::default());
+    cluster.wait_until_converged().await;
 }

@@ -49,7 +49,7 @@ async fn start_cluster() -> Cluster {
 }
 
 /// Returns the leader and the followers.
-async fn list_nodes(cluster: &Cluster) -> [&Node; 3] {
+pub async fn list_nodes(cluster: &Cluster) -> [&Node; 3] {
     let order = cluster.order_by_leadership().await;
     [0, 1, 2].map(|index| &cluster.nodes[order[index]])
 }
@@ -59,7 +59,7 @@ fn block_link(node: &Node, peer: &Node) {
 }
 
 /// Makes a stopped replica need a checkpoint from `running_nodes`.
-async fn truncate_logs(running_nodes: [&Node; 2]) {
+pub async fn truncate_logs(running_nodes: [&Node; 2]) {
     for node in running_nodes {
         let timestamp = node.upsert("other").await;
         let store = node.get_running().unwrap().store;
@@ -77,10 +77,12 @@ async fn a_dispute_outlasts_silence_and_a_restart_and_ends_when_a_disk_is_emptie
     delete_stored_row(damaged);
     damaged.start();
     wait_until("a voter", || damaged.get_log().get_status().is_voter).await;
-    lagging.stop();
+    lagging.block_peers(0..3);
+    truncate_logs([intact, damaged]).await;
+    // After a final checkpoint it replays nothing, so it has no sample that could settle the dispute.
+    shut_down(lagging).await;
     wait_for_state(intact, Disputed).await;
     wait_for_state(damaged, Disputed).await;
-    truncate_logs([intact, damaged]).await;
 
     lagging.start();
     block_link(intact, damaged);
