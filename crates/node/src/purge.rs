@@ -140,10 +140,6 @@ impl LogNode {
         let request = PurgeNodeRequest {
             timestamp: confirmation.await?.0,
         };
-        let members = log.list_members().into_iter();
-        let index_nodes = self.sharding.list_index_nodes().1.into_iter();
-        let nodes = (members.map(|member| (format_node_id(member.replica), member.url)))
-            .chain(index_nodes.map(|node| (node.node_id, node.url)));
         let purge_node = |(node_id, url): (String, String)| async move {
             let result = if node_id == self.reader.node_id {
                 answer_purge(self, request).await
@@ -155,6 +151,20 @@ impl LogNode {
             };
             (node_id, result.map(drop))
         };
-        Ok(join_all(nodes.map(purge_node)).await)
+        // This node catches up in its own purge, and can learn of further nodes by that.
+        let mut results: Vec<(String, _)> = Vec::new();
+        loop {
+            let members = log.list_members().into_iter();
+            let index_nodes = self.sharding.list_index_nodes().1.into_iter();
+            let nodes: Vec<_> = (members
+                .map(|member| (format_node_id(member.replica), member.url)))
+            .chain(index_nodes.map(|node| (node.node_id, node.url)))
+            .filter(|(node_id, _)| results.iter().all(|(purged_id, _)| purged_id != node_id))
+            .collect();
+            if nodes.is_empty() {
+                return Ok(results);
+            }
+            results.extend(join_all(nodes.into_iter().map(purge_node)).await);
+        }
     }
 }

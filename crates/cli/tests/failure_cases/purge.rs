@@ -137,3 +137,16 @@ async fn idle_nodes_purge_deleted_rows_and_collections_by_themselves() -> Result
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn a_purge_through_a_lagging_replica_includes_a_new_member() -> Result<()> {
+    let mut fixture = Fixture::start(3).await?;
+    let (_, lagging) = fixture.find_roles().await?;
+    let new_node = fixture.cluster.start_spare_node(0)?;
+    let delay = json!({"log_delay_ms": 1500});
+    fixture.cluster.nodes[lagging].inject_faults(delay).await?;
+    fixture.cluster.add_member(&new_node).await?;
+    let (is_success, output) = run_purge(&fixture.cluster.nodes[lagging])?;
+    assert!(!is_success || output.contains("r3: purged"), "{output}");
+    Ok(())
+}

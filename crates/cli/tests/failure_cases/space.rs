@@ -140,8 +140,7 @@ async fn an_index_node_with_a_full_disk_keeps_serving() -> Result<()> {
 }
 
 #[cfg(target_os = "linux")]
-#[tokio::test]
-async fn a_node_that_is_filled_under_an_rlimit_restarts_and_recovers_by_a_delete() -> Result<()> {
+async fn start_under_rlimit() -> Result<Fixture> {
     let mut options = ClusterOptions::new(BINARY, 1);
     options.arguments.push("--threads=2".to_owned());
     let mut fixture = Fixture::start_with(&options).await?;
@@ -149,6 +148,96 @@ async fn a_node_that_is_filled_under_an_rlimit_restarts_and_recovers_by_a_delete
     let prefix = ["sh", "-c", r#"ulimit -d 1120000 && exec "$@""#, "sh"];
     (fixture.cluster.nodes[0].description.command).splice(..0, prefix.map(str::to_owned));
     fixture.restart_cluster().await?;
+    Ok(fixture)
+}
+
+/// Upserts rows with `attributes` no faster than they are indexed.
+#[cfg(target_os = "linux")]
+async fn load_wide_rows(client: &Client, row_count: Key, attributes: Value) -> Result<()> {
+    for first_key in (0..row_count).step_by(100) {
+        let mut body = build_upserts((first_key..first_key + 100).map(|key| (key, key)));
+        for upsert in body["upserts"].as_array_mut().into_iter().flatten() {
+            upsert["attributes"] = attributes.clone();
+        }
+        client.write(body).await?;
+        wait_until_indexed(client).await?;
+    }
+    Ok(())
+}
+
+#[cfg(target_os = "linux")]
+async fn wait_until_indexed(client: &Client) -> Result<()> {
+    wait_until("an attribute index without a backlog", async || {
+        let (_, metrics) = client.0.get_text("/metrics").await?;
+        ensure!(metrics.lines().any(|line| {
+            line.starts_with("tidegate_index_backlog_rows")
+                && line.contains("attributes")
+                && line.rsplit(' ').next().unwrap().parse() == Ok(0.0)
+        }));
+        Ok(())
+    })
+    .await
+}
+
+#[cfg(target_os = "linux")]
+fn build_updates(row_count: Key) -> Value {
+    let build_update = |key| json!({"id": format_ids([key])[0], "attributes": {"is_closed": true}});
+    json!({"updates": Value::from_iter((0..row_count).map(build_update))})
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_small_update_of_more_stored_bytes_than_fit_is_refused() -> Result<()> {
+    let fixture = start_under_rlimit().await?;
+    let client = &fixture.clients[0];
+    load_wide_rows(client, 2800, json!({"text": "x".repeat(60_000)})).await?;
+    let reply = (client.call(Method::POST, "/write", build_updates(2800))).await?;
+    assert!(format!("{reply:?}").contains("send fewer"), "{reply:?}");
+    client.write(build_updates(100)).await.map(drop)
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn an_update_of_rows_with_many_values_fits_under_an_rlimit() -> Result<()> {
+    const ROW_COUNT: Key = 900;
+    let fixture = start_under_rlimit().await?;
+    let client = &fixture.clients[0];
+    let attributes = Value::from_iter((0..365).map(|day| (format!("d{day}"), vec![day % 10; 64])));
+    load_wide_rows(client, ROW_COUNT, attributes).await?;
+    let token = client.write(build_updates(ROW_COUNT)).await?.token;
+    wait_until_indexed(client).await?;
+    let mut body = build_search(0, 1000);
+    body["filter"] = json!({"is_closed": true, "d7": 7});
+    body["include_attributes"] = false.into();
+    let answer = client.read_locally("/search", body, &token).await?;
+    assert_eq!(get_array(&answer, "hits").len(), ROW_COUNT as usize);
+    Ok(())
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn the_buffers_of_large_requests_count_toward_an_rlimit_only_while_in_use() -> Result<()> {
+    let fixture = start_under_rlimit().await?;
+    let client = &fixture.clients[0];
+    client.load_rows(0..1).await?;
+    let idle_ratio = client.get_metric("tidegate_memory_used_ratio").await?;
+    // The id is too long, so the write stores nothing.
+    let body = json!({"deletes": ["x".repeat(30 << 20)]});
+    let send_write = || client.call(Method::POST, "/write", body.clone());
+    tokio::try_join!(send_write(), send_write(), send_write(), send_write())?;
+    tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+    wait_until("the address space to be released", async || {
+        let ratio = client.get_metric("tidegate_memory_used_ratio").await?;
+        ensure!(ratio < idle_ratio + 0.12, "{ratio}; idle: {idle_ratio}");
+        Ok(())
+    })
+    .await
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_node_that_is_filled_under_an_rlimit_restarts_and_recovers_by_a_delete() -> Result<()> {
+    let mut fixture = start_under_rlimit().await?;
     let client = fixture.clients[0].clone();
     let mut row_count: Key = 0;
     loop {

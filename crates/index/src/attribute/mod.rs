@@ -141,6 +141,7 @@ impl AttributeIndex {
                 Arc::make_mut(&mut shared_dictionary).add_fields(attributes);
                 dictionary = Arc::clone(&shared_dictionary);
             }
+            builder.finish_row();
             row_count += 1;
         }
         Batch {

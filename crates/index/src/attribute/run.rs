@@ -5,11 +5,14 @@ use std::ops::Range;
 
 use tidegate_kernels::prefetch;
 
+use super::MAX_MERGED_RUNS;
 use super::term::Term;
 use crate::slot_set::SlotSet;
 
 const KEY_BYTES: usize = size_of::<u128>();
 const FENCE_SPACING: usize = 32;
+/// Sorting takes about 80 bytes for each term, and a run as little as 4.
+const MAX_UNSORTED_TERMS: usize = 1 << 18;
 
 /// The terms of a batch of rows in ascending order, each with the slots of the rows that have it.
 ///
@@ -312,6 +315,8 @@ pub(super) struct RunBuilder {
     term_bytes: Vec<u8>,
     /// Each term's range in `term_bytes`, and its slot.
     entries: Vec<(Range<u32>, u32)>,
+    /// The terms of the earlier rows.
+    sorted_runs: Vec<Run>,
 }
 
 impl RunBuilder {
@@ -332,14 +337,33 @@ impl RunBuilder {
         {}
     }
 
+    /// Must follow the terms of each row.
+    #[inline]
+    pub fn finish_row(&mut self) {
+        if self.entries.len() >= MAX_UNSORTED_TERMS {
+            self.sort_entries();
+        }
+    }
+
     pub fn build(mut self) -> Run {
+        self.sort_entries();
+        let (mut runs, removed_slots) = (self.sorted_runs, SlotSet::default());
+        while runs.len() > 1 {
+            let group = Vec::from_iter(runs.drain(..runs.len().min(MAX_MERGED_RUNS)));
+            let inputs = Vec::from_iter(group.iter().map(|run| (run, &removed_slots)));
+            runs.push(Run::merge(&inputs, |_, _, _| {}));
+        }
+        runs.remove(0)
+    }
+
+    fn sort_entries(&mut self) {
         let mut run = Run::with_capacity(
             self.term_bytes.len(),
             self.entries.len(),
             self.entries.len(),
         );
         self.term_bytes.extend_from_slice(&[0; KEY_BYTES]);
-        let entries = self.entries.into_iter();
+        let entries = self.entries.drain(..);
         let mut entries: Vec<_> = entries
             .map(|(range, slot)| (SortedTerm::new(&self.term_bytes, range), slot))
             .collect();
@@ -348,6 +372,7 @@ impl RunBuilder {
             run.slots.extend(entries.iter().map(|(_, slot)| slot));
             run.finish_term(entries[0].0);
         }
-        run.finish()
+        self.sorted_runs.push(run.finish());
+        self.term_bytes.clear();
     }
 }

@@ -12,6 +12,9 @@ unsafe extern "C" {
 /// `mi_option_arena_reserve` of `mimalloc.h`.
 const ARENA_RESERVE_OPTION: c_int = 23;
 const SMALL_ARENA_KIB: c_long = 32 << 10;
+/// `mi_option_arena_max_object_size` of `mimalloc.h`.
+const MAX_ARENA_OBJECT_OPTION: c_int = 45;
+const MAX_ARENA_OBJECT_KIB: c_long = 512;
 
 /// Returns the allocators' free pages to the operating system. An idle process otherwise keeps them.
 pub fn release_free_memory() {
@@ -23,9 +26,12 @@ pub fn release_free_memory() {
     }
 }
 
-/// Makes mimalloc reserve address space in steps from 32 MiB instead of 1 GiB. It must be called
-/// before the first allocation.
+/// Makes mimalloc reserve address space in steps from 32 MiB instead of 1 GiB, and map large blocks
+/// outside its arenas, which it never unmaps. It must be called before the first allocation.
 pub fn use_small_arenas() {
-    // SAFETY: the call stores one integer, and any arena size is valid.
-    unsafe { mi_option_set(ARENA_RESERVE_OPTION, SMALL_ARENA_KIB) }
+    // SAFETY: each call stores one integer, and any size is valid.
+    unsafe {
+        mi_option_set(ARENA_RESERVE_OPTION, SMALL_ARENA_KIB);
+        mi_option_set(MAX_ARENA_OBJECT_OPTION, MAX_ARENA_OBJECT_KIB);
+    }
 }

@@ -26,6 +26,8 @@ pub(crate) const MEMORY_ALARM_RATIO: f64 = 0.8;
 /// The ratio while new rows can reuse the memory of rows that were deleted under the alarm.
 const MEMORY_REUSE_RATIO: f64 = 0.85;
 pub(crate) const MEMORY_EXHAUSTED_RATIO: f64 = 0.9;
+/// The memory for each byte of an updated row: its new version, and its terms while they are merged.
+const UPDATE_MEMORY_FACTOR: u64 = 5;
 const RETRY_AFTER_MS: u32 = 1000;
 
 /// Injected limits.
@@ -54,6 +56,8 @@ pub struct SpaceStatus {
 pub(crate) struct Space {
     pub faults: Mutex<SpaceFaults>,
     status: Mutex<SpaceStatus>,
+    /// Has no limit before the first measurement.
+    memory: Mutex<MemoryUsage>,
 }
 
 impl LogNode {
@@ -73,6 +77,23 @@ impl LogNode {
             |(_, description)| description,
         );
         let message = format!("{cause}; only reads and deletes are accepted");
+        Err(Error::overloaded(message, RETRY_AFTER_MS))
+    }
+
+    /// Returns `OVERLOADED` if new versions of stored rows of `size_bytes` would exhaust the memory.
+    /// One commit adds them all, which is too sudden for the alarm.
+    pub(crate) fn check_update_memory(&self, size_bytes: usize) -> Result<()> {
+        let memory = *self.space.memory.lock();
+        let needed_bytes = UPDATE_MEMORY_FACTOR * size_bytes as u64;
+        let free_bytes = memory.get_usable_bytes().saturating_sub(memory.used_bytes);
+        if needed_bytes <= free_bytes || memory.limit_bytes == 0 {
+            return Ok(());
+        }
+        let message = format!(
+            "node {} is low on memory for the updates, which need up to {needed_bytes} bytes, \
+             with {free_bytes} free; send fewer in one write",
+            self.reader.node_id
+        );
         Err(Error::overloaded(message, RETRY_AFTER_MS))
     }
 }
@@ -115,10 +136,14 @@ impl Monitor {
         let faults = *node.space.faults.lock();
         let mut disk = DiskUsage::measure(&node.data_directory);
         disk.available_bytes = faults.available_disk_bytes.unwrap_or(disk.available_bytes);
+        let store = &node.replica.store;
+        store.set_scarce_disk_bytes(disk.is_low().then(|| disk.get_checkpoint_limit_bytes()));
+        disk.unsaved_bytes = store.get_unsaved_bytes();
         if let Err(error) = disk.update_reserve(&node.data_directory) {
             tracing::debug!(%error, "cannot update the disk reserve");
         }
         let memory = measure_memory(faults.memory_limit_bytes);
+        *node.space.memory.lock() = memory;
 
         let status = SpaceStatus {
             memory_used_ratio: memory.get_used_ratio(),
@@ -193,8 +218,7 @@ impl Monitor {
     /// Gives up the retained log and the slack of compaction, before the alarm is needed.
     fn release_disk_space(&mut self, node: &LogNode, disk: DiskUsage, has_deleted_rows: bool) {
         let (store, log) = (&node.replica.store, node.replica.log.clone());
-        let is_low = disk.available_bytes < 2 * disk.get_required_bytes();
-        store.set_scarce_disk_bytes(is_low.then_some(disk.available_bytes));
+        let is_low = disk.is_low();
         let was_low = std::mem::replace(&mut self.was_disk_low, is_low);
         if is_low && (has_deleted_rows || !was_low) {
             store.request_checkpoint();

@@ -111,6 +111,8 @@ impl LogNode {
         changes: RowChanges<'_>,
     ) -> Result<CommandOutcome> {
         let admission = &self.write_admission;
+        let updated_bytes =
+            (self.replica.store.pin_latest()).measure_updated_rows(collection, &changes);
         let acquire_permits = async {
             let update_guard = match changes.base.updates.is_empty() {
                 true => None,
@@ -119,13 +121,14 @@ impl LogNode {
             (
                 update_guard,
                 admission
-                    .admit_staged_write(collection, write.command.len())
+                    .admit_staged_write(collection, write.command.len() + updated_bytes)
                     .await,
             )
         };
         let _permits = wait_for_admission(write.deadline, acquire_permits).await?;
         self.wait_for_background_work(collection, write.deadline)
             .await?;
+        self.check_update_memory(updated_bytes)?;
         let mut staged = StagedWrite {
             node: self,
             write,
@@ -180,6 +183,8 @@ impl LogNode {
             .write_admission
             .admit_command(command.collection, command.operation.estimate_cost());
         let _permit = wait_for_admission(write.deadline, admission).await?;
+        // The commands that were admitted meanwhile can have raised the alarm.
+        self.check_space(&write.command)?;
         self.propose_with_backpressure(&command.encode().into(), write, backpressure)
             .await
     }
