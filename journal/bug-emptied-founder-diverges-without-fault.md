@@ -18,3 +18,6 @@ the fix. The scripts grow a first node that has no seeds, which [bug 5's
 fix](bug-emptied-founder-starts-second-database.md) refuses, so they ran through a wrapper that restarts that node with
 seeds first. All three then passed. One earlier run of `emptied_founder_diverges_without_fault` failed in its setup: the
 new nodes were not ready with 2,000,000 rows within 60 s, in a debug build on a loaded machine.
+
+The simulation now also grows from one node. Of 100 seeds of `--replicas 3 --founders 1 --seconds 10`, 16 fail if
+elections are enabled at the fence, 9 if silent seeds and missing entries are ignored (bug 2), and none with the fixes.

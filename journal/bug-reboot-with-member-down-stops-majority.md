@@ -22,3 +22,4 @@ depend on neither. A setting that declares disks trustworthy would only move the
 
 **Test.** `a_rebooted_node_waits_for_a_missing_member` in `crates/log/tests/cluster/recovery.rs` shows the wait, and
 `an_old_disk_forms_no_quorum_that_lacks_an_acknowledged_write` the first history.
+`a_rebooted_node_recovers_while_a_member_is_down` in `outages.rs` is marked as expected to fail.

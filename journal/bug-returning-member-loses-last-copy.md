@@ -16,3 +16,6 @@ source that runs an earlier release does not send its epochs, so its checkpoint 
 **Tests.** `a_checkpoint_of_a_later_epoch_does_not_replace_lost_writes` and
 `entries_of_a_later_epoch_do_not_replace_a_write_that_may_be_committed` in `crates/log/tests/cluster/outages.rs` failed
 before the fix. Both scripts pass.
+
+Not covered: a write beyond the flushed commit position is still replaced if the conflicting entry is a recovered one of
+the same epoch, as in any change of leader.

@@ -17,6 +17,7 @@ use crate::admin::{check_is_unused, describe_node, make_precondition_error};
 use crate::config::{Member, ReplicaId, format_node_id};
 use crate::consensus::Consensus;
 use crate::context::Context;
+use crate::proposer::MAX_BATCHES_IN_FLIGHT;
 use crate::raft_types::LogId;
 use crate::seeds::check_seeds_for_growth;
 use crate::transport::{Lane, MembershipChange, PeerError, Request, RequestError};
@@ -113,13 +114,53 @@ pub(crate) async fn change_membership(
         ]),
         None => ChangeMembers::ReplaceAllVoters(voters),
     };
-    let changed = consensus
-        .raft
-        .change_membership_if(change, false, unchanged)
-        .await;
-    changed.map_err(make_interrupted_error)?;
+    let change = async {
+        let changed = consensus
+            .raft
+            .change_membership_if(change, false, unchanged)
+            .await;
+        changed.map(drop).map_err(make_interrupted_error)
+    };
+    match removed == Some(context.get_replica()) && added != removed {
+        true => run_own_removal(&context, &consensus, change).await?,
+        false => change.await?,
+    }
     tracing::info!(?added, ?removed, "changed the membership");
     Ok(())
+}
+
+/// Runs `change`, which removes this leader, and appends no write until it has stepped down. Once the
+/// removal is committed, no restarted node asks it for a report, so it must count no acknowledgement.
+async fn run_own_removal(
+    context: &Context,
+    consensus: &Consensus,
+    change: impl Future<Output = Result<()>>,
+) -> Result<()> {
+    let permits = context
+        .batch_permits
+        .acquire_many(MAX_BATCHES_IN_FLIGHT as u32)
+        .await;
+    // An error from a wait means that Raft has stopped.
+    let wait = consensus.raft.wait(None);
+    let release_permits = async {
+        let _ = wait.metrics(|m| !m.state.is_leader(), "step down").await;
+        drop(permits);
+        std::future::pending().await
+    };
+    let leave = async {
+        change.await?;
+        let _ = wait
+            .metrics(
+                |m| !m.state.is_leader() || m.membership_config.get_node(&m.id).is_some(),
+                "step down or be added again",
+            )
+            .await;
+        Ok(())
+    };
+    tokio::select! {
+        result = release_permits => result,
+        result = leave => result,
+    }
 }
 
 /// Fails unless a quorum of `voters` is up within [`LIVENESS_TIMEOUT`].
@@ -244,6 +285,7 @@ async fn wait_until_caught_up(
     replica: ReplicaId,
 ) -> Result<()> {
     let started_at = Instant::now();
+    let mut reported_at = started_at;
     while replica != context.get_replica() {
         tokio::time::sleep(POLL_INTERVAL).await;
         let metrics = consensus.raft.metrics().borrow_watched().clone();
@@ -259,8 +301,10 @@ async fn wait_until_caught_up(
             break;
         }
         // A node answers no heartbeat while it installs a checkpoint, but its reports continue.
-        let is_reporting = heartbeat.is_some() && context.gossip.is_accepting_entries(replica);
-        if !is_reporting && silence.min(started_at.elapsed()) > SILENCE_TIMEOUT {
+        if heartbeat.is_some() && context.gossip.is_accepting_entries(replica) {
+            reported_at = Instant::now();
+        }
+        if silence.min(reported_at.elapsed()) > SILENCE_TIMEOUT {
             return Err(make_interrupted_error(format!(
                 "{} has not accepted the log for {SILENCE_TIMEOUT:?}; its seeds must include a member",
                 format_node_id(replica)

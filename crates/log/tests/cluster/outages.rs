@@ -203,3 +203,15 @@ async fn a_second_forced_recovery_refuses_the_tokens_of_an_epoch_that_it_never_s
     );
     assert_eq!(check_token(tokens[1]), Ok(()));
 }
+
+/// See `journal/bug-reboot-with-member-down-stops-majority.md`.
+#[tokio::test]
+#[should_panic(expected = "the majority accepts no write")]
+async fn a_rebooted_node_recovers_while_a_member_is_down() {
+    let cluster = Cluster::start(3, |_| {}).await;
+    let nodes = &cluster.nodes;
+    nodes[1..].iter().for_each(Node::stop);
+    nodes[1].erase_flush_record();
+    nodes[1].start();
+    (nodes[0].try_upsert("a").await).expect("the majority accepts no write");
+}
