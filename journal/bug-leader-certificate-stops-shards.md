@@ -6,11 +6,10 @@ An independent tester (a model) found it in a sharded cluster with TLS. It laste
 over its client port, which they could not verify. It heard no report, and marked every index node as down.
 
 **Fix.** When reports are 2 s overdue, the leader calls the followers with the same exchange, which carries reports both
-ways. No message changed, so followers of older releases answer it.
+ways. Followers of older releases answer it too, and ignore its two new fields with the planner's progress.
 
 Handing over leadership was not built: the node could be elected again, and writes do not need its certificate.
 
-**Cost.** While an index node is down, the leader makes up to two more exchanges a second with each follower. Followers
-that cannot call the leader still lack its planner's progress, so `shards … --wait` on them needs the certificate renewed.
+**Cost.** While an index node is down, the leader makes up to two more exchanges a second with each follower.
 
 **Test.** `reports_reach_a_leader_that_no_node_can_call` (`contract`) failed without the fix. The tester's script passes.

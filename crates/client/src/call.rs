@@ -17,6 +17,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
+use futures::FutureExt;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use tidegate_core::retry::Attempts;
 use tidegate_core::validation::quote;
@@ -90,6 +92,7 @@ pub(crate) struct Call<'a, O> {
     backoff: Duration,
     last_error: Option<Error>,
     has_uncertain_attempt: bool,
+    is_deadline_strict: bool,
 }
 
 impl<'a, O: Operation> Call<'a, O> {
@@ -106,8 +109,33 @@ impl<'a, O: Operation> Call<'a, O> {
             repeat_time: None,
             backoff: INITIAL_BACKOFF,
             last_error: None,
+            is_deadline_strict: true,
             has_uncertain_attempt: false,
         }
+    }
+
+    /// Sends every copy without a timeout, and lets those that are running outlast the deadline.
+    pub fn relax_deadline(&mut self) {
+        self.is_deadline_strict = false;
+        self.settings.set_timeout_ms = |_, _| {};
+    }
+
+    /// Returns the first final response to the pending attempts, unless their nodes stop answering.
+    async fn finish_attempts(mut self) -> Result<O::Response> {
+        while !self.attempts.is_empty() {
+            let nodes: NodeList = (self.attempts.iter_targets())
+                .map(|target| Arc::clone(&target.node))
+                .collect();
+            let silences =
+                Vec::from_iter(nodes.iter().map(|node| node.connection.wait_for_silence()));
+            let silence = pin!(join_all(silences).map(drop));
+            match self.attempts.wait_for_response(silence).await {
+                Some((_, Err(error))) if error.code.is_retryable() => self.last_error = Some(error),
+                Some((_, result)) => return result,
+                None => break,
+            }
+        }
+        Err(self.into_error())
     }
 
     pub async fn run(mut self) -> Result<O::Response> {
@@ -145,6 +173,10 @@ impl<'a, O: Operation> Call<'a, O> {
                     return Err(self.convert_refusal(error));
                 }
                 Some((attempt, Err(error))) => self.handle_failure(&attempt.target, error, now),
+                None if now >= self.deadline && !self.is_deadline_strict => {
+                    // Boxed, so that the future of an ordinary call stays small.
+                    return Box::pin(self.finish_attempts()).await;
+                }
                 None if now >= self.deadline => None,
                 None => Some(self.send_next_attempt(now)).filter(|_| !self.attempts.is_empty()),
             };

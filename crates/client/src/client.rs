@@ -297,6 +297,9 @@ impl Client {
             options.token.parse::<SessionToken>()?.get_timestamp()
         };
         let timeout_ms = options.timeout_ms.unwrap_or(DEFAULT_READ_TIMEOUT_MS);
+        // As on the node itself, the default timeout of a caller's read bounds only waiting.
+        let is_deadline_strict =
+            options.timeout_ms.is_some() || !self.get_connection_options().is_proxy;
         let (cluster, kind) = if options.is_forwarded {
             (&*self.cluster, RequestKind::ForwardedRead(minimum))
         } else if let Some((collection, vector)) = request.get_first_search()
@@ -317,7 +320,11 @@ impl Client {
             set_timeout_ms: |request, value| request.get_options_mut().timeout_ms = Some(value),
             renew_request_id: None,
         };
-        Call::new(cluster, request, settings).run().await
+        let mut call = Call::new(cluster, request, settings);
+        if !is_deadline_strict {
+            call.relax_deadline();
+        }
+        call.run().await
     }
 
     /// Sends a write, with a new `request_id` unless it has one. `timeout_ms` covers all attempts.

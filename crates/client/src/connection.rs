@@ -39,6 +39,9 @@ use crate::peer::Peer;
 use crate::queue::{Queue, QueuedRequest, Responder};
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(20);
+/// A node that leaves a frame unanswered for this long is not working on its requests either.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
+const SILENCE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// A node counts the id toward the size of a request, and a retry can have a longer one.
 const MAX_ID_FIELD_BYTES: usize = 11;
 
@@ -134,6 +137,19 @@ impl Connection {
     pub fn send_ping(&self) {
         self.shared.queue.lock().is_ping_requested = true;
         self.shared.work_available.notify_one();
+    }
+
+    /// Pings the node until it is disconnected or has stopped answering.
+    pub async fn wait_for_silence(&self) {
+        loop {
+            let health = self.get_health();
+            let silence = health.unanswered_since.map(|time| time.elapsed());
+            if health.report.is_none() || silence >= Some(SILENCE_TIMEOUT) {
+                return;
+            }
+            self.send_ping();
+            tokio::time::sleep(SILENCE_CHECK_INTERVAL).await;
+        }
     }
 
     /// Enqueues `request` unchanged and returns the future of its response.

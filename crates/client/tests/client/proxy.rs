@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidegate_client::proto::WriteRequest;
-use tidegate_client::{Connection, ConnectionOptions};
+use tidegate_client::proto::{CountRequest, WriteRequest};
+use tidegate_client::{Client, ClientOptions, Connection, ConnectionOptions, ErrorCode, Route};
 
 use crate::mock::{Behavior, MockCluster};
 
@@ -36,4 +36,21 @@ async fn dropping_a_costly_write_resets_its_call() {
     let initial_count = count_open_calls();
     drop(response);
     wait_until(|| count_open_calls() < initial_count).await;
+}
+
+#[tokio::test]
+async fn a_read_without_a_timeout_runs_while_its_node_answers_pings() {
+    let cluster = MockCluster::start(1).await;
+    cluster.nodes[0]
+        .lock()
+        .next_behaviors
+        .push(Behavior::Ignore);
+    let mut options = ClientOptions::default();
+    options.connection.is_proxy = true;
+    let client = Client::connect(&cluster.urls, options).await.unwrap();
+    let mut read = std::pin::pin!(client.read(CountRequest::default(), &Route::Any));
+    let result = tokio::time::timeout(Duration::from_millis(1500), &mut read).await;
+    assert!(result.is_err(), "{result:?}");
+    cluster.set_behavior(&Behavior::Ignore);
+    assert_eq!(read.await.unwrap_err().code, ErrorCode::Unavailable);
 }

@@ -157,11 +157,19 @@ impl IndexNode {
             let mut response = if may_retry {
                 self.reader.forwarder.proxy_read(request).await?
             } else {
-                let response = self.select_log_node(is_cut_off)?.send(request);
-                let response = tokio::time::timeout_at(requirements.get_deadline(), response).await;
-                response
-                    .map_err(|_| Error::unavailable("the log node did not answer"))?
-                    .map_err(hide_credential_error)?
+                let log_node = self.select_log_node(is_cut_off)?;
+                let wait_for_timeout = async {
+                    tokio::time::sleep_until(requirements.get_deadline()).await;
+                    if !requirements.is_deadline_strict {
+                        log_node.wait_for_silence().await;
+                    }
+                };
+                tokio::select! {
+                    response = log_node.send(request) => response.map_err(hide_credential_error)?,
+                    () = wait_for_timeout => {
+                        return Err(Error::unavailable("the log node did not answer"));
+                    }
+                }
             };
             (R::get_receipt_mut(&mut response).served_by).clone_from(&self.reader.node_id);
             admit_response(response)

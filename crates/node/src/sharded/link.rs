@@ -103,6 +103,13 @@ impl RemoteLink {
         send_request(self.open_connection(&self.bulk_connection), request)
     }
 
+    /// Returns once the node is disconnected or has stopped answering.
+    pub(crate) async fn wait_for_silence(&self) {
+        if let Ok(connection) = self.get_connection() {
+            connection.wait_for_silence().await;
+        }
+    }
+
     pub(crate) fn is_blocked(&self) -> bool {
         (self.settings.blocked_node_ids.load()).contains(&self.node_id)
     }

@@ -167,6 +167,8 @@ async fn reports_reach_a_leader_that_no_node_can_call() {
         !leader.server.get_node().get_status().index_nodes.is_empty()
     })
     .await;
+    let get_activity = async |node: &TestNode| node.get(SHARDS).await.body["activity"].take();
+    wait_until(async || get_activity(&follower).await == get_activity(&leader).await).await;
 }
 
 #[tokio::test]

@@ -212,6 +212,12 @@ impl Topology {
 
     /// Takes another log node's reports, and returns those of all index nodes.
     pub fn exchange_reports(&self, request: ExchangeReportsRequest) -> ExchangeReportsResponse {
+        if request.map_version != 0 && self.shared.log.get_leader() != Some(self.shared.replica) {
+            *self.shared.planner_status.lock() = PlannerStatus {
+                map_version: request.map_version,
+                activity: request.activity,
+            };
+        }
         let status = self.shared.planner_status.lock().clone();
         let now = Instant::now();
         *self.shared.exchanged_at.lock() = Some(now);
@@ -294,7 +300,13 @@ async fn send_reports<F>(
         };
         let sent_at = Instant::now();
         let reports = shared.reports.lock().export_own(sent_at);
-        let response = exchange(leader, ExchangeReportsRequest { reports });
+        let response = exchange(
+            leader,
+            ExchangeReportsRequest {
+                reports,
+                ..Default::default()
+            },
+        );
         match tokio::time::timeout(EXCHANGE_TIMEOUT, response).await {
             Ok(Ok(response)) => {
                 // Ages count from the send, so a report never gets younger on a round trip.
@@ -325,7 +337,10 @@ async fn collect_reports<F>(
         if shared.log.get_leader() != Some(shared.replica) || !shared.are_reports_overdue(sent_at) {
             continue;
         }
+        let status = shared.planner_status.lock().clone();
         let request = ExchangeReportsRequest {
+            map_version: status.map_version,
+            activity: status.activity,
             reports: shared.reports.lock().export_all(sent_at),
         };
         let (log_nodes, reports) = (shared.list_log_nodes(), &shared.reports);
