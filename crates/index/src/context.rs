@@ -9,11 +9,9 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tidegate_core::{CollectionId, Timestamp};
 use tokio::sync::watch;
 
+use crate::SHARDED_HISTORY_DURATION;
 use crate::checkpoint::rebuilds::PendingRebuilds;
 use crate::signal::Signal;
-
-/// A log node scores rows at the watermark of its shards, which trail it.
-const SHARDED_HISTORY_DURATION: Duration = Duration::from_secs(2);
 
 /// Settings of an [`IndexEngine`](crate::IndexEngine). The defaults suit production.
 #[derive(Clone, Debug)]
