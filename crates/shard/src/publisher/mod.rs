@@ -62,6 +62,9 @@ pub struct PublisherOptions {
     pub response_bytes: usize,
     /// The memory of all snapshots that are being sent. One snapshot is always admitted.
     pub snapshot_bytes: usize,
+    /// The store retains the rows of queued batches. Beyond this many, apart from the largest batch,
+    /// they are skipped and the copies take snapshots.
+    pub max_queued_rows: usize,
     /// The threads that assign new rows to shards, and those that read snapshots at a time.
     pub thread_count: usize,
 }
@@ -72,6 +75,7 @@ impl Default for PublisherOptions {
             ring_bytes: 256 << 20,
             response_bytes: 1 << 20,
             snapshot_bytes: 512 << 20,
+            max_queued_rows: 2_000_000,
             thread_count: std::thread::available_parallelism()
                 .map_or(1, |count| count.get().div_ceil(2)),
         }

@@ -20,9 +20,6 @@ const PAUSE_PER_PULL: Duration = Duration::from_micros(125);
 const MAX_PAUSE: Duration = Duration::from_millis(20);
 /// Bounds the rate of publications while nothing pulls.
 const MIN_PAUSE: Duration = Duration::from_micros(500);
-/// The store retains the rows of queued batches. Beyond this many, they are skipped and the copies
-/// take snapshots.
-const MAX_QUEUED_ROWS: usize = 2_000_000;
 /// A backlog is published in groups of about this many rows, so that watermarks keep moving.
 const MAX_GROUP_ROWS: usize = 16_384;
 /// A segment ends at this multiple of the response size.
@@ -99,7 +96,10 @@ impl Worker {
                 .into_iter()
                 .chain(receiver.try_iter())
                 .collect();
-            let is_overloaded = messages.iter().map(count_rows).sum::<usize>() > MAX_QUEUED_ROWS;
+            // One large write is no backlog, and the encoders bound what it costs.
+            let row_counts = messages.iter().map(count_rows);
+            let backlog_count = row_counts.clone().sum::<usize>() - row_counts.max().unwrap_or(0);
+            let is_overloaded = backlog_count > self.shared.options.max_queued_rows;
             let mut row_count = 0;
             let is_same_group = |first: &Message, second: &Message| {
                 row_count += count_rows(first);

@@ -239,3 +239,14 @@ async fn delete_unused_layout(shared: &Shared) -> Result<()> {
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_attribute_and_each_array_element_is_one_value() {
+        let attributes = ["{}", r#"{"a":1,"b":"x,y"}"#, r#"{"a":[1,2,3],"b":[]}"#];
+        assert_eq!(attributes.map(count_values), [0, 2, 3]);
+    }
+}

@@ -11,8 +11,8 @@ use crate::commands::*;
 
 const DIMENSION: usize = DIMENSIONS[0];
 
-async fn start_cluster() -> (Cluster, ShardKey) {
-    let mut cluster = Cluster::new(1, PublisherOptions::default(), History::default());
+async fn start_cluster(options: PublisherOptions) -> (Cluster, ShardKey) {
+    let mut cluster = Cluster::new(1, options, History::default());
     cluster.history_duration = Duration::ZERO;
     cluster.commit(encode_creation(DIMENSION));
     cluster.commit(encode_upserts(0..10, DIMENSION, 0));
@@ -24,7 +24,7 @@ async fn start_cluster() -> (Cluster, ShardKey) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_copy_serves_every_timestamp_within_the_default_staleness() {
-    let (mut cluster, key) = start_cluster().await;
+    let (mut cluster, key) = start_cluster(PublisherOptions::default()).await;
     let (timestamp, start_time) = (cluster.get_timestamp(), Instant::now());
     let max_staleness = Duration::from_millis(DEFAULT_MAX_STALENESS_MS.into());
     while start_time.elapsed() < max_staleness {
@@ -36,7 +36,7 @@ async fn a_copy_serves_every_timestamp_within_the_default_staleness() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_copy_that_must_not_be_evicted_serves_while_it_waits_for_memory() {
-    let (mut cluster, key) = start_cluster().await;
+    let (mut cluster, key) = start_cluster(PublisherOptions::default()).await;
     let timestamp = cluster.get_timestamp();
     cluster.copies[&key].set_eviction_policy(EvictionPolicy::Never);
     (cluster.network.is_memory_exhausted).store(true, Ordering::Relaxed);
@@ -44,4 +44,41 @@ async fn a_copy_that_must_not_be_evicted_serves_while_it_waits_for_memory() {
     tokio::time::sleep(Duration::from_secs(3)).await;
     assert!(cluster.check_copy(key, NOTES, timestamp));
     cluster.stop_copy(key).await;
+}
+
+/// Deletes 1,000 rows, and asserts that the copy still serves the timestamp before that.
+async fn check_large_delete(options: PublisherOptions) {
+    let (mut cluster, key) = start_cluster(options).await;
+    cluster.stop_copy(key).await;
+    cluster.history_duration = Duration::from_secs(3_600);
+    cluster.commit(encode_upserts(0..1000, DIMENSION, 1));
+    cluster.start_copy(key);
+    cluster.check_all_copies(NOTES).await;
+    let timestamp = cluster.get_timestamp();
+    cluster.commit(encode_team_deletion(1));
+    cluster.check_all_copies(NOTES).await;
+    assert!(
+        cluster.check_copy(key, NOTES, timestamp),
+        "the copy lost its history"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_copy_keeps_serving_through_a_write_that_exceeds_the_queue() {
+    let options = PublisherOptions {
+        max_queued_rows: 100,
+        ..PublisherOptions::default()
+    };
+    check_large_delete(options).await;
+}
+
+/// Expected to fail; see `journal/bug-large-delete-fails-sharded-searches.md`.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the copy lost its history")]
+async fn a_copy_keeps_serving_through_a_write_that_exceeds_the_ring() {
+    let options = PublisherOptions {
+        ring_bytes: 4 << 10,
+        ..PublisherOptions::default()
+    };
+    check_large_delete(options).await;
 }

@@ -1,4 +1,4 @@
-//! Replicas whose copies all lag, because their log node does.
+//! Replicas whose log node lags or is slow.
 
 use super::*;
 
@@ -28,4 +28,21 @@ async fn a_coordinator_in_a_lagging_replica_finds_the_current_replica() {
             assert!(replica_count > 3 || started_at.elapsed() < LATENCY_TARGET);
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_log_node_delays_a_search_only_until_its_hedge() {
+    let cluster = Cluster::start_hashed(2);
+    cluster.set_behavior("r0", Behavior::Slow(Duration::from_millis(100)));
+    let request = Request {
+        id: Some("row-7"),
+        ..Request::default()
+    };
+    for _ in 0..1000 {
+        let started_at = Instant::now();
+        cluster.search(&request).await.unwrap().result.unwrap();
+        assert!(started_at.elapsed() <= Duration::from_millis(20));
+    }
+    let call_count = cluster.count_calls("r0");
+    assert!(call_count < 50, "{call_count} calls");
 }
