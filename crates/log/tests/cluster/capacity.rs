@@ -1,7 +1,7 @@
 //! Failed writes and state transfers leave nothing behind that blocks later ones.
 
 use std::fs;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tidegate_core::ErrorCode;
 use tidegate_log::NodeReport;
@@ -49,4 +49,24 @@ async fn a_replica_without_space_removes_its_partial_download() {
     wait_until("the download's removal", || !download.exists()).await;
     receiver.get_log().set_local_report(NodeReport::default());
     cluster.wait_until_converged().await;
+}
+
+/// An open bug; see `journal/bug-uncommitted-tail-blocks-retention.md`.
+#[tokio::test]
+#[should_panic(expected = "the purge waits for the uncommitted entry")]
+async fn a_leader_without_a_quorum_purges_its_committed_entries() {
+    let cluster = Cluster::start(3, |_| {}).await;
+    let leader = loop {
+        let [leader, ..] = list_nodes(&cluster).await;
+        leader.block_peers(0..3);
+        if leader.try_upsert("uncommitted").await.unwrap_err().code == ErrorCode::OutcomeUnknown {
+            break leader.get_log();
+        }
+        leader.block_peers([]);
+    };
+    let purge = tokio::time::timeout(2 * OBSERVATION_PERIOD, leader.purge_files(Duration::ZERO));
+    purge
+        .await
+        .expect("the purge waits for the uncommitted entry")
+        .unwrap();
 }

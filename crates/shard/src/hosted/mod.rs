@@ -258,9 +258,16 @@ impl HostedShard {
     pub async fn purge_files(&self, timestamp: Timestamp) -> std::io::Result<()> {
         let reader = self.shared.reader.load_full();
         let reader = reader.ok_or_else(|| std::io::Error::other("a shard is being loaded"))?;
-        let timestamp = timestamp.max(reader.store.get_applied_timestamp());
-        let purge =
-            move || (reader.store.purge_expired_rows(timestamp)).and(reader.engine.purge_files());
+        let mut timestamp = timestamp.max(reader.store.get_applied_timestamp());
+        let purge = move || loop {
+            let result = reader.store.purge_expired_rows(timestamp);
+            // A snapshot applies its deletes only at its end, and can have begun meanwhile.
+            let snapshot_timestamp = reader.provenance.load().snapshot_timestamp;
+            if result.is_err() || snapshot_timestamp <= timestamp {
+                return result.and(reader.engine.purge_files());
+            }
+            timestamp = snapshot_timestamp;
+        };
         tokio::task::spawn_blocking(purge).await?
     }
 

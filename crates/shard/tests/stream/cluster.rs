@@ -114,6 +114,8 @@ pub struct Network {
     pub loss: Mutex<(f64, StdRng)>,
     pub traffic: Mutex<Traffic>,
     pub is_memory_exhausted: AtomicBool,
+    /// The requests of a copy that has applied this timestamp fail.
+    pub failure_timestamp: Mutex<Timestamp>,
 }
 
 impl Network {
@@ -150,6 +152,9 @@ impl ChangeSource for Network {
         };
         let link = &self.links[source_index % self.links.len()];
         async move {
+            if request.after_timestamp >= self.failure_timestamp.lock().0 {
+                return Err(Error::unavailable("the link has failed"));
+            }
             let publisher = link
                 .publisher
                 .lock()
@@ -220,6 +225,7 @@ impl Cluster {
                 loss: Mutex::new((0.0, StdRng::seed_from_u64(0))),
                 traffic: Mutex::default(),
                 is_memory_exhausted: AtomicBool::new(false),
+                failure_timestamp: Mutex::new(Timestamp::MAX),
             }),
             layouts: Vec::new(),
             copies: BTreeMap::new(),

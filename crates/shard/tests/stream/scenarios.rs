@@ -451,3 +451,25 @@ async fn the_checksums_of_overlapping_shards_add_up_to_the_log() {
     }
     cluster.remove_copies().await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_purge_waits_for_the_deletes_at_the_end_of_a_snapshot() {
+    let mut cluster = Cluster::new(1, get_small_options(), History::default());
+    cluster.commit(encode_creation(DIMENSION));
+    let timestamps = Vec::from_iter(
+        (0..5_000)
+            .step_by(10)
+            .map(|start| cluster.commit(encode_upserts(start..start + 10, DIMENSION, 1))),
+    );
+    let key = cluster.add_layout(Layout::new(1, 1))[0];
+    *cluster.network.failure_timestamp.lock() = timestamps[0];
+    cluster.start_copy(key);
+    let copy = &cluster.copies[&key];
+    wait_until("the copy is loaded", || copy.get_engine_status()).await;
+    let mut purge = Box::pin(copy.purge_files(timestamps[0]));
+    let early_result = tokio::time::timeout(Duration::from_secs(2), &mut purge).await;
+    assert!(early_result.is_err(), "{early_result:?}");
+    *cluster.network.failure_timestamp.lock() = Timestamp::MAX;
+    purge.await.unwrap();
+    cluster.remove_copies().await;
+}
