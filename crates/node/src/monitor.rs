@@ -1,6 +1,7 @@
 //! Periodically measures a node's load and lag, and reports them to its peers.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -11,6 +12,7 @@ use tidegate_log::NodeReport;
 use crate::LogNode;
 use crate::reader::RateSample;
 use crate::replay::ReplayProgress;
+use crate::replica::Replica;
 
 const INTERVAL: Duration = Duration::from_millis(100);
 /// The indexes count as behind when an applied entry has not been searchable for this long. It is
@@ -18,12 +20,16 @@ const INTERVAL: Duration = Duration::from_millis(100);
 const MAX_INDEX_DELAY: Duration = Duration::from_millis(250);
 /// A smaller backlog is no reason to hold up writers, however old it is.
 pub(crate) const MIN_BACKLOG_ROWS: u64 = 1000;
+/// A replica with this lag shares a backlog. It is well below the lag at which readiness would end.
+const MIN_SHARED_LAG_MS: u32 = 1000;
+const MAX_REPORT_AGE: Duration = Duration::from_secs(2);
 
 /// Runs until the node is dropped.
 pub(crate) async fn run(node: Weak<LogNode>) {
     let mut rate_sample = RateSample::default();
     // An applied timestamp that the watermark has yet to reach, and when it was observed.
     let mut marker = (Timestamp::ZERO, Instant::now());
+    let mut has_been_ready = false;
     while let Some(node) = node.upgrade() {
         let now = Instant::now();
         node.reader.measure_read_rate(&mut rate_sample, INTERVAL);
@@ -33,7 +39,12 @@ pub(crate) async fn run(node: Weak<LogNode>) {
         if watermark.covers(marker.0) {
             marker = (replica.store.get_applied_timestamp(), now);
         }
+        (replica.has_shared_backlog).store(
+            has_been_ready && is_backlog_shared(replica),
+            Ordering::Relaxed,
+        );
         let is_ready = replica.is_ready();
+        has_been_ready |= is_ready;
         let backlog = if is_ready {
             0
         } else {
@@ -61,6 +72,18 @@ pub(crate) async fn run(node: Weak<LogNode>) {
         drop(node);
         tokio::time::sleep(INTERVAL).await;
     }
+}
+
+/// Returns whether `replica` lags with a large index backlog, and most live voters lag.
+fn is_backlog_shared(replica: &Replica) -> bool {
+    if replica.get_lag_ms() < MIN_SHARED_LAG_MS {
+        return false;
+    }
+    let mut peers = replica.log.get_peer_reports();
+    peers.retain(|peer| peer.is_voter && peer.age < MAX_REPORT_AGE);
+    let lagging_peers = (peers.iter()).filter(|peer| peer.report.lag_ms >= MIN_SHARED_LAG_MS);
+    2 * lagging_peers.count() >= peers.len()
+        && replica.engine.get_status().backlog_rows >= MIN_BACKLOG_ROWS
 }
 
 /// Collects the collections that have a backlog here or on a shard, until neither this replica nor

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use tidegate_core::command::restore::is_staging_name;
@@ -29,6 +30,8 @@ pub(crate) struct Replica {
     pub(crate) log: ReplicatedLog,
     pub(crate) store: Arc<Store>,
     pub(crate) engine: Arc<IndexEngine>,
+    /// Whether this replica, after it was ready, has fallen behind a bulk load together with most others.
+    pub(crate) has_shared_backlog: Arc<AtomicBool>,
 }
 
 impl Replica {
@@ -51,7 +54,12 @@ impl Replica {
         )?);
         let log =
             ReplicatedLog::start_with_version(config.build_log_config(), writer, required_version)?;
-        Ok(Self { log, store, engine })
+        Ok(Self {
+            log,
+            store,
+            engine,
+            has_shared_backlog: Arc::default(),
+        })
     }
 
     /// Refuses to create the collection `name` beyond the limit. Concurrent creations can exceed it.
@@ -70,8 +78,14 @@ impl Replica {
     }
 
     /// Returns whether the gate would admit a read that has no token and default options.
+    ///
+    /// A shared backlog does not count, or else a load balancer would have no node for the other collections.
     pub(crate) fn is_ready(&self) -> bool {
-        self.engine.is_ready() && self.is_fresh(self.engine.get_watermark().0)
+        let timestamp = match self.has_shared_backlog.load(Ordering::Relaxed) {
+            true => self.store.get_applied_timestamp(),
+            false => self.engine.get_watermark().0,
+        };
+        self.engine.is_ready() && self.is_fresh(timestamp)
     }
 
     /// Returns whether a quorum has shown `timestamp` to be within the default staleness bound.

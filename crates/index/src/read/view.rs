@@ -380,3 +380,52 @@ fn describe_collection(table: TableView<'_>) -> CollectionInfo<'_> {
         row_count: table.get_row_count(),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tidegate_core::Command;
+    use tidegate_core::command::{Operation, Upsert, Write};
+    use tidegate_store::Store;
+
+    use super::*;
+    use crate::{EngineOptions, IndexEngine, ReadTarget};
+
+    #[test]
+    fn a_graph_is_not_searched_before_it_is_calibrated() {
+        for (kind, is_searched) in [(IndexKind::Partitioned, true), (IndexKind::Graph, false)] {
+            let (store, mut writer) = Store::open_in_memory();
+            let directory = tempfile::tempdir().unwrap();
+            let options = EngineOptions {
+                thread_count: 1,
+                exact_scan_bytes: 0,
+                ..EngineOptions::default()
+            };
+            let engine = IndexEngine::start(store, directory.path(), options).unwrap();
+            let (collection, dimension, metric) = ("rows", 1, Metric::Dot);
+            let commands = [
+                Operation::CreateCollection(CollectionSettings { dimension, metric }),
+                Operation::SetIndexKind(Some(kind)),
+                Operation::Write(Write {
+                    upserts: [Upsert::new("a", &[1.0], "{}")].into_iter().collect(),
+                    ..Write::default()
+                }),
+            ]
+            .map(|operation| {
+                Command {
+                    request_id: None,
+                    collection,
+                    operation,
+                }
+                .encode()
+            });
+            writer.apply_batch(Timestamp(1), &commands);
+            let target = ReadTarget::Search {
+                collection,
+                has_filter: false,
+            };
+            let view = engine.open_view(target, Timestamp(1)).unwrap();
+            let planner = view.create_planner(&SearchQuery::default(), view.get_table().unwrap());
+            assert_eq!(planner.vectors.is_some(), is_searched, "{kind}");
+        }
+    }
+}

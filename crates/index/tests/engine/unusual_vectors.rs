@@ -2,7 +2,6 @@
 
 use rand::prelude::*;
 use tempfile::TempDir;
-use tidegate_core::command::Operation;
 use tidegate_core::{IndexKind, Metric};
 use tidegate_filter::Filter;
 use tidegate_index::SearchQuery;
@@ -26,23 +25,6 @@ fn recall_holds_on_tiny_vectors_alone_or_beside_ordinary_ones(kind: IndexKind) {
         fixture.wait_for_calibration();
         fixture.assert_recall(&queries, build_query(&[], 10));
     }
-}
-
-#[test]
-fn a_rebuilt_graph_keeps_the_recall_from_its_first_search() {
-    let vectors = generate_vectors(10_050, |rng| {
-        let mut vector = vec![0.0; 256];
-        for _ in 0..6 {
-            let index = rng.sample(rand_distr::Zipf::new(256.0, 1.2).unwrap()) as usize - 1;
-            vector[index] += rng.random_range(0.1..1.1);
-        }
-        vector
-    });
-    let (queries, rows) = vectors.split_at(50);
-    let mut fixture = load_vectors(Metric::Dot, rows, |_| 0);
-    fixture.apply(Operation::SetIndexKind(Some(IndexKind::Graph)));
-    fixture.wait_until_indexed();
-    fixture.assert_recall(queries, build_query(&[], 10));
 }
 
 fn generate_vectors(

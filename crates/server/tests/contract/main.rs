@@ -12,6 +12,7 @@ mod limits;
 mod overload;
 mod own_rows;
 mod proxy;
+mod readiness;
 mod security;
 mod sharding;
 mod standard_services;
