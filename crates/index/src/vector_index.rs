@@ -120,7 +120,12 @@ pub trait Reranker {
         true
     }
 
-    /// Reports how many times farther than the last hit the surrounding rows are. The lower that is,
+    /// Returns the precise distance of the tenth hit, which does not depend on `k`.
+    fn find_tenth_distance(&self) -> f64 {
+        self.get_precise_distance_bound()
+    }
+
+    /// Reports how many times farther than the tenth hit the surrounding rows are. The lower that is,
     /// the less the hits stand out, and the likelier the search has missed some.
     fn record_contrast(&mut self, _contrast: f64) {}
 

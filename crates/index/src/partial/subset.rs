@@ -159,6 +159,10 @@ impl Reranker for Renumbered<'_, &mut dyn Reranker> {
         self.inner.get_distance_bound()
     }
 
+    fn find_tenth_distance(&self) -> f64 {
+        self.inner.find_tenth_distance()
+    }
+
     fn record_contrast(&mut self, contrast: f64) {
         self.inner.record_contrast(contrast);
     }

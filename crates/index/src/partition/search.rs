@@ -201,7 +201,8 @@ impl Search<'_> {
                 length => self.scratch.descent.take_lists(tree, 0, length),
             }
         }
-        let (hit_distance, list_offset) = distances.convert_bound(self.get_score_bound());
+        let hit_score = self.convert_distance(self.reranker.find_tenth_distance());
+        let (hit_distance, list_offset) = distances.convert_bound(hit_score);
         (self.reranker).record_contrast(
             f64::from(boundary_score + list_offset)
                 / f64::from(hit_distance.max(f32::MIN_POSITIVE)),
@@ -405,7 +406,12 @@ impl Search<'_> {
 
     /// Returns the score that a row must beat to enter the result.
     fn get_score_bound(&self) -> f32 {
-        let distance = (self.reranker.get_precise_distance_bound() * self.distance_factor) as f32;
+        self.convert_distance(self.reranker.get_precise_distance_bound())
+    }
+
+    /// Returns the score of a row at the exact `distance`.
+    fn convert_distance(&self, distance: f64) -> f32 {
+        let distance = (distance * self.distance_factor) as f32;
         // Unit vectors at a squared distance `s` have a negated cosine of `s / 2 - 1`.
         if self.tree.metric == Metric::Cosine {
             2.0 + 2.0 * distance

@@ -38,10 +38,11 @@ impl Structure<'_> {
         hits: &mut TopHits<'_>,
     ) {
         let managed = &indexes.vectors.structure;
-        let efforts = match self {
-            Self::Full(..) => managed.calibration.get_stratum_efforts(class),
-            Self::Partial(index, _) => index.calibration.get_stratum_efforts(class),
+        let calibration = match self {
+            Self::Full(..) => &managed.calibration,
+            Self::Partial(index, _) => &index.calibration,
         };
+        let efforts = calibration.get_stratum_efforts(class);
         let effort = effort.max(efforts.get_initial_effort(hits.is_small_k));
         if effort.is_infinite() {
             return scan_exactly(ScanInput::AllSlots, hits);
@@ -57,8 +58,14 @@ impl Structure<'_> {
         if self.has_underflow(indexes, vector, distance) {
             return scan_exactly(ScanInput::AllSlots, hits);
         }
-        let required_effort =
-            efforts.get_required_effort(hits.is_small_k, hits.compute_difficulty());
+        let difficulty = hits.compute_difficulty();
+        let mut required_effort = efforts.get_required_effort(hits.is_small_k, difficulty);
+        if class == SearchClass::LargeK {
+            // The class is sampled at 100 hits, which can be easier. Only the contrast is comparable.
+            let efforts = calibration.get_stratum_efforts(SearchClass::Top10);
+            required_effort =
+                required_effort.max(efforts.get_required_effort(false, [f64::MIN, difficulty[1]]));
+        }
         if required_effort > effort {
             self.search(indexes, &[], required_effort, hits);
         }

@@ -12,6 +12,7 @@ use tidegate_filter::Filter;
 use tidegate_kernels::ExactQuery;
 use tidegate_store::TableView;
 
+use crate::calibration::MIN_SAMPLED_K;
 use crate::vector_index::{Reranker, prefetch_ahead};
 
 /// With a filter, this many rows are scored before the attributes of the nearest ones are read.
@@ -225,6 +226,14 @@ impl Reranker for TopHits<'_> {
     fn accept_rank(&mut self, rank: f32) -> bool {
         self.announced_rank = rank;
         rank <= self.max_rank
+    }
+
+    fn find_tenth_distance(&self) -> f64 {
+        if self.hits.len() <= MIN_SAMPLED_K {
+            return self.distance_bound;
+        }
+        let mut hits = self.hits.as_slice().to_vec();
+        hits.select_nth_unstable(MIN_SAMPLED_K - 1).1.distance
     }
 
     fn record_contrast(&mut self, contrast: f64) {

@@ -186,3 +186,24 @@ fn a_small_collection_is_scanned_exactly_after_overwrites_and_deletes() {
         }
     }
 }
+
+#[test]
+fn off_topic_queries_keep_their_recall_although_wide_topics_have_equally_distant_hits() {
+    let mut topics = Topics::new();
+    let vectors = Vec::from_iter((0..60_600).map(|index| {
+        let noise = 0.2 + 0.1 * (index % 10) as f32;
+        let center = topics.centers[index % 400].iter();
+        Vec::from_iter(center.map(|value| value + topics.rng.random_range(-noise..noise)))
+    }));
+    let (queries, rows) = vectors.split_at(600);
+    let fixture = load_vectors(Metric::L2, rows);
+    calibrate_effort(&fixture, queries, build_query(&[], 10), |status| {
+        status.sampled_recall
+    });
+    calibrate_effort(&fixture, queries, build_query(&[], 100), |status| {
+        status.sampled_large_k_recall
+    });
+    for k in [15, 10] {
+        fixture.assert_recall(&topics.generate_unrelated_vectors(100), build_query(&[], k));
+    }
+}
