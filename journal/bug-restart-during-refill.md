@@ -14,8 +14,8 @@ voters are a minority, as does any node whose committed entries a current leader
 **Alternatives.** The review tried making every sole voter wait for its seeds. That misses several old founders, and
 blocks each restart after a shrink to one replica.
 
-**Cost and limits.** After a reboot without a leader, a retired seed keeps a node waiting until it is replaced in
-`--seeds`; the status names it. Old disks whose seeds were reduced to each other after the growth still serve while they
+**Cost and limits.** After a reboot without a leader, a retired seed kept a node waiting until it was replaced in
+`--seeds`, which [a later fix](bug-reboot-after-remove-waits-for-seed.md) ended. Old disks whose seeds were reduced to each other after the growth still serve while they
 run alone. A sole voter with a current flush record only tries its seeds, so it does not notice that a copy of it ran
 and grew on another machine while those seeds are down.
 

@@ -13,9 +13,11 @@ use crate::admission::{add_leaving_voters, rank_description};
 use crate::config::{Member, ReplicaId, format_node_id, parse_socket_address};
 use crate::consensus::Consensus;
 use crate::context::Context;
+use crate::history::{get_log_epoch, send_history_request};
 use crate::leadership;
 use crate::raft_types::{StoredMembership, make_log_id};
 use crate::rejoin::{Waiver, get_epoch};
+use crate::seeds::check_seeds_for_recovery;
 use crate::status::{RecoveryCause, format_node_ids};
 use crate::transport::{NodeDescription, Peer, Request};
 use crate::version::raise_version;
@@ -165,6 +167,12 @@ pub(crate) async fn proceed_without(
             voters.len()
         )));
     }
+    let participants = Vec::from_iter(
+        nodes
+            .iter()
+            .filter(|node| voters.contains(&node.member.replica)),
+    );
+    check_seeds_for_recovery(&context, &participants, &newest.membership).await?;
     let highest_term = nodes.iter().map(|node| node.report.term).max();
     // Only the missing members may know of an earlier recovery, so the clock keeps epochs distinct.
     // The delay keeps two recoveries out of the same second.
@@ -174,17 +182,29 @@ pub(crate) async fn proceed_without(
         members: missing,
         epoch: (get_epoch(highest_term.unwrap_or(0)) + 1).max(unix_seconds),
     };
-    for node in nodes
+    let make_error = |node: &NodeDescription, error| {
+        let node_id = format_node_id(node.member.replica);
+        Error::outcome_unknown(format!(
+            "{node_id} did not accept the command ({error}); repeat it"
+        ))
+    };
+    // Within one epoch, the newest log has every entry that an older one has committed.
+    for node in participants
         .iter()
-        .filter(|node| voters.contains(&node.member.replica))
+        .filter(|node| get_log_epoch(node) == get_log_epoch(newest))
     {
-        let peer = Peer::from_member(&context, &node.member);
-        if let Err(error) = peer.call_control(Request::Waive(waiver.clone())).await {
-            let node_id = format_node_id(node.member.replica);
-            return Err(Error::outcome_unknown(format!(
-                "{node_id} did not accept the command ({error}); repeat it"
-            )));
-        }
+        let request = Request::PrepareEpoch {
+            epoch: waiver.epoch,
+        };
+        send_history_request(&Peer::from_member(&context, &node.member), request)
+            .await
+            .map_err(|error| make_error(node, error))?;
+    }
+    for node in participants {
+        Peer::from_member(&context, &node.member)
+            .call_control(Request::Waive(waiver.clone()))
+            .await
+            .map_err(|error| make_error(node, error))?;
     }
     wait_until_writable(&context).await?;
     Ok(context.identity.get_applied_epoch())

@@ -20,8 +20,9 @@ use tokio::time::Instant;
 use crate::config::{Member, ReplicaId};
 use crate::consensus::Consensus;
 use crate::context::Context;
-use crate::history::{check_not_diverged, has_forked};
-use crate::markers::{Marker, MissingEntries, is_sole_copy};
+use crate::history::{check_not_diverged, has_forked, report_fork};
+use crate::markers::{Marker, MissingEntries};
+use crate::member_history::MemberHistory;
 use crate::raft_types::{StoredMembership, Vote, VoteRequest, to_position};
 use crate::record_exchange::{fetch_record_report, report_record};
 use crate::rejoin::{
@@ -38,6 +39,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a node prefers a rejoin entry to its own flush record. The record cannot show
 /// how far behind the node is.
 const PEER_EVIDENCE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The most terms that a sole voter skips when its disk may be an older copy. An earlier run may
+/// have used the next terms for other entries, and only different entry ids reveal such a fork.
+const MAX_SKIPPED_TERMS: u64 = 1 << 14;
 
 struct PeerState {
     node: NodeDescription,
@@ -71,8 +75,10 @@ struct Admission<'a> {
     is_rejoin_entry_pending: bool,
     /// Seeds that have neither answered nor failed yet.
     untried_seeds: BTreeSet<String>,
-    /// Seeds that have not answered. Any of them may know that the cluster has grown.
-    silent_seeds: BTreeSet<String>,
+    answered_urls: BTreeSet<String>,
+    /// The seeds of each member. An old disk may have been restored together with old settings.
+    member_seeds: BTreeMap<ReplicaId, Vec<String>>,
+    skipped_term_count: u64,
     has_seed_answered: bool,
     has_seed_named_cluster: bool,
     has_peer_named_leader: bool,
@@ -127,9 +133,16 @@ pub(crate) async fn run_admission(context: &Arc<Context>, consensus: &Consensus)
         record_reports: BTreeMap::new(),
         has_peer_named_leader: false,
         missing: MissingEntries::read_marker(directory, last_log)?,
-        was_sole_voter: is_sole_copy(directory)?,
+        was_sole_voter: Marker::SoleVoter.is_present(directory)?,
         started_at: Instant::now(),
-        silent_seeds: context.iter_peer_seeds().cloned().collect(),
+        answered_urls: BTreeSet::new(),
+        member_seeds: BTreeMap::new(),
+        skipped_term_count: match last_log.is_some_and(|last| last.index > 0)
+            && consensus.wal.get_fence().is_none()
+        {
+            true => rand::random_range(1..=MAX_SKIPPED_TERMS),
+            false => 0,
+        },
         untried_seeds: context.iter_peer_seeds().cloned().collect(),
     };
     let mut poll_timer = tokio::time::interval(POLL_INTERVAL);
@@ -195,8 +208,10 @@ impl Admission<'_> {
             true => context.list_caller_urls(),
             false => Vec::new(),
         };
+        let silent_seeds = self.list_silent_seeds();
         for url in member_urls
             .chain(context.iter_peer_seeds())
+            .chain(&silent_seeds)
             .chain(&caller_urls)
         {
             let is_own = self
@@ -231,9 +246,11 @@ impl Admission<'_> {
                     true => self.failed_urls.remove(&url),
                     false => self.failed_urls.insert(url.clone()),
                 };
+                if state.is_ok() {
+                    self.answered_urls.insert(url.clone());
+                }
                 let is_seed = self.context.config.seed_urls.contains(&url);
                 if is_seed && let Ok(seed) = &state {
-                    self.silent_seeds.remove(&url);
                     self.has_seed_answered = true;
                     self.has_seed_named_cluster |= seed.node.cluster_id.is_some();
                 }
@@ -253,10 +270,16 @@ impl Admission<'_> {
                     Ok(peer) => match &self.own {
                         Some(own) if has_forked(&peer.node, peer.details.as_ref(), own) => {
                             let report = report_fork(Peer::at_url(self.context, &url), own.clone());
-                            self.requests.push(report.boxed());
+                            self.requests
+                                .push(report.map(|()| Answer::ForkReported).boxed());
                             self.warn_once(url, "the node has continued an outdated membership");
                         }
-                        _ => self.record_description(round, *peer),
+                        _ => {
+                            if own_cluster_id.is_some() {
+                                self.learn_member_history(&url, &peer);
+                            }
+                            self.record_description(round, *peer);
+                        }
                     },
                     Err(error) if error.is_handshake_failure() => {
                         self.warn_once(url, error);
@@ -342,10 +365,15 @@ impl Admission<'_> {
     /// Returns whether the next campaign of a sole voter is in a term above the fence's.
     async fn raise_vote_to_fence(&mut self) -> bool {
         let (Consensus { raft, wal, .. }, replica) = (self.consensus, self.context.get_replica());
-        let is_raised =
-            || wal.get_vote().map_or(0, |vote| vote.leader_id.term) >= wal.get_fence_term();
+        let term = wal.get_fence_term()
+            + if self.is_sole_voter() {
+                self.skipped_term_count
+            } else {
+                0
+            };
+        let is_raised = || wal.get_vote().map_or(0, |vote| vote.leader_id.term) >= term;
         if !is_raised() {
-            let vote = Vote::new(wal.get_fence_term(), replica);
+            let vote = Vote::new(term, replica);
             // Raft refuses during a leader's lease, and the caller then tries again.
             let _ = raft
                 .vote(VoteRequest::new(vote, wal.get_last_log_id()))
@@ -364,13 +392,47 @@ impl Admission<'_> {
             && self.get_last_log() < self.missing.last_log.max(self.missing.committed)
     }
 
+    /// Merges the history of `peer`, which has answered at `url`.
+    fn learn_member_history(&self, url: &String, peer: &PeerState) {
+        let PeerState { node, details, .. } = peer;
+        let alias_url = node
+            .report
+            .voters
+            .contains(&node.member.replica)
+            .then_some(url);
+        self.context
+            .merge_member_history(&MemberHistory::from_membership(&node.membership, alias_url));
+        if let Some(details) = details {
+            self.context.merge_member_history(&details.member_history);
+        }
+    }
+
+    /// Returns the seeds of this node and of the voters that have not answered, and may know of a
+    /// later membership.
+    fn list_silent_seeds(&self) -> BTreeSet<String> {
+        let Some(newest) = &self.newest else {
+            return BTreeSet::new();
+        };
+        let history = self.context.member_history.borrow();
+        (newest.report.voters.iter())
+            .filter_map(|voter| self.member_seeds.get(voter))
+            .flatten()
+            .chain(self.context.iter_peer_seeds())
+            .filter(|&url| {
+                *url != self.context.config.member.url && !self.answered_urls.contains(url)
+            })
+            .filter(|url| !history.is_redundant_seed(url, &newest.membership))
+            .cloned()
+            .collect()
+    }
+
     /// A cluster that has only its first entry may have seeds that do not exist yet.
     fn is_awaiting_seeds(&self) -> bool {
         let newest_log = self
             .newest
             .as_ref()
             .and_then(|newest| newest.report.last_log);
-        !self.silent_seeds.is_empty()
+        !self.list_silent_seeds().is_empty()
             && newest_log
                 .max(self.missing.last_log)
                 .is_some_and(|last| last.index > 0)
@@ -393,6 +455,7 @@ impl Admission<'_> {
             record_report,
         } = state;
         let own_cluster_id = self.context.identity.get_cluster_id();
+        let seed_urls = details.as_ref().map(|details| details.seed_urls.clone());
         if let Some(cluster_id) = node.cluster_id {
             self.learn_members(&mut node, details);
             if own_cluster_id.is_none() && self.is_listed() && !self.has_restored_rows() {
@@ -409,6 +472,8 @@ impl Admission<'_> {
             self.has_peer_named_leader |= node
                 .leader
                 .is_some_and(|leader| leader != self.context.get_replica());
+            self.member_seeds
+                .insert(*replica, seed_urls.unwrap_or_default());
             self.record_reports
                 .extend(record_report.map(|report| (*replica, report)));
             let mut rejoin = self.consensus.rejoin.lock();
@@ -519,7 +584,7 @@ impl Admission<'_> {
                 RecoveryCause::AwaitingMembers(missing.into_iter().collect())
             }
             Some(_) if self.is_awaiting_seeds() => {
-                RecoveryCause::AwaitingSeeds(self.silent_seeds.iter().cloned().collect())
+                RecoveryCause::AwaitingSeeds(self.list_silent_seeds().into_iter().collect())
             }
             Some(_) if self.lacks_source() => RecoveryCause::MissingEntries,
             Some(_) => RecoveryCause::Starting,
@@ -545,18 +610,6 @@ async fn fetch_peer_state(
         details,
         record_report,
     }))
-}
-
-async fn report_fork(peer: Peer, own: (NodeDescription, NodeDetails)) -> Answer {
-    if let Ok(connection) = peer.connect(Lane::Control).await
-        && connection.supports_version(ClusterVersion::V3)
-    {
-        // Each description of the peer repeats the report.
-        let _ = connection
-            .call(Request::ReportFork(own.into()), CONTROL_TIMEOUT)
-            .await;
-    }
-    Answer::ForkReported
 }
 
 async fn request_rejoin_entry(context: &Arc<Context>) -> Answer {

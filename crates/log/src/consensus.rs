@@ -61,6 +61,7 @@ impl OpenLog {
                 checkpoint: get_checkpoint_state(&context.store)?.last_applied,
                 is_verifying_all,
                 can_discard_entries: context.iter_peer_seeds().next().is_some(),
+                is_sole_copy: crate::is_sole_copy(&context.config.directory)?,
                 cluster_version: context.required_version.get(),
                 record_file: context.record_file.clone(),
                 faults: context.faults.subscribe(),
@@ -215,6 +216,7 @@ impl Consensus {
             committed_membership,
             applied_timestamp: context.store.get_applied_timestamp(),
             seed_urls: context.config.seed_urls.clone(),
+            member_history: context.member_history.borrow().clone(),
             epoch_starts: context.identity.list_epoch_starts().to_vec(),
         };
         Ok((description, details))

@@ -27,6 +27,7 @@ use crate::gossip::Gossip;
 use crate::health::HealthMonitor;
 use crate::identity::Identity;
 use crate::markers::Marker;
+use crate::member_history::MemberHistory;
 use crate::proposer::MAX_BATCHES_IN_FLIGHT;
 use crate::queue::CommandQueue;
 use crate::rejoin::{RecordId, get_epoch, get_first_term};
@@ -57,6 +58,7 @@ pub(crate) struct Context {
     pub(crate) peer_builds: Mutex<BTreeMap<ReplicaId, BuildVersion>>,
     pub(crate) clock: ClusterClock,
     pub(crate) view: watch::Sender<ClusterView>,
+    pub(crate) member_history: watch::Sender<MemberHistory>,
     pub(crate) gossip: Gossip,
     pub(crate) freshness: Freshness,
     pub(crate) checksums: Checksums,
@@ -113,6 +115,7 @@ impl Context {
             identity: Identity::default(),
             clock: ClusterClock::new(faults.subscribe()),
             gossip: Gossip::new(config.member.replica, view.subscribe()),
+            member_history: watch::Sender::new(MemberHistory::load_for_start(&config)?),
             freshness: Freshness::default(),
             checksums: Checksums::default(),
             queue: CommandQueue::default(),
@@ -152,6 +155,11 @@ impl Context {
     /// Returns the seeds other than this node.
     pub(crate) fn iter_peer_seeds(&self) -> impl Iterator<Item = &String> {
         (self.config.seed_urls.iter()).filter(|url| **url != self.config.member.url)
+    }
+
+    pub(crate) fn merge_member_history(&self, other: &MemberHistory) {
+        self.member_history
+            .send_modify(|history| history.merge(other));
     }
 
     /// Calls `change` with the log's directory, on the blocking pool.

@@ -3,17 +3,60 @@
 //! That happens when an epoch began without the node, or when old disks revived an old membership.
 
 use openraft::LogIdOptionExt;
-use tidegate_core::Timestamp;
+use tidegate_core::{ClusterVersion, Error, Timestamp};
+use tidegate_store::file::FileFormat;
 
 use crate::consensus::Consensus;
 use crate::context::Context;
 use crate::identity::EpochStart;
 use crate::markers::Marker;
-use crate::raft_types::{LogId, Proposal, Vote, get_term};
+use crate::raft_types::{LogId, Proposal, Vote, get_term, to_position};
 use crate::rejoin::get_epoch;
 use crate::status::RecoveryCause;
-use crate::transport::{NodeDescription, NodeDetails, RequestError};
+use crate::transport::{
+    CONTROL_TIMEOUT, Lane, NodeDescription, NodeDetails, Peer, PeerError, Request, RequestError,
+};
 use crate::wal::MAX_READ_BYTES;
+
+const RECOVERY_EPOCH_FORMAT: FileFormat = FileFormat {
+    magic: *b"TGRCVEPC",
+    version: 1,
+};
+
+/// Stores that `epoch` recovers every committed entry of this node, so that it may replace the others.
+pub(crate) async fn store_recovery_epoch(context: &Context, epoch: u32) -> Result<(), Error> {
+    let written = context.change_marker(move |directory| {
+        Marker::RecoveryEpoch.write_value(directory, RECOVERY_EPOCH_FORMAT, &epoch)
+    });
+    written
+        .await
+        .map_err(|error| Error::unavailable(format!("cannot store epoch {epoch}: {error}")))
+}
+
+/// Returns whether [`store_recovery_epoch`] was last called with `epoch`.
+fn is_recovery_participant(context: &Context, epoch: u32) -> bool {
+    Marker::RecoveryEpoch
+        .read_value(&context.config.directory, RECOVERY_EPOCH_FORMAT)
+        .is_ok_and(|stored| stored == Some(epoch))
+}
+
+/// Sends `request` to `peer`, unless its build lacks cluster version 3 and so this module's checks.
+pub(crate) async fn send_history_request(peer: &Peer, request: Request) -> Result<(), PeerError> {
+    let connection = peer.connect(Lane::Control).await?;
+    if connection.supports_version(ClusterVersion::V3) {
+        connection.call(request, CONTROL_TIMEOUT).await?;
+    }
+    Ok(())
+}
+
+pub(crate) async fn report_fork(peer: Peer, own: (NodeDescription, NodeDetails)) {
+    // Each description of the peer repeats the report.
+    let _ = send_history_request(&peer, Request::ReportFork(own.into())).await;
+}
+
+pub(crate) fn get_log_epoch(node: &NodeDescription) -> Option<u32> {
+    node.report.last_log.map(|last| get_epoch(last.term))
+}
 
 /// Returns whether `node` has continued its log from before the membership that `reference` has
 /// committed. Raft never allows that, so only a later epoch may.
@@ -23,8 +66,6 @@ pub(crate) fn has_forked(
     (reference, reference_details): &(NodeDescription, NodeDetails),
 ) -> bool {
     let index = reference_details.committed_membership.log_id().index();
-    let get_log_epoch =
-        |node: &NodeDescription| node.report.last_log.map(|last| get_epoch(last.term));
     let committed_index = details.and_then(|details| Some(details.committed?.index));
     node.membership.log_id().index() < index
         && (node.report.last_log > reference.report.last_log || committed_index >= index)
@@ -62,9 +103,11 @@ impl Consensus {
                         .wal
                         .get_vote()
                         .is_none_or(|own| term >= own.leader_id.term));
-            let is_later_epoch = get_epoch(get_term(&log_id)) > get_epoch(get_term(&last));
+            let epoch = get_epoch(get_term(&log_id));
+            let has_missed_epoch =
+                epoch > get_epoch(get_term(&last)) && !is_recovery_participant(context, epoch);
             if (is_committed && is_current_leader)
-                || (is_later_epoch && self.find_newest_write(log_id.index).await?.is_some())
+                || (has_missed_epoch && self.find_newest_write(log_id.index).await?.is_some())
             {
                 return self.record_divergence(context).await;
             }
@@ -88,7 +131,10 @@ impl Consensus {
             .run_blocking(|applier| Ok(applier.get_last_applied()))
             .await;
         let applied = applied.map_err(|_| RequestError::Recovering)?;
-        let logged = self.find_newest_write(applied.next_index()).await?;
+        let logged = match is_recovery_participant(context, start.epoch) {
+            true => None,
+            false => self.find_newest_write(applied.next_index()).await?,
+        };
         let newest = context
             .store
             .get_applied_timestamp()
@@ -99,7 +145,8 @@ impl Consensus {
         Ok(())
     }
 
-    /// Stops this node if it has forked from `sender`, and its voters are a minority of those there.
+    /// Stops this node if it has forked from `sender`, and its voters are a minority of those there or
+    /// were their predecessors. A sender that is itself a revived membership meets neither condition.
     pub(crate) async fn handle_fork_report(
         &self,
         context: &Context,
@@ -109,7 +156,14 @@ impl Consensus {
         let (own, details) = self.describe(context).await?;
         let is_minority =
             2 * own.report.voters.len() < sender.1.committed_membership.voter_ids().count();
-        if is_minority && has_forked(&own, Some(&details), sender) {
+        let change = sender.1.committed_membership.log_id().map(to_position);
+        let has_committed_conflict =
+            (details.committed.zip(change)).is_some_and(|(committed, change)| {
+                committed > change || committed.index >= change.index
+            });
+        let is_predecessor =
+            has_committed_conflict && sender.1.member_history.contains_members(&own.membership);
+        if (is_minority || is_predecessor) && has_forked(&own, Some(&details), sender) {
             return self.record_divergence(context).await;
         }
         Ok(())

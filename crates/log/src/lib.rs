@@ -40,6 +40,7 @@ pub mod host;
 mod identity;
 mod leadership;
 mod markers;
+mod member_history;
 mod membership;
 mod proposer;
 mod purge;
@@ -76,6 +77,7 @@ pub use required_version::{LOCK_NAME, RequiredVersion};
 pub use space::{Resource, may_grow_data};
 pub use status::{LogStatus, NodeReport, PeerReport, RecoveryCause, TransferProgress};
 pub use transport::PEER_PREAMBLE;
+pub use wal::has_log_segments;
 
 /// The `tracing` target of the events, at level `trace`, that time each stage of each entry.
 const TIMING_TARGET: &str = "write_timing";

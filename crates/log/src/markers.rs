@@ -4,10 +4,13 @@ use std::fs::{self, File};
 use std::io;
 use std::path::Path;
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidegate_store::file::{FileFormat, read_file, sync_directory, write_file};
 
+use crate::member_history::MemberHistory;
 use crate::rejoin::LogPosition;
+use crate::wal::has_log_segments;
 
 /// A fact that holds while its file exists.
 #[derive(Clone, Copy)]
@@ -18,6 +21,10 @@ pub(crate) enum Marker {
     Diverged,
     /// See [`MissingEntries`].
     MissingEntries,
+    /// See [`MemberHistory`].
+    MemberHistory,
+    /// The epoch of the last forced recovery that took this node's log into account.
+    RecoveryEpoch,
 }
 
 impl Marker {
@@ -26,6 +33,8 @@ impl Marker {
             Self::SoleVoter => "sole-voter",
             Self::Diverged => "diverged",
             Self::MissingEntries => "missing-entries",
+            Self::MemberHistory => "member-history",
+            Self::RecoveryEpoch => "recovery-epoch",
         }
     }
 
@@ -38,6 +47,31 @@ impl Marker {
         sync_directory(directory)
     }
 
+    /// Returns `None` if the file is absent.
+    pub(crate) fn read_value<T: DeserializeOwned>(
+        self,
+        directory: &Path,
+        format: FileFormat,
+    ) -> io::Result<Option<T>> {
+        match read_file(&directory.join(self.get_file_name()), format) {
+            Ok(bytes) => postcard::from_bytes(&bytes)
+                .map(Some)
+                .map_err(io::Error::other),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
+    pub(crate) fn write_value(
+        self,
+        directory: &Path,
+        format: FileFormat,
+        value: &impl Serialize,
+    ) -> io::Result<()> {
+        let bytes = postcard::to_stdvec(value).map_err(io::Error::other)?;
+        write_file(&directory.join(self.get_file_name()), format, &bytes).map(drop)
+    }
+
     pub(crate) fn remove_file(self, directory: &Path) -> io::Result<()> {
         if self.is_present(directory)? {
             fs::remove_file(directory.join(self.get_file_name()))?;
@@ -47,9 +81,16 @@ impl Marker {
     }
 }
 
-/// Returns whether the log in `directory` is that of a cluster's only voter.
+/// Returns whether the log in `directory` may be that of a cluster's only voter. Releases before
+/// 0.3 stored no evidence of other voters.
 pub fn is_sole_copy(directory: &Path) -> io::Result<bool> {
-    Marker::SoleVoter.is_present(directory)
+    let newest =
+        MemberHistory::read_file(directory)?.and_then(|history| history.newest_voter_count);
+    Ok(Marker::SoleVoter.is_present(directory)?
+        || match newest {
+            Some((_, voter_count)) => voter_count == 1,
+            None => has_log_segments(directory)?,
+        })
 }
 
 /// Entries that the log has lost, or has yet to receive. Its membership may then be outdated.
@@ -78,21 +119,16 @@ impl MissingEntries {
 
     /// Reads the marker of the log in `directory`, which ends at `last_log`.
     pub(crate) fn read_marker(directory: &Path, last_log: Option<LogPosition>) -> io::Result<Self> {
-        let path = directory.join(Marker::MissingEntries.get_file_name());
-        match read_file(&path, Self::FORMAT) {
-            Ok(bytes) => postcard::from_bytes(&bytes).map_err(io::Error::other),
-            Err(error) => match error.kind() {
-                io::ErrorKind::NotFound => Ok(Self::default()),
-                io::ErrorKind::InvalidData => Ok(Self::from_log_end(last_log)),
-                _ => Err(error),
-            },
+        match Marker::MissingEntries.read_value(directory, Self::FORMAT) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                Ok(Self::from_log_end(last_log))
+            }
+            result => result.map(Option::unwrap_or_default),
         }
     }
 
     pub(crate) fn write_marker(self, directory: &Path) -> io::Result<()> {
-        let path = directory.join(Marker::MissingEntries.get_file_name());
-        let bytes = postcard::to_stdvec(&self).map_err(io::Error::other)?;
-        write_file(&path, Self::FORMAT, &bytes).map(drop)
+        Marker::MissingEntries.write_value(directory, Self::FORMAT, &self)
     }
 
     pub(crate) fn merge(self, other: Self) -> Self {

@@ -16,8 +16,8 @@ use crate::state_machine::Applier;
 use crate::status::RecoveryCause;
 use crate::transport::Runtimes;
 use crate::{
-    admission, catch_up, checksums, failover, freshness, health, leadership, proposer,
-    record_exchange, retention, seeds, view,
+    admission, catch_up, checksums, failover, freshness, health, leadership, member_history,
+    proposer, record_exchange, retention, seeds, view,
 };
 
 const RESTART_DELAY: Duration = Duration::from_secs(1);
@@ -36,12 +36,12 @@ impl LogThread {
     /// Opens the log files on the calling thread, so that a permanent failure is reported to the
     /// caller, and starts the log's thread.
     pub(crate) fn start(context: Arc<Context>, store_writer: StoreWriter) -> io::Result<Self> {
-        seeds::check_own_seeds(&context)?;
         let applier = Arc::new(Applier::new(context.clone(), store_writer)?);
         let opened = match OpenLog::open(&context, &applier, false) {
             Err(error) if error.kind() != io::ErrorKind::StorageFull => return Err(error),
             opened => opened,
         };
+        seeds::check_own_seeds(&context, opened.as_ref().ok().map(|log| &log.wal))?;
 
         let (stop_signal, stop) = watch::channel(false);
         let (exit_sender, exit_signal) = watch::channel(());
@@ -178,10 +178,11 @@ async fn run_consensus(
                     return drop(failure_sender.send(error));
                 }
                 tokio::join!(
-                    view::detect_removal(context),
+                    view::compare_memberships(context, &consensus),
                     view::maintain_sole_voter_marker(context)
                 );
             },
+            member_history::maintain_member_history(context),
             record_exchange::confirm_peer_records(context, &consensus),
             catch_up::run_catch_up(context, &consensus),
             retention::run_retention(context, &consensus),

@@ -8,25 +8,36 @@ use std::io;
 use std::sync::Arc;
 
 use futures::future::join_all;
+use openraft::LogIdOptionExt;
 use tidegate_core::Result;
 
 use crate::admin::make_precondition_error;
 use crate::config::Member;
 use crate::context::Context;
+use crate::markers::Marker;
+use crate::raft_types::StoredMembership;
 use crate::state_machine::get_checkpoint_state;
 use crate::status::format_node_ids;
 use crate::transport::{NodeDescription, NodeDetails, Peer};
+use crate::wal::Wal;
 
-/// Fails if this node has no seeds, although its checkpoint names other voters.
-pub(crate) fn check_own_seeds(context: &Context) -> io::Result<()> {
-    let membership = get_checkpoint_state(&context.store)?
+/// Fails if the seeds name no other node, although the checkpoint and `wal` end with several voters.
+pub(crate) fn check_own_seeds(context: &Context, wal: Option<&Wal>) -> io::Result<()> {
+    if context.iter_peer_seeds().next().is_some()
+        || Marker::SoleVoter.is_present(&context.config.directory)?
+    {
+        return Ok(());
+    }
+    let checkpoint = get_checkpoint_state(&context.store)?
         .into_snapshot(None)
-        .meta
-        .last_membership;
-    if context.config.seed_urls.is_empty()
-        && let Some(voters) = membership.membership().get_joint_config().last()
+        .meta;
+    let logged = wal.map(|wal| wal.find_last_membership(checkpoint.last_log_id.next_index()));
+    let membership = logged
+        .transpose()?
+        .flatten()
+        .unwrap_or(checkpoint.last_membership);
+    if let Some(voters) = membership.membership().get_joint_config().last()
         && voters.len() > 1
-        && !crate::is_sole_copy(&context.config.directory)?
     {
         let urls = Vec::from_iter(membership.nodes().map(|(_, member)| member.url.as_str()));
         let message = format!(
@@ -57,15 +68,20 @@ pub(crate) async fn check_seeds_for_growth(context: &Arc<Context>, added: &Membe
     let seed_urls =
         BTreeSet::from_iter(seed_lists.iter().flat_map(|(_, urls)| urls.iter().cloned()));
     let other_nodes = describe_nodes(context, &(&seed_urls - &voter_urls)).await;
-
-    // A seed counts if it will know of this change, or if its silence keeps an old disk waiting.
-    let resolve_seed = |url: &String| match running_voters.get(url).or(other_nodes.get(url)) {
-        Some((node, _)) => (voter_urls.contains(&node.member.url)
-            || node.cluster_id == context.identity.get_cluster_id())
-        .then(|| node.member.url.clone()),
-        None => (!voter_urls.contains(url)).then(|| url.clone()),
+    let minority_size = ((voter_urls.len() - 1) / 2).max(1);
+    let min_voter_count = context.member_history.borrow().min_voter_count;
+    // Unless an earlier set of voters becomes a minority, any seed suffices: it prevents founding.
+    let has_old_minority = min_voter_count <= Some(minority_size);
+    let required_count = if has_old_minority { minority_size } else { 1 };
+    let resolve_seed = |url: &String| {
+        let node = running_voters.get(url).or(other_nodes.get(url));
+        let advertised_url = node.map(|(node, _)| node.member.url.clone());
+        match has_old_minority {
+            // Only a voter is certain to learn of this change.
+            true => advertised_url.filter(|url| voter_urls.contains(url)),
+            false => advertised_url.or_else(|| Some(url.clone())),
+        }
     };
-    let required_count = ((voter_urls.len() - 1) / 2).max(1);
     let has_too_few = |(member, urls): &&(&Member, &Vec<String>)| {
         let peers = urls
             .iter()
@@ -88,6 +104,42 @@ pub(crate) async fn check_seeds_for_growth(context: &Arc<Context>, added: &Membe
         voter_urls.len(),
         format_node_ids(&replicas),
         Vec::from_iter(voter_urls.iter().map(String::as_str)).join(",")
+    )))
+}
+
+/// Fails if a seed of `participants` is silent, and may belong to a successor of `membership`.
+pub(crate) async fn check_seeds_for_recovery(
+    context: &Arc<Context>,
+    participants: &[&NodeDescription],
+    membership: &StoredMembership,
+) -> Result<()> {
+    let urls = BTreeSet::from_iter(participants.iter().map(|node| node.member.url.clone()));
+    let nodes = describe_nodes(context, &urls).await;
+    let mut seed_urls = BTreeSet::new();
+    for details in nodes.into_values().filter_map(|(_, details)| details) {
+        seed_urls.extend(details.seed_urls);
+    }
+    for voter in membership
+        .voter_ids()
+        .filter_map(|replica| membership.get_node(&replica))
+    {
+        seed_urls.remove(&voter.url);
+    }
+    seed_urls.retain(|url| {
+        !context
+            .member_history
+            .borrow()
+            .is_redundant_seed(url, membership)
+    });
+    let running_seeds = describe_nodes(context, &seed_urls).await;
+    seed_urls.retain(|url| !running_seeds.contains_key(url));
+    if seed_urls.is_empty() {
+        return Ok(());
+    }
+    Err(make_precondition_error(format!(
+        "the seeds {} do not answer, and may be members that were added later; start them, or \
+         if they are not members, remove them from --seeds of every node and restart it",
+        Vec::from_iter(seed_urls).join(", ")
     )))
 }
 

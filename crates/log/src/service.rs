@@ -79,6 +79,10 @@ pub(crate) async fn handle_request(
             membership::prepare_change(context, &consensus, change).await?;
             Response::Done
         }
+        Request::PrepareEpoch { epoch } => {
+            crate::history::store_recovery_epoch(context, epoch).await?;
+            Response::Done
+        }
         Request::Waive(waiver) => {
             tracing::warn!(?waiver, "an operator proceeds without some members");
             consensus.rejoin.lock().record_waiver(waiver);

@@ -86,7 +86,7 @@ impl fmt::Display for RecoveryCause {
             Self::AwaitingSeeds(urls) => write!(
                 formatter,
                 "waiting for an answer from the seeds {}; start them, or if they are not members, \
-                 restart this node with the members as --seeds",
+                 remove them from --seeds of every node and restart it",
                 urls.join(", ")
             ),
             Self::MissingEntries => write!(

@@ -11,10 +11,11 @@ use openraft::{Instant, RaftMetrics};
 use crate::config::{Member, ReplicaId};
 use crate::consensus::Consensus;
 use crate::context::Context;
+use crate::history::{has_forked, report_fork};
 use crate::markers::Marker;
 use crate::raft_types::{StoredMembership, Types};
 use crate::status::RecoveryCause;
-use crate::transport::Peer;
+use crate::transport::{NodeDescription, NodeDetails, Peer};
 
 /// A leader is forgotten after this long without contact between it and this node or a quorum.
 const LEADER_CONTACT_TIMEOUT: Duration = Duration::from_millis(700);
@@ -133,28 +134,40 @@ pub(crate) fn adopt_newer_membership(context: &Context, membership: &StoredMembe
     });
 }
 
-/// Asks the other members for their membership whenever this node has no leader.
+/// Asks the other members for their membership whenever this node follows no leader.
 ///
 /// A leader stops sending to a replica that it removes, so that replica's log may never say so.
-pub(crate) async fn detect_removal(context: &Arc<Context>) {
+/// A member that has continued an outdated membership is told of its fork.
+pub(crate) async fn compare_memberships(context: &Arc<Context>, consensus: &Consensus) {
     let replica = context.get_replica();
     loop {
-        let is_suspected = |view: &ClusterView| {
-            view.leader.is_none() && is_listed(&view.membership, &context.config.member)
+        let is_due = |view: &ClusterView| {
+            view.leader.is_none_or(|leader| leader == replica)
+                && is_listed(&view.membership, &context.config.member)
         };
-        let members = context.wait_for_view(is_suspected).await.list_members();
+        let members = context.wait_for_view(is_due).await.list_members();
         let others = members.into_iter().filter(|m| m.replica != replica);
-        join_all(others.map(|member| check_for_removal(context, member))).await;
+        if let Ok(own) = consensus.describe(context).await {
+            join_all(others.map(|member| compare_with_member(context, member, &own))).await;
+        }
         tokio::time::sleep(REMOVAL_CHECK_INTERVAL).await;
     }
 }
 
-async fn check_for_removal(context: &Arc<Context>, member: Member) {
-    if let Ok(node) = Peer::from_member(context, &member).describe().await
+async fn compare_with_member(
+    context: &Arc<Context>,
+    member: Member,
+    own: &(NodeDescription, NodeDetails),
+) {
+    let peer = Peer::from_member(context, &member);
+    if let Ok((node, details)) = peer.describe_with_details().await
         && node.cluster_id == context.identity.get_cluster_id()
-        && !is_listed(&node.membership, &context.config.member)
     {
-        adopt_newer_membership(context, &node.membership);
+        if has_forked(&node, details.as_ref(), own) {
+            report_fork(peer, own.clone()).await;
+        } else if own.0.leader.is_none() && !is_listed(&node.membership, &context.config.member) {
+            adopt_newer_membership(context, &node.membership);
+        }
     }
 }
 

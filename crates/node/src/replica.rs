@@ -8,9 +8,9 @@ use std::time::Duration;
 use tidegate_core::command::restore::is_staging_name;
 use tidegate_core::limits::{DEFAULT_MAX_STALENESS_MS, MAX_COLLECTIONS};
 use tidegate_core::validation::validate_range;
-use tidegate_core::{ClusterIdentity, Result, SessionToken, Timestamp, Watermark};
+use tidegate_core::{ClusterIdentity, ClusterVersion, Result, SessionToken, Timestamp, Watermark};
 use tidegate_index::{EngineOptions, IndexEngine, ReadTarget, ReadView};
-use tidegate_log::{ReplicatedLog, RequiredVersion, is_sole_copy};
+use tidegate_log::{ReplicatedLog, RequiredVersion, has_log_segments, is_sole_copy};
 use tidegate_store::{Store, StoreOptions, StoreWriter};
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -43,6 +43,7 @@ impl Replica {
         // A start writes files too. The monitor repeats a failed attempt.
         let _ = DiskUsage::measure(directory).update_reserve(directory);
         let (store, writer) = open_store(config)?;
+        check_log_exists(config, &store, &required_version)?;
         let options = EngineOptions {
             thread_count: config.thread_count,
             ..EngineOptions::default()
@@ -103,6 +104,28 @@ impl Replica {
         let lag = confirmed.saturating_duration_since(self.engine.get_watermark().0);
         lag.as_millis().try_into().unwrap_or(u32::MAX)
     }
+}
+
+/// Fails if a node without peers has lost its log before its first checkpoint. Only a running log
+/// raises `required_version` in a directory without rows.
+fn check_log_exists(
+    config: &NodeConfig,
+    store: &Store,
+    required_version: &RequiredVersion,
+) -> io::Result<()> {
+    let log_directory = config.build_log_config().directory;
+    if config.has_peer_seeds()
+        || store.get_checkpoint().is_some()
+        || required_version.get() == ClusterVersion::V1
+        || has_log_segments(&log_directory)?
+    {
+        return Ok(());
+    }
+    let message = format!(
+        "the data directory has been used, but its log in {log_directory:?} is missing; put the log \
+         back, or restore a backup, or use an empty data directory"
+    );
+    Err(io::Error::new(io::ErrorKind::InvalidData, message))
 }
 
 /// Opens the row store. If it is corrupt and other replicas hold the data, the node sets its files

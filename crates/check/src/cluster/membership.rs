@@ -34,11 +34,11 @@ impl LocalCluster {
         (candidates.take(ports.len()).find(is_unused)).context("the cluster's ports are all in use")
     }
 
-    /// Puts `node` at `index`, and gives all nodes the present log nodes as seeds for their next start.
+    /// Puts `node` at `index`, and gives the index nodes the present log nodes as seeds.
     pub fn replace_node(&mut self, index: usize, node: Node) -> Result<()> {
         self.nodes[index] = node;
         let seeds = self.list_seed_urls().join(",");
-        (self.nodes.iter_mut())
+        (self.nodes[self.replica_count..].iter_mut())
             .try_for_each(|node| node.description.set_flag("--seeds", seeds.clone()))
     }
 

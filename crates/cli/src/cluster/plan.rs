@@ -33,6 +33,8 @@ pub struct NodePlanner<'a> {
     pub scheme: &'a str,
     /// The port of each replica's log node.
     pub log_ports: &'a [u16],
+    /// Seeds besides those log nodes.
+    pub extra_seed_urls: &'a [String],
 }
 
 impl NodePlanner<'_> {
@@ -69,7 +71,9 @@ impl NodePlanner<'_> {
         TcpListener::bind((Ipv4Addr::LOCALHOST, port))
             .with_context(|| format!("cannot listen on 127.0.0.1:{port}"))?;
         let get_url = |port: &u16| format!("{}://127.0.0.1:{port}", self.scheme);
-        let seeds = Vec::from_iter(self.log_ports.iter().map(get_url)).join(",");
+        let mut seeds = Vec::from_iter(self.log_ports.iter().map(get_url));
+        seeds.retain(|url| !self.extra_seed_urls.contains(url));
+        seeds.extend_from_slice(self.extra_seed_urls);
         let id = role.format_node_id(replica);
         let (url, zone) = (get_url(&port), ZONES[replica as usize % ZONES.len()]);
         let data_dir = self.directory.join(&id);
@@ -79,7 +83,7 @@ impl NodePlanner<'_> {
             ("--advertise-url", url.clone().into()),
             ("--replica", replica.to_string().into()),
             ("--zone", zone.into()),
-            ("--seeds", seeds.into()),
+            ("--seeds", seeds.join(",").into()),
         ];
         let (role_name, role_flag) = match role {
             NodeRole::Log => ("log", None),

@@ -41,6 +41,9 @@ pub struct UpArgs {
     /// Port of the first node; the others follow
     #[arg(long, default_value_t = 7420, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..))]
     base_port: u16,
+    /// URLs of further members, present or future, to add to the seeds of every node
+    #[arg(long, value_name = "URLS", value_delimiter = ',')]
+    seeds: Vec<String>,
     #[command(flatten, next_help_heading = "Settings of every node")]
     shared: SharedSettings,
     /// The settings of every node may also follow --
@@ -106,6 +109,7 @@ pub async fn run(args: UpArgs) -> anyhow::Result<()> {
         directory: &directory,
         scheme: &layout.scheme,
         log_ports,
+        extra_seed_urls: &args.seeds,
     };
     // The replicas share the cores. Pools of all cores each slow one another's parallel indexing.
     let core_count = std::thread::available_parallelism()?.get();

@@ -7,6 +7,7 @@ mod harness;
 mod logging;
 mod serve;
 mod shards;
+mod single_node;
 mod status;
 mod stopped_nodes;
 mod transfer;

@@ -19,6 +19,7 @@ use crate::config::{Member, ReplicaId};
 use crate::gossip::GossipItem;
 use crate::health::NodeHealth;
 use crate::identity::EpochStart;
+use crate::member_history::MemberHistory;
 use crate::raft_types::{
     AppendRequest, CommandResults, Entry, LogId, StoredMembership, Types, Vote, VoteRequest,
     VoteResponse,
@@ -130,6 +131,11 @@ pub(crate) enum Request {
     ReportFork(Box<(NodeDescription, NodeDetails)>),
     /// Does the steps of a change that leave the voters unchanged. It needs cluster version 3.
     PrepareMembershipChange(MembershipChange),
+    /// Tells a node that `epoch` will recover all of its committed entries. It needs a build with
+    /// cluster version 3.
+    PrepareEpoch {
+        epoch: u32,
+    },
 }
 
 /// The body of an envelope.
@@ -282,6 +288,7 @@ pub(crate) struct NodeDetails {
     pub(crate) committed_membership: StoredMembership,
     pub(crate) applied_timestamp: Timestamp,
     pub(crate) seed_urls: Vec<String>,
+    pub(crate) member_history: MemberHistory,
     pub(crate) epoch_starts: Vec<EpochStart>,
 }
 

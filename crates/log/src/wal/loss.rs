@@ -5,7 +5,7 @@ use std::io;
 use super::WalOptions;
 use super::end_file::END_FILE_NAME;
 use super::recovery::RecoveredLog;
-use crate::markers::{MissingEntries, is_sole_copy};
+use crate::markers::MissingEntries;
 use crate::rejoin::FlushedState;
 
 /// Fails if `log`, which is in the state `current`, has lost entries that no peer can have. Any
@@ -35,7 +35,7 @@ pub(super) fn record_loss(
     );
     // An older copy of the directory may be from before the cluster grew.
     let is_older_copy = !is_damaged && !log.has_lost_tail;
-    if !options.can_discard_entries || (!is_older_copy && is_sole_copy(directory)?) {
+    if !options.can_discard_entries || (!is_older_copy && options.is_sole_copy) {
         message += "; if the node has peers, start it with seeds and an empty directory, and otherwise restore a backup";
         if !is_damaged {
             let end_path = log.has_lost_tail.then(|| directory.join(END_FILE_NAME));

@@ -19,7 +19,7 @@ mod writer;
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::JoinHandle;
 
@@ -32,7 +32,7 @@ use self::index::{EntryIndex, EntrySource};
 pub(crate) use self::record_file::RecordFile;
 use self::writer::Writer;
 use crate::faults::LogFaults;
-use crate::raft_types::{Entry, LogId, Vote, to_position};
+use crate::raft_types::{Entry, LogId, StoredMembership, Vote, to_position};
 use crate::rejoin::{Fence, FlushedState};
 
 /// The size at which a read for one message to a peer stops.
@@ -54,6 +54,8 @@ pub(crate) struct WalOptions {
     /// Discards entries that damage has cut off from the checkpoint, instead of failing. Only a
     /// replica with peers can get them back.
     pub(crate) can_discard_entries: bool,
+    /// See [`crate::is_sole_copy`].
+    pub(crate) is_sole_copy: bool,
     pub(crate) cluster_version: ClusterVersion,
     pub(crate) record_file: Option<Arc<RecordFile>>,
     pub(crate) faults: watch::Receiver<LogFaults>,
@@ -211,6 +213,31 @@ impl Wal {
         }
     }
 
+    /// Returns the last membership among the entries from `first_index` on. It blocks on the disk.
+    pub(crate) fn find_last_membership(
+        &self,
+        mut first_index: u64,
+    ) -> io::Result<Option<StoredMembership>> {
+        let mut last = None;
+        loop {
+            let sources = self
+                .shared
+                .state
+                .lock()
+                .index
+                .find_entries(first_index..u64::MAX, MAX_READ_BYTES);
+            if sources.is_empty() {
+                return Ok(last);
+            }
+            for entry in load_entries(sources)? {
+                first_index = entry.log_id.index + 1;
+                if let openraft::EntryPayload::Membership(membership) = entry.payload {
+                    last = Some(StoredMembership::new(Some(entry.log_id), membership));
+                }
+            }
+        }
+    }
+
     /// Waits until all earlier changes are durable.
     pub(crate) async fn flush(&self) -> io::Result<()> {
         let (sender, receiver) = oneshot::channel();
@@ -239,6 +266,16 @@ impl Wal {
         drop(state);
         self.shared.flush_requested.notify_one();
     }
+}
+
+/// Returns whether `directory` contains a segment file, which every start of a log creates.
+pub fn has_log_segments(directory: &Path) -> io::Result<bool> {
+    if !std::fs::exists(directory)? {
+        return Ok(false);
+    }
+    std::fs::read_dir(directory)?.try_fold(false, |is_found, entry| {
+        Ok(is_found || segment::parse_file_name(&entry?.path()).is_some())
+    })
 }
 
 fn summarize_state(hard_state: HardState, last_log_id: Option<LogId>) -> FlushedState {

@@ -89,7 +89,7 @@ impl Segment {
     }
 }
 
-fn parse_file_name(path: &Path) -> Option<(u64, u64)> {
+pub(super) fn parse_file_name(path: &Path) -> Option<(u64, u64)> {
     let stem = path.file_name()?.to_str()?.strip_suffix(".wal")?;
     let (sequence, salt) = stem.split_once('-')?;
     Some((sequence.parse().ok()?, u64::from_str_radix(salt, 16).ok()?))

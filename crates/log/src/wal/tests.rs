@@ -21,6 +21,7 @@ fn make_options(directory: &Path, checkpoint: Option<LogId>) -> WalOptions {
         checkpoint,
         is_verifying_all: true,
         can_discard_entries: true,
+        is_sole_copy: false,
         cluster_version: ClusterVersion::V1,
         record_file: None,
         faults: watch::channel(LogFaults::default()).1,

@@ -8,7 +8,7 @@ use crate::harness::*;
 use crate::membership::list_replicas;
 
 /// Saves the directories of the running founders, adds the other nodes and writes the row `late`.
-async fn grow_cluster(cluster: &Cluster, founder_count: usize) {
+pub async fn grow_cluster(cluster: &Cluster, founder_count: usize) {
     let (founders, added) = cluster.nodes.split_at(founder_count);
     founders.iter().for_each(Node::stop);
     founders.iter().for_each(Node::save_directory);
@@ -145,7 +145,7 @@ async fn assert_majority_stops_revived_founders(is_rebooted: bool) {
     assert!(founders[0].has_row("late"));
 }
 
-async fn assert_seeds_prevent_addition(member: &Node, added: &Node) {
+pub async fn assert_seeds_prevent_addition(member: &Node, added: &Node) {
     let replicas = list_replicas(member);
     let log = member.get_log();
     let error = repeat_change(|| log.add_member(added.get_url()))

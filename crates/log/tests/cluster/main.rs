@@ -3,6 +3,7 @@
 mod capacity;
 mod checksums;
 mod failover;
+mod former_members;
 mod growth;
 mod harness;
 mod idle_connections;

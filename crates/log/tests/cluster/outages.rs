@@ -9,7 +9,7 @@ use crate::harness::*;
 use crate::membership::list_replicas;
 use crate::recovery::{commit_on_two_of_three_and_stop, limit_retention, write_past_retention};
 
-const DIVERGED_TEXT: &str = "move the directory away";
+pub const DIVERGED_TEXT: &str = "move the directory away";
 
 /// Returns three nodes that have had time to confirm each other's flush records.
 async fn start_confirmed_cluster() -> Cluster {
@@ -214,4 +214,34 @@ async fn a_rebooted_node_recovers_while_a_member_is_down() {
     nodes[1].erase_flush_record();
     nodes[1].start();
     (nodes[0].try_upsert("a").await).expect("the majority accepts no write");
+}
+
+#[tokio::test]
+async fn a_forced_recovery_replaces_the_uncommitted_writes_of_a_participant() {
+    let cluster = start_confirmed_cluster().await;
+    let order = cluster.order_by_leadership().await;
+    let [old_leader, survivor, lost] = [0, 1, 2].map(|rank| &cluster.nodes[order[rank]]);
+    survivor.stop();
+    lost.stop();
+    let writes = (0..40).map(async |index| {
+        tokio::time::sleep(Duration::from_millis(3 * index)).await;
+        assert!(old_leader.try_upsert("uncommitted").await.is_err());
+    });
+    futures::future::join_all(writes).await;
+    old_leader.stop();
+    for node in [survivor, lost] {
+        node.start();
+    }
+    let has_leader = || survivor.get_log().get_leader().is_some();
+    wait_until("a new leader", has_leader).await;
+    survivor.upsert("a").await;
+    cluster.nodes.iter().for_each(Node::stop);
+    for node in [old_leader, survivor] {
+        node.erase_flush_record();
+        node.start();
+    }
+    proceed_without(survivor, lost).await;
+    cluster.wait_until_converged().await;
+    assert!(old_leader.has_row("a") && !old_leader.has_row("uncommitted"));
+    assert!(survivor.get_log().get_status().term < 1 << f64::MANTISSA_DIGITS);
 }

@@ -78,7 +78,7 @@ async fn a_single_node_refuses_a_log_without_its_tail() {
 }
 
 /// Returns a cluster whose second node has replaced the first, and has it as a seed.
-async fn move_single_node() -> Cluster {
+pub async fn move_single_node() -> Cluster {
     let cluster = Cluster::start_first_alone(2).await;
     let (log, successor) = (cluster.nodes[0].get_log(), &cluster.nodes[1]);
     successor.start();
@@ -133,4 +133,19 @@ async fn roll_back_one_write(node: &Node) {
     node.upsert("lost").await;
     node.stop();
     node.roll_back_directory();
+}
+
+#[tokio::test]
+async fn a_sole_voter_of_an_earlier_release_counts_as_the_sole_copy() {
+    let cluster = move_single_node().await;
+    let node = &cluster.nodes[1];
+    damage_newest_segment(node, FLIP_BIT).await;
+    // Earlier releases wrote only segments.
+    for path in read_log_files(node).into_keys() {
+        if path.extension().is_none() {
+            fs::remove_file(path).unwrap();
+        }
+    }
+    assert!(tidegate_log::is_sole_copy(&node.config.directory).unwrap());
+    assert_start_is_refused(node);
 }
