@@ -7,11 +7,12 @@ use axum::body::Body;
 use axum::extract::Request;
 use axum::response::Response;
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use http_body_util::BodyExt;
 use tidegate_core::{Error, Result};
 use tidegate_proto::FILE_DESCRIPTOR_SET;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::time::timeout;
 use tonic::service::Routes;
 use tonic_health::pb::health_server::HealthServer;
 use tonic_reflection::server::Builder as ReflectionBuilder;
@@ -20,15 +21,17 @@ use tower::ServiceExt;
 use super::framing::{MessageReader, create_prefix};
 use super::health::HealthService;
 use super::read_first_message;
-use crate::payload::{PAYLOAD_TIMEOUT, Payload, create_timeout_error};
+use crate::payload::{PAYLOAD_TIMEOUT, Payload};
 use crate::service::Service;
 
 const REFLECTION_PATH_PREFIX: &str = "/grpc.reflection.";
 /// A request holds only the name of a service, a symbol or a file.
 const MAX_MESSAGE_BYTES: usize = 1 << 10;
+/// Beyond this number, the call ends after their responses.
+const MAX_UNANSWERED_MESSAGES: usize = 256;
 /// Applies to each connection, so that no caller can make another's probes fail.
 const MAX_KEYLESS_CALLS: usize = 16;
-/// Applies to the node, because a reflection call can fill its stream's buffers in both directions.
+/// Applies to the node, because a reflection call can fill its stream's send buffer.
 const MAX_KEYLESS_REFLECTION_CALLS: usize = 32;
 const RETRY_AFTER_MS: u32 = 1000;
 
@@ -106,7 +109,9 @@ impl StandardServices {
         let (router, budget) = (self.router.clone(), self.service.budget.clone());
         async move {
             let (permits, (head, body)) = (permits?, request.into_parts());
-            let mut reader = MessageReader::new(body, budget, MAX_MESSAGE_BYTES);
+            // A copy lets go of the connection's read buffer.
+            let body = body.map_frame(|frame| frame.map_data(|data| Bytes::copy_from_slice(&data)));
+            let mut reader = MessageReader::new(Body::new(body), budget, MAX_MESSAGE_BYTES);
             let first_message = read_first_message(&mut reader).await?;
             let body = create_body(first_message, reader);
             let Ok(response) = router.oneshot(Request::from_parts(head, body)).await;
@@ -136,16 +141,41 @@ impl StandardServices {
 }
 
 /// Returns a body of whole messages, each of which must arrive within [`PAYLOAD_TIMEOUT`].
-fn create_body(first_message: Payload, reader: MessageReader) -> Body {
-    let later_messages = stream::try_unfold(reader, async |mut reader| {
-        let message = poll_fn(|context| reader.poll_message(context));
-        let message = tokio::time::timeout(PAYLOAD_TIMEOUT, message).await;
-        let message = message.map_err(|_| create_timeout_error())??;
-        Ok::<_, Error>(message.map(|message| (message, reader)))
+///
+/// They are read even while the service waits for its client, because each frame that h2 queues
+/// holds a whole read buffer.
+fn create_body(first_message: Payload, mut reader: MessageReader) -> Body {
+    let (sender, mut receiver) = mpsc::channel(MAX_UNANSWERED_MESSAGES);
+    tokio::spawn(async move {
+        let mut message = first_message;
+        loop {
+            let bytes = message.as_slice();
+            (sender.try_send([&create_prefix(bytes.len()), bytes].concat())).ok()?;
+            let next_message = poll_fn(|context| reader.poll_message(context));
+            message = tokio::select! {
+                result = timeout(PAYLOAD_TIMEOUT, next_message) => result.ok()?.ok()??,
+                () = sender.closed() => return Some(()),
+            };
+        }
     });
-    let messages = (async { Ok(first_message) }.into_stream()).chain(later_messages);
-    Body::from_stream(messages.map_ok(|message| {
-        let bytes = message.as_slice();
-        [&create_prefix(bytes.len()), bytes].concat()
-    }))
+    let messages = stream::poll_fn(move |context| receiver.poll_recv(context));
+    Body::from_stream(messages.map(Ok::<_, Error>))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::payload::MemoryBudget;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_request_is_released_although_its_service_stops_reading() {
+        for (message_count, wait_time) in [(1000, PAYLOAD_TIMEOUT / 2), (1, PAYLOAD_TIMEOUT * 2)] {
+            let (sender, chunks) = futures::channel::mpsc::unbounded::<Result<Vec<u8>>>();
+            (sender.unbounded_send(Ok(create_prefix(0).repeat(message_count)))).unwrap();
+            let reader = MessageReader::new(Body::from_stream(chunks), MemoryBudget::default(), 1);
+            let _unread_body = create_body(Payload::default(), reader);
+            tokio::time::sleep(wait_time).await;
+            assert!(sender.is_closed());
+        }
+    }
 }
