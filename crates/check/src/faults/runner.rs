@@ -146,6 +146,7 @@ impl Runner {
         if let Some(binary) = new_binary {
             self.upgrade_nodes(binary, &faults).await?;
         }
+        self.workload.require_current_version();
         while round_count < faults.len() || self.start.elapsed() < self.schedule.minimum_duration {
             let position = round_count % faults.len();
             if position == 0 {

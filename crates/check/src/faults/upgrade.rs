@@ -35,7 +35,6 @@ impl Runner {
         }
         let version = self.cluster.wait_until_upgraded().await?;
         self.note_event(format!("the cluster is at version {version}"));
-        self.workload.finish_upgrade().await;
         self.schedule.faults = faults.to_vec();
         Ok(())
     }

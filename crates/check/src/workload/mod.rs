@@ -103,9 +103,9 @@ impl Workload {
         self.context.recorder.set_endpoints(endpoints).await;
     }
 
-    /// Checks the promises of the release that the nodes now run, after an upgrade.
-    pub async fn finish_upgrade(&self) {
-        detect_version(&self.context).await;
+    /// Checks all promises of this release from now on, whatever version the nodes report.
+    pub fn require_current_version(&self) {
+        self.context.recorder.set_version(ClusterVersion::CURRENT);
     }
 
     /// Describes how many requests have succeeded so far.

@@ -108,6 +108,13 @@ async fn a_node_can_return_to_the_released_build_until_the_version_rises() -> Re
 #[tokio::test]
 #[ignore = "needs the released binary"]
 async fn the_released_build_can_neither_open_a_directory_nor_join() -> Result<()> {
+    let version = std::process::Command::new(get_released_binary())
+        .arg("--version")
+        .output()?;
+    let expected_message = match String::from_utf8(version.stdout)?.trim() {
+        "tidegate 0.1.0" => "cannot write to the data directory",
+        _ => "the highest that release",
+    };
     let directory = tempfile::tempdir()?;
     let options = ClusterOptions::new(get_current_binary(), 3).with_shards(1, 1);
     let mut cluster = LocalCluster::start(&options, directory.path()).await?;
@@ -125,14 +132,7 @@ async fn the_released_build_can_neither_open_a_directory_nor_join() -> Result<()
         })
         .await?;
         let log = node.read_log();
-        let messages = [
-            "cannot write to the data directory",
-            "the highest that release",
-        ];
-        assert!(
-            messages.iter().any(|message| log.contains(message)),
-            "{log}"
-        );
+        assert!(log.contains(expected_message), "{log}");
         assert_eq!(list_files(&data_directory)?, files);
 
         empty_directory(&data_directory)?;
