@@ -17,3 +17,6 @@ whose only answering URL was reused cannot know that.
 
 **Tests.** `node_of_another_cluster_gets_no_request` (Rust) and
 `test_another_cluster_gets_requests_only_once_it_replaces_every_member` (Python) failed without the fix. The script passes.
+
+**Review.** A second tester (a model) showed that two URLs of different clusters were a tie, which the first answer won.
+A tie now selects no cluster. `tied_seeds_select_no_cluster` and its Python counterpart failed before; the tester's script passes.

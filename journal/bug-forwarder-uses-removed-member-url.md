@@ -24,3 +24,7 @@ with several URLs waits up to 3 s for one that is silent. A node of an older rel
 **Tests.** Each failed without its fix: `another_cluster_at_a_log_nodes_address_gets_no_request` (`contract`),
 `restarted_index_node_does_not_join_another_cluster_at_a_seed` and `another_clusters_node_is_not_shown_as_a_member`
 (`commands`). The three scripts pass.
+
+**Review.** A second tester (a model) showed that after a restore, an index node with one silent seed does not
+join the new cluster. That stays, because a silent seed may be the old cluster. The refusal now names the remedy, an empty
+directory. The tester's script expects the node to join, and still fails.

@@ -13,3 +13,6 @@ The age of the confirmation alone was not used, because a slow election would th
 **Cost.** After the fault ends, refusals continue until a heartbeat is answered. Log nodes of older releases never report the state.
 
 **Test.** `index_node_without_a_leader_refuses_requests_before_their_timeout` (`failure_cases`) failed without the fix. Both scripts pass.
+
+**Review.** At first one late heartbeat sufficed: with a single log node that paused for 1 s under load, a tester's script had
+8 of 16 writes refused. Silence must now last 2 s beyond the first failure. Only that script shows it.

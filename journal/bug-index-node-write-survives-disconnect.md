@@ -11,7 +11,11 @@ Log nodes of every release stop the requests of a reset call.
 A cancel message was not built. Older nodes would ignore it, and a call stops reading at 32 MiB in flight, so the message
 would wait behind the very writes that it should stop.
 
-**Cost.** Writes of several rows or with conditions no longer share frames between an index node and a log node. The
-CPU cost was not measured.
+**Cost.** Writes with a filter, several updates, over 16 ids or over 32 KiB no longer share frames between an index node and a log node.
 
 **Test.** `dropping_a_costly_write_resets_its_call` (`client`) failed with writes left in the shared call. The script passed twice.
+
+**Review.** A second tester (a model) found two regressions in the first version, which gave a call to every write of two rows.
+Small requests took 2 to 7 times as long, so they share the call again. Large ones deadlocked on the connection's flow-control
+window, so calls that could fill it now open another connection. The tester's scripts showed both and now pass. The unit tests
+in `cancellable_call.rs` and `channel_pool.rs` were written with these fixes.

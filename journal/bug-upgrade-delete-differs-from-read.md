@@ -16,3 +16,7 @@ A node of 0.1.0 still accepts them from other callers, with the meaning of its o
 
 **Tests.** `a_delete_that_version_1_would_change_is_refused` (`upgrade`) and
 `test_first_release_gets_no_delete_that_it_would_misread` (Python) failed without the fix. The script passes.
+
+**Review.** A second tester (a model) showed that the fix refused the repeat of a delete that a node of 0.1.0 had applied.
+Before refusing a write with a `request_id`, a node now commits an impossible condition under that id, which returns any first
+result. That id then stays refused. `the_repeat_of_an_applied_delete_returns_its_first_result` failed before; the tester's script passes.

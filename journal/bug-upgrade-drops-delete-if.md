@@ -12,3 +12,7 @@ upgraded index node or the Rust client applied its upserts and deleted nothing.
 
 **Tests.** `first_release_gets_no_delete_that_it_would_change` (`client`) failed without the fix.
 `a_delete_that_version_1_would_change_is_refused` (`upgrade`) uses the released binary. Both scripts pass.
+
+**Review.** A second tester (a model) showed that an index node of 0.2.0 passes the field on to 0.1.0. For nodes before
+0.3, both clients now judge by the cluster version in the status. `an_older_release_is_judged_by_its_clusters_version` and
+`test_older_release_at_version_1_gets_no_conditional_delete` failed before; the tester's script passes.

@@ -26,6 +26,8 @@ class Node:
     failures: list[str] = field(default_factory=list)
     """The error codes of the next requests."""
     max_cluster_version: int = 0
+    cluster_version: int = 0
+    """The default is `max_cluster_version`."""
     leader_id: str = ""
     """The default is the first member."""
     watermark: int = 0
@@ -48,6 +50,7 @@ class Node:
                 response.status.cluster_id = f"{self.cluster_id:016x}"
                 response.status.is_ready = self.is_ready
                 response.status.build.max_cluster_version = self.max_cluster_version
+                response.status.cluster_version = self.cluster_version or self.max_cluster_version
                 for node_id, url in self.members.items():
                     response.status.members.add(node_id=node_id, url=url)
             else:

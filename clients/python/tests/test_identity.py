@@ -55,3 +55,18 @@ def test_first_release_gets_no_delete_that_it_would_misread(
             assert caught.value.code == ErrorCode.FAILED_PRECONDITION
         assert node.writes == []
         session.delete("notes", filter={"team": "sales"}, timeout_ms=TIMEOUT_MS)
+
+
+def test_tied_seeds_select_no_cluster(network: Network, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("tidegate._binding._SEED_TIMEOUT_SECONDS", TIMEOUT_MS / 1000)
+    nodes = start_nodes(network, 8, URLS[:1]) + start_nodes(network, 7, URLS[1:2])
+    with Client(URLS[:2]) as client, pytest.raises(TidegateError):
+        client.create_session().delete("notes", ["a"], timeout_ms=300)
+    assert not any(node.writes for node in nodes)
+
+
+def test_older_release_at_version_1_gets_no_conditional_delete(network: Network) -> None:
+    [node] = start_nodes(network, 7, URLS[:1])
+    node.max_cluster_version, node.cluster_version = 2, 1
+    with Client(URLS[0]) as client, pytest.raises(TidegateError, match="FAILED_PRECONDITION"):
+        client.create_session().delete("notes", ["a"], filter={"a": 1}, timeout_ms=TIMEOUT_MS)

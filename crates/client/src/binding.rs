@@ -27,7 +27,7 @@ struct SeedState {
     /// Whether `cluster_id` is from an earlier process, and no node has reported it since.
     is_provisional: bool,
     seed_count: usize,
-    /// The result of the last attempt to connect to each URL, in the order of the first attempts.
+    /// The last cluster that was found at each URL that has been tried.
     reports: Vec<(String, Option<u64>)>,
 }
 
@@ -38,21 +38,28 @@ impl SeedState {
 
     fn record_report(&mut self, url: &str, reported_id: Option<u64>) {
         match self.reports.iter_mut().find(|(other, _)| other == url) {
-            Some((_, id)) => *id = reported_id,
+            Some((_, id)) => *id = reported_id.or(*id),
             None => self.reports.push((url.to_owned(), reported_id)),
         }
         let is_unanimous =
             (self.find_most_frequent_id()).is_some_and(|(_, count)| count == self.seed_count);
-        if self.is_provisional && (reported_id == self.cluster_id || is_unanimous) {
+        if self.is_provisional
+            && reported_id.is_some()
+            && (reported_id == self.cluster_id || is_unanimous)
+        {
             (self.cluster_id, self.is_provisional) = (reported_id, false);
         }
     }
 
-    /// Returns the most frequently reported id and its count.
+    /// Returns the most frequently reported id and its count, unless another is as frequent.
     fn find_most_frequent_id(&self) -> Option<(u64, usize)> {
         let ids = self.reports.iter().filter_map(|(_, id)| *id);
         let counts = (ids.clone()).map(|id| (id, ids.clone().filter(|other| *other == id).count()));
-        counts.rev().max_by_key(|&(_, count)| count)
+        let (id, count) = counts.clone().max_by_key(|&(_, count)| count)?;
+        (counts
+            .filter(|other| other.1 == count)
+            .all(|other| other.0 == id))
+        .then_some((id, count))
     }
 
     fn is_decided(&self) -> bool {
@@ -102,7 +109,7 @@ impl ClusterBinding {
     }
 
     /// Records the cluster of the node at `url`, or `None` if it has none or is unreachable. Given
-    /// an id, it returns once the binding has a cluster.
+    /// an id, it returns once the seeds have selected a cluster or are tied.
     pub(crate) async fn record_report(&self, url: &str, reported_id: Option<u64>) {
         let state = match &self.source {
             Source::Seeds(state) if !state.borrow().is_bound() => state,
@@ -133,7 +140,18 @@ impl ClusterBinding {
 
     /// Returns why a node that reports `reported_id` must get no request.
     pub(crate) fn check_node(&self, reported_id: Option<u64>) -> Result<(), String> {
+        let is_provisional =
+            || matches!(&self.source, Source::Seeds(state) if state.borrow().is_provisional);
         match (self.get_cluster_id(), reported_id) {
+            (None, Some(reported)) if matches!(self.source, Source::Seeds(_)) => Err(format!(
+                "it belongs to cluster {reported:016x}, and as many of the given URLs belong to another cluster"
+            )),
+            (Some(expected), Some(reported)) if expected != reported && is_provisional() => {
+                Err(format!(
+                    "it belongs to cluster {reported:016x}, but this node's data directory to cluster \
+                 {expected:016x}; to join without an answer from every seed, restart with an empty directory"
+                ))
+            }
             (None, _) if self.is_cluster_required => {
                 Err("this node has not joined a cluster yet".to_owned())
             }
@@ -181,5 +199,13 @@ mod tests {
             }
             assert_eq!(binding.get_cluster_id(), Some(expected));
         }
+    }
+
+    #[tokio::test]
+    async fn tied_seeds_select_no_cluster() {
+        let binding = ClusterBinding::from_seeds(&["a", "b"].map(str::to_owned), None);
+        let reports = [("a", Some(8)), ("b", Some(7)), ("b", None), ("a", Some(8))];
+        join_all(reports.map(|(url, id)| binding.record_report(url, id))).await;
+        assert!(binding.check_node(Some(7)).is_err() && binding.check_node(Some(8)).is_err());
     }
 }

@@ -15,6 +15,7 @@ use uuid::Uuid;
 
 use crate::call::{Call, CallSettings, convert_to_unknown_outcome};
 use crate::cluster::{Cluster, RequestKind};
+use crate::peer::is_local_refusal;
 use crate::placements::Placements;
 use crate::subset::RingArc;
 use crate::{ClusterBinding, Connection, ConnectionOptions, FleetPosition, Session};
@@ -358,7 +359,7 @@ impl Client {
         match Call::new(&self.cluster, request, settings).run().await {
             Err(error)
                 if may_be_repeat
-                    && error.code.is_retryable()
+                    && (error.code.is_retryable() || is_local_refusal(&error))
                     && error.code != ErrorCode::OutcomeUnknown =>
             {
                 Err(convert_to_unknown_outcome(&error))

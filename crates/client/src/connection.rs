@@ -16,7 +16,6 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tidegate_core::limits::MAX_REQUEST_BYTES;
 use tidegate_core::{Error, ErrorCode, Result};
-use tidegate_proto::tidegate_client::TidegateClient;
 use tidegate_proto::{
     MAX_PROXIED_REQUEST_BYTES, NodeState, Operation, Request, RequestFrame, ResponseFrame,
     StatusRequest, convert_status_to_error, response,
@@ -26,10 +25,11 @@ use tokio_stream::wrappers::ReceiverStream;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Streaming;
 use tonic::metadata::MetadataMap;
-use tonic::transport::{Channel, Endpoint};
+use tonic::transport::Endpoint;
 
 use crate::ClusterBinding;
 use crate::cancellable_call::{is_cancellable, send_cancellable_request};
+use crate::channel_pool::ChannelPool;
 use crate::endpoint::{
     CONNECT_TIMEOUT, ConnectionOptions, build_endpoint, connect_endpoint, create_grpc_client,
     describe_root_cause,
@@ -102,6 +102,7 @@ impl Connection {
             metadata: options.build_metadata()?,
             cluster: (options.cluster.clone())
                 .unwrap_or_else(|| ClusterBinding::from_seeds(&[url.to_owned()], None)),
+            options: options.clone(),
             peer: Peer::default(),
             pacer: Pacer::new(options.linger, Instant::now()),
             in_flight: HashMap::new(),
@@ -214,9 +215,9 @@ impl<O: Operation> Future for PendingResponse<O> {
     }
 }
 
-/// A `Multiplex` call, and the client of its connection.
+/// A `Multiplex` call, and the channels for further calls to its node.
 struct Stream {
-    client: TidegateClient<Channel>,
+    channels: Arc<ChannelPool>,
     outbound: mpsc::Sender<RequestFrame>,
     inbound: Streaming<ResponseFrame>,
 }
@@ -227,6 +228,7 @@ struct Driver {
     endpoint: Endpoint,
     metadata: MetadataMap,
     cluster: ClusterBinding,
+    options: ConnectionOptions,
     /// The node of the current stream.
     peer: Peer,
     pacer: Pacer,
@@ -277,7 +279,7 @@ impl Driver {
                 _ => self.create_connect_error(&describe_root_cause(&status)),
             })
         };
-        let mut client = create_grpc_client(channel);
+        let mut client = create_grpc_client(channel.clone());
         let response = client.multiplex(request).await.map_err(convert_status)?;
         let mut inbound = response.into_inner();
         let mut receive_frame = async || {
@@ -299,8 +301,12 @@ impl Driver {
         self.peer = peer;
         (self.check_peer().await).map_err(|cause| self.create_connect_error(&cause))?;
         self.record_state(frame.state);
+        let options = ConnectionOptions {
+            cluster: Some(self.cluster.clone()),
+            ..self.options.clone()
+        };
         Ok(Stream {
-            client,
+            channels: Arc::new(ChannelPool::new(self.shared.url.clone(), options, channel)),
             outbound,
             inbound,
         })
@@ -340,41 +346,39 @@ impl Driver {
                 stream.outbound.reserve().await
             };
             tokio::select! {
-                received = stream.inbound.message() => match received {
-                    Ok(Some(frame)) => {
-                        if self.peer.cluster_id.is_none() {
-                            self.peer.record_frame(&frame);
+                            received = stream.inbound.message() => match received {
+                                Ok(Some(frame)) => {
+            self.peer.record_frame(&frame);
+                                    if let Err(cause) = self.check_peer().await {
+                                        return cause;
+                                    }
+                                    self.dispatch_frame(frame);
+                                }
+                                Ok(None) => return "the node closed the stream".to_owned(),
+                                Err(status) => return describe_root_cause(&status),
+                            },
+                            permit = wait_for_send => {
+                                let Ok(permit) = permit else {
+                                    return "the node stopped reading the stream".to_owned();
+                                };
+                                // The binding may have changed since the last frame.
+                                if let Err(cause) = self.check_peer().await {
+                                    return cause;
+                                }
+                                let (frame, is_full) = self.take_frame(&stream.channels);
+                                let now = Instant::now();
+                                let next_time =
+                                    self.pacer.record_frame(frame.requests.len(), self.in_flight.len(), now);
+                                earliest_send_time = next_time.filter(|_| !is_full);
+                                shared.health.lock().unanswered_since.get_or_insert(now);
+                                permit.send(frame);
+                            }
                         }
-                        if let Err(cause) = self.check_peer().await {
-                            return cause;
-                        }
-                        self.dispatch_frame(frame);
-                    }
-                    Ok(None) => return "the node closed the stream".to_owned(),
-                    Err(status) => return describe_root_cause(&status),
-                },
-                permit = wait_for_send => {
-                    let Ok(permit) = permit else {
-                        return "the node stopped reading the stream".to_owned();
-                    };
-                    // The binding may have changed since the last frame.
-                    if let Err(cause) = self.check_peer().await {
-                        return cause;
-                    }
-                    let (frame, is_full) = self.take_frame(&stream.client);
-                    let now = Instant::now();
-                    let next_time =
-                        self.pacer.record_frame(frame.requests.len(), self.in_flight.len(), now);
-                    earliest_send_time = next_time.filter(|_| !is_full);
-                    shared.health.lock().unanswered_since.get_or_insert(now);
-                    permit.send(frame);
-                }
-            }
         }
     }
 
     /// Moves queued requests into a frame. Also returns whether some did not fit.
-    fn take_frame(&mut self, client: &TidegateClient<Channel>) -> (RequestFrame, bool) {
+    fn take_frame(&mut self, channels: &Arc<ChannelPool>) -> (RequestFrame, bool) {
         let mut queue = self.shared.queue.lock();
         let (taken, is_full) = (queue.take_frame(), !queue.is_empty());
         drop(queue);
@@ -383,8 +387,8 @@ impl Driver {
             if let Err(error) = self.peer.check_request(&queued.body) {
                 let _ = queued.responder.send(Err(error));
             } else if self.shared.is_proxy && is_cancellable(&queued.body) {
-                let (client, metadata) = (client.clone(), self.metadata.clone());
-                tokio::spawn(send_cancellable_request(client, metadata, queued));
+                let (channels, metadata) = (Arc::clone(channels), self.metadata.clone());
+                tokio::spawn(send_cancellable_request(channels, metadata, queued));
             } else {
                 self.next_request_id += 1;
                 let is_search = queued.is_search();

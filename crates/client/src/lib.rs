@@ -27,6 +27,7 @@
 mod binding;
 mod call;
 mod cancellable_call;
+mod channel_pool;
 mod client;
 mod cluster;
 mod connection;

@@ -11,11 +11,12 @@ pub(crate) fn is_local_refusal(error: &Error) -> bool {
     error.message.ends_with(LOCAL_REFUSAL_SUFFIX)
 }
 
-/// What the frames of one stream have shown. A process changes neither value once it has one.
+/// What the frames of one stream have shown.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Peer {
     /// `None` until the node has joined a cluster.
     pub cluster_id: Option<u64>,
+    /// Before release 0.3 a node does not protect older ones, so this is its cluster's version.
     max_cluster_version: Option<u32>,
 }
 
@@ -36,8 +37,7 @@ impl Peer {
         for response in &frame.responses {
             if let Some(response::Body::Status(status)) = &response.body {
                 self.cluster_id = status.parse_cluster_id();
-                let build = status.build.as_ref();
-                self.max_cluster_version = Some(build.map_or(0, |build| build.max_cluster_version));
+                self.max_cluster_version = Some(status.cluster_version);
             }
         }
     }
@@ -54,6 +54,37 @@ impl Peer {
                     .map_err(|error| Error::new(error.code, error.message + LOCAL_REFUSAL_SUFFIX))
             }
             _ => Ok(()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidegate_proto::{BuildVersion, Response, StatusResponse, WriteRequest};
+
+    use super::*;
+
+    #[test]
+    fn an_older_release_is_judged_by_its_clusters_version() {
+        let mut peer = Peer::default();
+        let write = request::Body::Write(WriteRequest {
+            delete_if: Some(Default::default()),
+            ..WriteRequest::default()
+        });
+        for cluster_version in [1, 2] {
+            let body = Some(response::Body::Status(StatusResponse {
+                build: Some(BuildVersion {
+                    release: "0.2.0".into(),
+                    max_cluster_version: 2,
+                }),
+                cluster_version,
+                ..StatusResponse::default()
+            }));
+            peer.record_frame(&ResponseFrame {
+                responses: vec![Response { id: 0, body }],
+                state: None,
+            });
+            assert_eq!(peer.check_request(&write).is_ok(), cluster_version == 2);
         }
     }
 }

@@ -1,6 +1,6 @@
-//! Classifies a `WriteRequest`, for the node that commits it and for one that passes it on.
+//! What the node that commits a `WriteRequest` shares with one that passes it on.
 
-use crate::WriteRequest;
+use crate::{Condition, WriteRequest};
 
 impl WriteRequest {
     /// Returns whether the effect of the write depends on the stored rows.
@@ -14,5 +14,18 @@ impl WriteRequest {
     /// Returns whether the cost of applying the write has no small bound.
     pub fn may_be_costly(&self) -> bool {
         self.upserts.len() + self.deletes.len() > 1 || self.is_conditional()
+    }
+
+    /// Returns a write whose condition never holds. With the `request_id` of another write, it
+    /// returns that write's first result, or `FAILED_PRECONDITION` if that has not applied.
+    pub fn create_outcome_query(collection: &str) -> Self {
+        Self {
+            collection: collection.to_owned(),
+            conditions: vec![Condition {
+                id: "outcome-query".to_owned(),
+                commit_timestamp: u64::MAX,
+            }],
+            ..Self::default()
+        }
     }
 }

@@ -3,6 +3,7 @@
 import threading
 from collections import Counter
 from collections.abc import Iterable
+from statistics import multimode
 
 from tidegate._stream import StreamError
 
@@ -16,13 +17,13 @@ class ClusterBinding:
     def __init__(self, seed_urls: Iterable[str] = (), cluster_id: int | None = None) -> None:
         self.cluster_id = cluster_id
         self._pending_urls = {url.rstrip("/") for url in seed_urls}
-        self._reported_ids: Counter[int] = Counter()
+        self._reported_ids: dict[str, int] = {}
         self._condition = threading.Condition()
 
     def record_report(self, url: str, reported_id: int | None) -> None:
         """Record the cluster of the node at `url`, or `None` if it has none or is unreachable.
 
-        Given an id, it returns once the binding has a cluster.
+        Given an id, it returns once the seeds have selected a cluster or are tied.
         """
         if self.cluster_id is not None:
             return
@@ -30,22 +31,28 @@ class ClusterBinding:
             self._pending_urls.discard(url)
             self._condition.notify_all()
             if reported_id is not None:
-                self._reported_ids[reported_id] += 1
+                self._reported_ids[url] = reported_id
                 self._condition.wait_for(self._is_decided, _SEED_TIMEOUT_SECONDS)
-                if self.cluster_id is None:
-                    [(self.cluster_id, _)] = self._reported_ids.most_common(1)
+                cluster_ids = multimode(self._reported_ids.values())
+                if self.cluster_id is None and len(cluster_ids) == 1:
+                    [self.cluster_id] = cluster_ids
                     self._condition.notify_all()
 
     def _is_decided(self) -> bool:
-        seed_count = len(self._pending_urls) + self._reported_ids.total()
-        has_majority = 2 * max(self._reported_ids.values()) > seed_count
+        seed_count = len(self._pending_urls) + len(self._reported_ids)
+        has_majority = 2 * max(Counter(self._reported_ids.values()).values()) > seed_count
         return self.cluster_id is not None or not self._pending_urls or has_majority
 
     def check_node(self, reported_id: int | None) -> None:
         """Raise `StreamError` if a node that reports `reported_id` must get no request."""
         expected = self.cluster_id
-        if expected is None or expected == reported_id:
+        if expected == reported_id:
             return
+        if expected is None:
+            raise StreamError(
+                f"it belongs to cluster {reported_id:016x}, "
+                "and as many of the given URLs belong to another cluster"
+            )
         if reported_id is None:
             raise StreamError(f"it has not joined cluster {expected:016x}")
         raise StreamError(

@@ -31,7 +31,7 @@ class _Peer:
 
     cluster_id: int | None = None
     max_cluster_version: int | None = None
-    """`None` until a frame has described the node. Before release 0.3, only a status does."""
+    """`None` until it is known. Before release 0.3, the cluster's version in the node's status."""
     is_status_due: bool = False
     frame_count: int = 0
 
@@ -39,8 +39,9 @@ class _Peer:
         if frame.state.max_cluster_version:
             self.max_cluster_version = frame.state.max_cluster_version
             self.cluster_id = frame.state.cluster_id if frame.state.HasField("cluster_id") else None
+            return
         for status in (item.status for item in frame.responses if item.HasField("status")):
-            self.max_cluster_version = status.build.max_cluster_version or 1
+            self.max_cluster_version = status.cluster_version or 1
             self.cluster_id = int(status.cluster_id, 16) if status.cluster_id else self.cluster_id
         self.frame_count += 1
         self.is_status_due |= self.frame_count == 1 and self.max_cluster_version is None
@@ -193,8 +194,7 @@ class Connection:
 
     def _identify_node(self, frame: messages.ResponseFrame) -> bool:
         """Return whether the node is known by now. Raise `StreamError` if it must not be used."""
-        if self._peer.cluster_id is None:
-            self._peer.record_frame(frame)
+        self._peer.record_frame(frame)
         if self._peer.max_cluster_version is None:
             return False
         self._binding.record_report(self.url, self._peer.cluster_id)
@@ -219,7 +219,7 @@ class Connection:
         return TidegateError(
             ErrorCode.FAILED_PRECONDITION,
             "a delete with both ids and filter, or by a UUID, a date-time or a large number, "
-            f"needs cluster version 2, but {self.url} runs release 0.1.0; the request was not sent",
+            f"needs cluster version 2, but {self.url} is at version 1; the request was not sent",
         )
 
     def _fail_requests(self, cause: str, refusal: messages.Error | None) -> None:

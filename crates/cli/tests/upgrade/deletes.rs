@@ -53,3 +53,23 @@ async fn a_delete_that_version_1_would_change_is_refused() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test]
+#[ignore = "needs the released binary"]
+async fn the_repeat_of_an_applied_delete_returns_its_first_result() -> Result<()> {
+    for index in 0..2 {
+        let directory = tempfile::tempdir()?;
+        let options = ClusterOptions::new(get_released_binary(), 1).with_shards(1, 1);
+        let mut cluster = LocalCluster::start(&options, directory.path()).await?;
+        let (node, settings) = (&cluster.nodes[0], json!({"dimension": 1, "metric": "l2"}));
+        expect_success(node, Method::PUT, "notes", settings).await?;
+        let id = uuid::Uuid::now_v7().to_string();
+        let write = json!({"delete_filter": {"ticket": id}, "request_id": id});
+        let first = expect_success(node, Method::POST, "notes/write", write.clone()).await?;
+        (cluster.restart_with_binary(index, get_current_binary())).await?;
+        let repeat =
+            expect_success(&cluster.nodes[index], Method::POST, "notes/write", write).await?;
+        assert_eq!(repeat["commit_timestamp"], first["commit_timestamp"]);
+    }
+    Ok(())
+}

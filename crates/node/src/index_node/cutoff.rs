@@ -13,6 +13,8 @@ pub(super) struct CutoffDetector {
     confirmed_at: Instant,
     /// The log nodes that were tried since one last had a way to a leader, and whether each answered.
     failures: Vec<(Arc<RemoteLink>, bool)>,
+    /// When the first of them failed.
+    failed_at: Option<Instant>,
 }
 
 impl CutoffDetector {
@@ -20,6 +22,7 @@ impl CutoffDetector {
         Self {
             confirmed_at: Instant::now(),
             failures: Vec::new(),
+            failed_at: None,
         }
     }
 
@@ -32,17 +35,25 @@ impl CutoffDetector {
     /// Records that a log node has a leader, or can elect one.
     pub fn record_success(&mut self) {
         self.failures.clear();
+        self.failed_at = None;
     }
 
     /// Records that `log_node` is cut off, or has not answered.
     pub fn record_failure(&mut self, log_node: &Arc<RemoteLink>, has_answered: bool) {
+        self.failed_at.get_or_insert_with(Instant::now);
         self.failures.retain(|(link, _)| link.url != log_node.url);
         self.failures.push((Arc::clone(log_node), has_answered));
     }
 
     pub fn is_cut_off(&self, log_nodes: &[Arc<RemoteLink>]) -> bool {
         let has_failed = |url| self.failures.iter().any(|(link, _)| link.url == url);
-        self.confirmed_at.elapsed() >= CUTOFF_DELAY
+        // One late heartbeat may show only that a node is busy.
+        let is_certain = self.failures.iter().any(|(_, has_answered)| *has_answered)
+            || self
+                .failed_at
+                .is_some_and(|time| time.elapsed() >= CUTOFF_DELAY);
+        is_certain
+            && self.confirmed_at.elapsed() >= CUTOFF_DELAY
             && log_nodes.iter().all(|link| has_failed(link.url.as_str()))
     }
 

@@ -18,10 +18,10 @@ use std::sync::atomic::AtomicU32;
 use std::time::Duration;
 
 use tidegate_client::ClusterBinding;
-use tidegate_core::{Error, ErrorCode, Result, Timestamp, Watermark};
+use tidegate_core::{ClusterVersion, Error, ErrorCode, Result, Timestamp, Watermark};
 use tidegate_proto::{
-    BatchSearchRequest, OnLag, PullChangesRequest, PurgeNodeRequest, ReadOperation, SearchRequest,
-    WriteOperation, request, response,
+    BatchSearchRequest, OnLag, Operation, PullChangesRequest, PurgeNodeRequest, ReadOperation,
+    SearchRequest, WriteOperation, WriteRequest, request, response,
 };
 use tidegate_shard::ShardKey;
 use tokio_util::sync::CancellationToken;
@@ -133,7 +133,7 @@ impl IndexNode {
             Body::Get(request) => self.proxy_read(request).await,
             Body::GetCollection(request) => self.proxy_read(request).await,
             Body::ListCollections(request) => self.proxy_read(request).await,
-            Body::Write(request) => self.proxy_write(request).await,
+            Body::Write(request) => self.proxy_row_write(request).await,
             Body::CreateCollection(request) => self.proxy_write(request).await,
             Body::DeleteCollection(request) => self.proxy_write(request).await,
             Body::PurgeNode(request) => {
@@ -195,6 +195,35 @@ impl IndexNode {
         }
         let log_node = self.cluster.cutoff.lock().find_answering_log_node();
         log_node.ok_or_else(|| Error::unavailable(CUTOFF_MESSAGE))
+    }
+
+    /// At version 1 the connection refuses some deletes, of which an old node may have accepted a copy.
+    async fn proxy_row_write(&self, mut request: WriteRequest) -> response::Body {
+        let may_be_repeat = self.get_cluster_version() == ClusterVersion::V1
+            && !request.delete_filter.is_empty()
+            && request.delete_if.is_none()
+            && !request.get_options_mut().request_id.is_empty();
+        if !may_be_repeat {
+            return self.proxy_write(request).await;
+        }
+        let query = WriteRequest {
+            options: request.options.clone(),
+            ..WriteRequest::create_outcome_query(&request.collection)
+        };
+        let is_refusal = |body: &response::Body| {
+            WriteRequest::unwrap_response(body.clone())
+                .is_err_and(|error| error.code == ErrorCode::FailedPrecondition)
+        };
+        let response = self.proxy_write(request).await;
+        if !is_refusal(&response) {
+            return response;
+        }
+        let first_response = self.proxy_write(query).await;
+        if is_refusal(&first_response) {
+            response
+        } else {
+            first_response
+        }
     }
 
     async fn proxy_write<W: WriteOperation>(&self, mut request: W) -> response::Body {

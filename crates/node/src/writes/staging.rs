@@ -9,10 +9,12 @@ use tidegate_core::command::staged::{StagedAction, StagedCommand};
 use tidegate_core::command::{CommandOutcome, Operation, Progress, RowChanges};
 use tidegate_core::{ClusterVersion, Command, Error, ErrorCode, Result};
 use tidegate_filter::check_delete_filters;
+use tidegate_proto::WriteRequest;
 
 use super::admission::{MAX_UNCOUNTED_COST, wait_for_admission};
 use super::{
-    Backpressure, LARGE_COMMAND_BYTES, MIN_PROPOSAL_TIMEOUT, PreparedWrite, RETRY_INTERVAL,
+    Backpressure, LARGE_COMMAND_BYTES, LogWrite, MIN_PROPOSAL_TIMEOUT, PreparedWrite,
+    RETRY_INTERVAL,
 };
 use crate::LogNode;
 
@@ -37,11 +39,29 @@ impl LogNode {
         self.pace_bulk_write(&command, write).await?;
         command.operation = match command.operation {
             Operation::ChangeRows { changes, .. } if version == ClusterVersion::V1 => {
-                check_delete_filters(
-                    version,
-                    changes.base.delete_filter,
-                    changes.delete_if.is_some(),
-                )?;
+                let has_delete_if = changes.delete_if.is_some();
+                if let Err(refusal) =
+                    check_delete_filters(version, changes.base.delete_filter, has_delete_if)
+                {
+                    if has_delete_if || command.request_id.is_none() {
+                        return Err(refusal);
+                    }
+                    // A node of release 0.1.0 may have accepted an earlier copy.
+                    let query = WriteRequest::create_outcome_query(command.collection);
+                    let query = query.encode_command(command.request_id)?;
+                    let mut query = Command::decode(&query)?;
+                    if let Operation::ChangeRows { changes, .. } = query.operation {
+                        query.operation = Operation::ConditionalWrite(changes.base);
+                    }
+                    let query = query.encode().into();
+                    return match self
+                        .propose_with_backpressure(&query, write, Backpressure::Log)
+                        .await
+                    {
+                        Err(error) if error.code == ErrorCode::FailedPrecondition => Err(refusal),
+                        result => result,
+                    };
+                }
                 command.operation = Operation::ConditionalWrite(changes.base);
                 let command = command.encode().into();
                 return self

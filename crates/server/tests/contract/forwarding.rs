@@ -12,8 +12,8 @@ use tidegate_core::priority::ThreadPriority;
 use tidegate_core::{SessionToken, Timestamp};
 use tidegate_node::{NodeFaults, NodeRole};
 use tidegate_proto::{
-    BuildVersion, DumpRequest, HeartbeatRequest, IndexNodeReport, Operation, SearchRequest,
-    WriteRequest,
+    BuildVersion, CountRequest, DumpRequest, HeartbeatRequest, IndexNodeReport, OnLag, Operation,
+    ReadOptions, SearchRequest, WriteRequest,
 };
 
 use self::relay::Relay;
@@ -187,6 +187,24 @@ async fn a_read_stops_on_the_log_node_when_its_caller_disconnects() {
         () = wait_until(async || count_waiting_reads() == 1) => {}
     }
     wait_until(async || count_waiting_reads() == 0).await;
+
+    // More reads wait than one connection has HTTP/2 streams.
+    const READ_COUNT: usize = 1100;
+    let request = CountRequest {
+        collection: "notes".into(),
+        filter: String::new(),
+        options: Some(ReadOptions {
+            token,
+            timeout_ms: Some(LONG_TIMEOUT_MS),
+            on_lag: OnLag::Wait.into(),
+            ..ReadOptions::default()
+        }),
+    };
+    let connection = node.connect_stream();
+    let _reads = Vec::from_iter((0..READ_COUNT).map(|_| connection.call(request.clone())));
+    wait_until(async || count_waiting_reads() == READ_COUNT).await;
+    let get = json!({"ids": ["a"], "timeout_ms": 60_000});
+    node.post(GET, get).await.expect_success();
 }
 
 #[tokio::test]
