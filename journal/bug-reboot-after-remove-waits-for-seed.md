@@ -12,6 +12,8 @@ The fault runner leaves the seeds of log nodes stale again. The cost is one smal
 **What cannot be fixed.** Shrink a cluster to one node, keep its seeds, copy its disk, and grow again at the removed URLs. Restored
 after a reboot while the others are silent, that copy has the same files, settings and answers as the shrunken cluster, which must
 start. It serves until a later member reports the fork. A sole voter that was restarted without those seeds forgets them, and waits again.
-Removals under earlier releases were not recorded, so the upgrade steps ask for current seeds.
+Removals under earlier releases are known only while the log retains them: the first start of 0.3 reads it once. So the
+upgrade steps still ask for current seeds.
 
-**Tests.** `rebooted_members_do_not_wait_for_a_removed_seed` and `a_later_member_learns_which_seeds_were_removed`.
+**Tests.** `rebooted_members_do_not_wait_for_a_removed_seed`, `a_node_without_a_member_history_finds_removed_seeds_in_its_log`
+and `a_later_member_learns_which_seeds_were_removed`.

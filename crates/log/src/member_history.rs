@@ -11,6 +11,7 @@ use crate::config::LogConfig;
 use crate::context::Context;
 use crate::markers::Marker;
 use crate::raft_types::{LogId, StoredMembership};
+use crate::wal::Wal;
 
 /// A summary of the memberships that this node and its peers have seen.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -97,6 +98,22 @@ impl MemberHistory {
         membership
             .nodes()
             .all(|(_, member)| self.log_ids_by_url.get(&member.url) >= membership.log_id().as_ref())
+    }
+}
+
+/// Fills an empty history, such as at the first start after an upgrade, from the entries in `wal`.
+pub(crate) fn rebuild_missing_history(context: &Context, wal: &Wal) {
+    if context.member_history.borrow().newest_voter_count.is_some() {
+        return;
+    }
+    match wal.list_memberships(0) {
+        Ok(memberships) => {
+            for membership in &memberships {
+                context.merge_member_history(&MemberHistory::from_membership(membership, None));
+            }
+        }
+        // Entries before the checkpoint are unverified, and the node does not need them.
+        Err(error) => tracing::warn!(%error, "cannot read the earlier memberships"),
     }
 }
 

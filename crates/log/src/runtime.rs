@@ -41,7 +41,11 @@ impl LogThread {
             Err(error) if error.kind() != io::ErrorKind::StorageFull => return Err(error),
             opened => opened,
         };
-        seeds::check_own_seeds(&context, opened.as_ref().ok().map(|log| &log.wal))?;
+        let wal = opened.as_ref().ok().map(|log| &log.wal);
+        seeds::check_own_seeds(&context, wal)?;
+        if let Some(wal) = wal {
+            member_history::rebuild_missing_history(&context, wal);
+        }
 
         let (stop_signal, stop) = watch::channel(false);
         let (exit_sender, exit_signal) = watch::channel(());

@@ -31,10 +31,10 @@ pub(crate) fn check_own_seeds(context: &Context, wal: Option<&Wal>) -> io::Resul
     let checkpoint = get_checkpoint_state(&context.store)?
         .into_snapshot(None)
         .meta;
-    let logged = wal.map(|wal| wal.find_last_membership(checkpoint.last_log_id.next_index()));
+    let logged = wal.map(|wal| wal.list_memberships(checkpoint.last_log_id.next_index()));
     let membership = logged
         .transpose()?
-        .flatten()
+        .and_then(|mut memberships| memberships.pop())
         .unwrap_or(checkpoint.last_membership);
     if let Some(voters) = membership.membership().get_joint_config().last()
         && voters.len() > 1

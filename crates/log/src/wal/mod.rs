@@ -213,12 +213,12 @@ impl Wal {
         }
     }
 
-    /// Returns the last membership among the entries from `first_index` on. It blocks on the disk.
-    pub(crate) fn find_last_membership(
+    /// Returns the memberships among the entries from `first_index` on. It blocks on the disk.
+    pub(crate) fn list_memberships(
         &self,
         mut first_index: u64,
-    ) -> io::Result<Option<StoredMembership>> {
-        let mut last = None;
+    ) -> io::Result<Vec<StoredMembership>> {
+        let mut memberships = Vec::new();
         loop {
             let sources = self
                 .shared
@@ -227,12 +227,12 @@ impl Wal {
                 .index
                 .find_entries(first_index..u64::MAX, MAX_READ_BYTES);
             if sources.is_empty() {
-                return Ok(last);
+                return Ok(memberships);
             }
             for entry in load_entries(sources)? {
                 first_index = entry.log_id.index + 1;
                 if let openraft::EntryPayload::Membership(membership) = entry.payload {
-                    last = Some(StoredMembership::new(Some(entry.log_id), membership));
+                    memberships.push(StoredMembership::new(Some(entry.log_id), membership));
                 }
             }
         }

@@ -158,3 +158,15 @@ async fn a_member_needs_a_peer_seed_before_its_first_checkpoint() {
         assert!(error.to_string().contains("--seeds"), "{error}");
     }
 }
+
+#[tokio::test]
+async fn a_node_without_a_member_history_finds_removed_seeds_in_its_log() {
+    let cluster = Cluster::start(2, |_| {}).await;
+    let node = &cluster.nodes[0];
+    remove_node(node, &cluster.nodes[1]).await;
+    node.get_log().shutdown().await;
+    node.stop();
+    std::fs::remove_file(node.config.directory.join("member-history")).unwrap();
+    reboot_nodes(&cluster.nodes[..1]);
+    cluster.wait_until_converged().await;
+}
