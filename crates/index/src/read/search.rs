@@ -61,10 +61,10 @@ impl Structure<'_> {
         let difficulty = hits.compute_difficulty();
         let mut required_effort = efforts.get_required_effort(hits.is_small_k, difficulty);
         if class == SearchClass::LargeK {
-            // The class is sampled at 100 hits, which can be easier. Only the contrast is comparable.
+            // The class is sampled at 100 hits, which can be easier.
             let efforts = calibration.get_stratum_efforts(SearchClass::Top10);
-            required_effort =
-                required_effort.max(efforts.get_required_effort(false, [f64::MIN, difficulty[1]]));
+            required_effort = required_effort
+                .max(efforts.get_required_effort(false, hits.compute_top_10_difficulty()));
         }
         if required_effort > effort {
             self.search(indexes, &[], required_effort, hits);

@@ -112,8 +112,16 @@ impl<'a> TopHits<'a> {
     }
 
     pub fn compute_difficulty(&self) -> Difficulty {
+        self.create_difficulty(self.distance_bound)
+    }
+
+    /// Returns the difficulty of the same search for 10 hits.
+    pub fn compute_top_10_difficulty(&self) -> Difficulty {
+        self.create_difficulty(self.find_tenth_distance())
+    }
+
+    fn create_difficulty(&self, mut distance: f64) -> Difficulty {
         let Criteria { table, query, .. } = self.criteria;
-        let mut distance = self.distance_bound;
         if table.get_collection().settings.metric == Metric::Dot {
             let squares = query
                 .get_vector()
