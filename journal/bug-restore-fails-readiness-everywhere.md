@@ -8,6 +8,7 @@ can take longer than that to index, and every replica gets them from the same lo
 
 **Fix.** A replica that has been ready stays ready while it has a large index backlog, most live voters lag too, and its rows are fresh.
 One that lags alone, is cut off or is starting still fails. Leaving out staging collections, as the tester suggested, would not cover imports.
+The script passes.
 
 **Cost.** A ready replica can answer `NOT_READY` for the collection that is being loaded, as every other replica would.
 

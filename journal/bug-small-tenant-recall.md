@@ -6,7 +6,7 @@ Found by an independent tester of the shards (a model). A tenant with 200 scatte
 set the limit, and the rare one took all the misses.
 
 **Fix.** Samples of one filter say nothing about the distant matches of another. A search asks every shard if its radius passes the clamp,
-and a filtered one also if its radius exceeds `max_prior_radius` or twice the query's reference distance. Classes now also differ by the
+and a filtered one also if its radius exceeds `max_prior_radius` or twice the squared distance of the query's cell. Classes now also differ by the
 order of magnitude of `k`. The script gives 1.000.
 
 **What failed.** The design review (a model) found that the clamp rule alone passes the script and leaves a recall of 0.835 on other data.

@@ -1,0 +1,11 @@
+# Bug 81: a rebuilt graph served before it was calibrated
+
+Found by an independent tester of files (a model): 0.75 to 0.82 for the first searches on sparse rows under `dot`.
+
+**Cause.** An index without samples was searched at the highest effort, at which a graph can still miss rows.
+
+**Fix.** A collection with a graph is scanned exactly until it is calibrated, after a load as after a rebuild. The script passes.
+
+**Cost.** Exact scans for those seconds.
+
+**Test.** `a_graph_is_not_searched_before_it_is_calibrated`, which failed before. It checks the plan, because four data sets of up to 20,000 rows did not show the low recall.
