@@ -11,3 +11,6 @@ not suffice, since a stray space must not change all text. In a padded file, a s
 is refused.
 
 **Test.** `padding_does_not_become_part_of_a_value` failed before the fix. The tester's script passes.
+
+**Later.** Counting padded names [changed valid files](bug-csv-header-spaces-trim-text.md), and was replaced by a
+test of alignment.

@@ -22,3 +22,5 @@ undecidable: an unquoted export of the value `"Save"` is valid CSV for `Save`.
 **Test.** `stray_quote_is_refused_with_its_line`, `unclosed_quote_does_not_buffer_the_rest_of_the_file` and
 `database_null_among_text_is_refused_unless_declared_as_text` failed before the fix. The tester's script
 passes. It sees all three files refused. `correctly_quoted_cells_are_unchanged` guards against false refusals.
+
+**Later.** The check also covers [a merged row that is invalid](bug-csv-stray-quote-merges-invalid-row.md).

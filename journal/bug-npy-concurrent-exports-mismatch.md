@@ -15,3 +15,5 @@ does so only while the new array is still staged.
 `pair_that_a_killed_command_moved_aside_counts_as_existing` and
 `complete_pair_is_not_rolled_back_after_its_array_was_moved` failed before the fix. The tester's script
 passes.
+
+**Later.** The lock [moved to a file of its own](bug-npy-export-deadlocks-under-flock.md).

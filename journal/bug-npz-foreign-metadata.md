@@ -10,3 +10,6 @@ that.
 
 **Test.** `archive_does_not_take_the_metadata_of_other_rows` failed before the fix. The tester's script
 passes.
+
+**Later.** An archive with ids [uses its metadata file again](bug-npz-with-ids-ignores-metadata.md) without
+`--metadata`. The ids are still compared.

@@ -8,3 +8,5 @@ Found by an independent tester of file import (a model). Revision 9 of 12 won fo
 because numeric order would scramble time-ordered hexadecimal names (`01919`, `0191a`).
 
 **Test.** `files_of_a_directory_are_read_in_numeric_order` failed before the fix. The tester's script passes.
+
+**Later.** The test of name lengths [was replaced](bug-parquet-numeric-order-picks-older-row.md).

@@ -10,3 +10,6 @@ names one by one may be revisions of the same rows, so they are not compared.
 
 **Test.** `range_index_that_several_files_of_a_directory_repeat_is_refused` failed before the fix. The
 tester's script passes. It sees the refusal.
+
+**Later.** [All files of a command are compared](bug-parquet-glob-repeats-range-index.md), but only if the index is
+the id.

@@ -18,6 +18,7 @@ use tidegate_store::file::sync_directory;
 const DIRECTORY_PREFIX: &str = "tidegate-output-";
 const DIRECTORY_SUFFIX: &str = ".tmp";
 const LOCK_NAME: &str = "lock";
+const PARENT_LOCK_NAME: &str = ".tidegate-output.lock";
 const OUTPUT_NAME: &str = "output";
 const COMPANION_NAME: &str = "companion";
 /// Holds the file names of the two destinations, from before the first rename of a pair.
@@ -103,7 +104,10 @@ impl StagedFile {
     /// This file's destination is absent while the companion changes, so the two always match.
     /// After a failure, or a kill and the next cleanup, both old files are back.
     pub fn commit_pair(self, companion: Self) -> Result<Vec<PathBuf>> {
-        let _lock = lock_parent(&self.destination)?;
+        let _lock = ParentLock::acquire(&self.destination, true).with_context(|| {
+            let path = self.destination.with_file_name(PARENT_LOCK_NAME);
+            format!("cannot lock {}", path.display())
+        })?;
         list_staging_directories(&self.destination)
             .for_each(|directory| clean_up_if_abandoned(&directory));
         // This consumes the files, so a rollback also precedes the release of the lock.
@@ -145,18 +149,41 @@ fn get_parent(path: &Path) -> PathBuf {
     path.with_file_name(".")
 }
 
-/// Excludes other commands that rename a pair beside `path`, or roll one back.
-fn lock_parent(path: &Path) -> io::Result<File> {
-    let parent_path = get_parent(path);
-    let parent = File::open(&parent_path)?;
-    match parent.try_lock() {
-        Err(TryLockError::WouldBlock) => {
-            eprintln!("waiting for the lock on {}", parent_path.display());
-            parent.lock()?;
+/// Excludes other commands that rename a pair in one directory, or roll one back. It locks a
+/// temporary file, because the user's scheduler may hold a lock on the directory itself.
+struct ParentLock {
+    path: PathBuf,
+    _file: File,
+}
+
+impl ParentLock {
+    fn acquire(destination: &Path, is_blocking: bool) -> io::Result<Self> {
+        let path = destination.with_file_name(PARENT_LOCK_NAME);
+        loop {
+            // Another user's file may be read-only.
+            let file = (File::options().append(true).create(true).open(&path))
+                .or_else(|error| File::open(&path).map_err(|_| error))?;
+            match file.try_lock() {
+                Err(TryLockError::WouldBlock) if is_blocking => {
+                    eprintln!("waiting for the lock on {}", path.display());
+                    file.lock()?;
+                }
+                result => result?,
+            }
+            // The previous holder may have removed the file since it was opened.
+            let inode = file.metadata()?.ino();
+            if path.metadata().is_ok_and(|current| current.ino() == inode) {
+                return Ok(Self { path, _file: file });
+            }
         }
-        result => result?,
     }
-    Ok(parent)
+}
+
+impl Drop for ParentLock {
+    fn drop(&mut self) {
+        // The next command reuses a file that remains.
+        fs::remove_file(&self.path).ok();
+    }
 }
 
 fn create_locked_directory(destination: &Path) -> io::Result<(PathBuf, File)> {
@@ -241,7 +268,7 @@ fn list_staging_directories(path: &Path) -> impl Iterator<Item = PathBuf> {
         .map(|entry| entry.path())
 }
 
-/// The caller must hold the lock of [`lock_parent`].
+/// The caller must hold the [`ParentLock`].
 fn clean_up_if_abandoned(directory: &Path) {
     let lock = File::options()
         .write(true)
@@ -258,10 +285,10 @@ fn clean_up_if_abandoned(directory: &Path) {
 }
 
 /// Cleans up what this user's killed commands left beside `path`. It does not wait for a command
-/// that holds the lock of [`lock_parent`], because that command does the same.
+/// that holds the [`ParentLock`], because that command does the same.
 pub(crate) fn clean_up_abandoned_directories(path: &Path) {
-    if let Ok(parent) = File::open(get_parent(path))
-        && parent.try_lock().is_ok()
+    if list_staging_directories(path).next().is_some()
+        && let Ok(_lock) = ParentLock::acquire(path, false)
     {
         list_staging_directories(path).for_each(|directory| clean_up_if_abandoned(&directory));
     }
@@ -415,6 +442,20 @@ mod tests {
             });
             assert_eq!(fs::read(&paths[0]).unwrap(), fs::read(&paths[1]).unwrap());
         }
+    }
+
+    #[test]
+    fn lock_on_the_output_directory_blocks_neither_cleanup_nor_commit() {
+        let directory = TempDir::new().unwrap();
+        let paths = create_pair_paths(&directory);
+        let directory_lock = File::open(directory.path()).unwrap();
+        directory_lock.lock().unwrap();
+        kill_after_renames(stage_pair(&paths, "killed"), 2);
+        let [file, companion] = stage_pair(&paths, "new");
+        assert!(paths[0].exists());
+        file.commit_pair(companion).unwrap();
+        assert_eq!(paths.map(|path| fs::read(path).unwrap()), [b"new"; 2]);
+        assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 2);
     }
 
     #[test]

@@ -13,6 +13,7 @@ use tidegate_core::validation::quote;
 use tidegate_proto::Upsert;
 
 use super::csv_columns::{ColumnProfile, is_absent};
+use super::csv_merged_rows::has_merged_rows;
 use super::csv_quoting::{QUOTING_HINT, QuotingValidator};
 use super::fields::Record;
 use super::json_lines::open_text;
@@ -44,20 +45,21 @@ pub(super) struct CsvSource {
     delimiter: u8,
     file_bytes: Option<u64>,
     names: Vec<String>,
-    /// Whether cells are trimmed. See [`has_padding`].
-    is_padded: bool,
+    /// The names with their padding.
+    header: StringRecord,
     /// Empty until they are inferred.
     column_types: Vec<TextType>,
     next_index: u64,
     args: InputArgs,
 }
 
-/// Returns whether spaces separate or align the columns. One attribute name with a space does not count.
-fn has_padding(header: &StringRecord, id_field: &str) -> bool {
-    let padded_names: Vec<_> = header.iter().filter(|name| name.trim() != *name).collect();
-    header.iter().skip(1).all(|name| name.starts_with(' '))
-        || padded_names.len() > 1
-        || padded_names.iter().any(|name| name.trim() == id_field)
+/// Returns whether spaces in `header` put its delimiters right above those of `record`.
+fn is_aligned(header: &StringRecord, record: &ByteRecord) -> bool {
+    let names = || header.iter().take(header.len() - 1);
+    names().any(|name| name.trim() != name)
+        && names().zip(record).all(|(name, cell)| {
+            name.chars().count() == String::from_utf8_lossy(cell).chars().count()
+        })
 }
 
 impl CsvSource {
@@ -96,7 +98,7 @@ impl CsvSource {
                     bail!("it has no column {} for --text-field", quote(name));
                 }
                 return Ok(Self {
-                    is_padded: has_padding(&header, &args.id_field),
+                    header,
                     table: Rc::clone(table),
                     path: path.to_owned(),
                     reader,
@@ -122,21 +124,47 @@ impl CsvSource {
         )
     }
 
+    /// Trims the cells if the header has a space after each delimiter, or is aligned with `record`.
+    fn remove_padding(&self, record: &mut ByteRecord, has_quoted_cell: bool) -> Result<()> {
+        let Self {
+            header,
+            names,
+            args,
+            next_index,
+            ..
+        } = self;
+        if header.iter().skip(1).all(|name| name.starts_with(' '))
+            || (!has_quoted_cell && is_aligned(header, record))
+        {
+            let is_quoted_late =
+                |cell: &[u8]| cell.starts_with(b" ") && cell.trim_ascii().starts_with(b"\"");
+            ensure!(
+                !(self.reader.get_ref().has_padded_quote && record.iter().any(is_quoted_late)),
+                "row index {next_index}: a space precedes the opening quote of a cell; remove the padding"
+            );
+            record.trim();
+        } else if header != names && !args.text_fields.contains(&args.id_field) {
+            let is_padded_id = |(name, cell): (&String, &[u8])| {
+                *name == args.id_field && cell.trim_ascii() != cell
+            };
+            ensure!(
+                !names.iter().zip(&*record).any(is_padded_id),
+                "row index {next_index}: the id and the header have spaces that may be padding; remove them, or keep them with --text-field {}",
+                quote(&args.id_field)
+            );
+        }
+        Ok(())
+    }
+
     /// Returns the next record that has a cell which is not blank.
     fn read_record(&mut self) -> Result<Option<ByteRecord>> {
         let mut record = ByteRecord::new();
+        let previous_quote_line = self.reader.get_ref().quote_line_number;
         while self.reader.read_byte_record(&mut record)? {
-            if self.is_padded {
-                let is_quoted_late =
-                    |cell: &[u8]| cell.starts_with(b" ") && cell.trim_ascii().starts_with(b"\"");
-                ensure!(
-                    !record.iter().any(is_quoted_late),
-                    "row index {}: a space precedes the opening quote of a cell; remove the padding",
-                    self.next_index
-                );
-                record.trim();
-            }
             if !record.as_slice().trim_ascii().is_empty() {
+                let has_quoted_cell =
+                    self.reader.get_ref().quote_line_number != previous_quote_line;
+                self.remove_padding(&mut record, has_quoted_cell)?;
                 return Ok(Some(record));
             }
         }
@@ -160,16 +188,17 @@ impl CsvSource {
         mut self,
         profiles: &mut BTreeMap<String, ColumnProfile>,
         validator: &mut VectorValidator,
+        id_type: TextType,
     ) -> Result<()> {
         while let Some(records) = self.read_chunk()? {
             let Self { names, args, .. } = &self;
             let rows: Vec<_> = (records.par_iter())
-                .map(|(_, record)| convert_untyped_record(record, names, args))
+                .map(|(_, record)| convert_untyped_record(record, names, args, id_type))
                 .collect();
             let mut valid_rows = Vec::new();
             for ((row_index, record), row) in records.iter().zip(rows) {
                 ensure!(
-                    !self.has_merged_rows(record),
+                    !has_merged_rows(record, self.delimiter, names, args),
                     "row index {row_index}: a cell starts with a quote and spans lines that look like complete rows; {QUOTING_HINT}, or use JSON Lines"
                 );
                 if row.and_then(|row| validator.validate_row(row)).is_ok() {
@@ -188,47 +217,41 @@ impl CsvSource {
         Ok(())
     }
 
-    fn infer_table_types(
+    fn profile_table(
         &self,
         mut validator: VectorValidator,
-    ) -> Result<BTreeMap<String, TextType>> {
+        id_type: TextType,
+    ) -> Result<BTreeMap<String, ColumnProfile>> {
         let mut profiles = BTreeMap::new();
         for path in &self.table.paths {
             let result = Self::open(path, &self.table, &self.args)
-                .and_then(|source| source.profile_columns(&mut profiles, &mut validator));
+                .and_then(|source| source.profile_columns(&mut profiles, &mut validator, id_type));
             match *path == self.path {
                 true => result?,
                 false => result
                     .with_context(|| format!("its column types depend on {}", path.display()))?,
             }
         }
+        Ok(profiles)
+    }
+
+    fn infer_table_types(&self, validator: VectorValidator) -> Result<BTreeMap<String, TextType>> {
+        let mut id_type = TextType::String;
+        let mut profiles = self.profile_table(validator, id_type)?;
+        if let Some(ids) = profiles.get(&self.args.id_field) {
+            id_type = ids.choose_id_type(&self.args.id_field)?;
+            if ids.may_have_invalid_id(id_type) {
+                profiles = self.profile_table(validator, id_type)?;
+            }
+        }
         let choose_type = |(name, profile): (String, ColumnProfile)| {
             let column_type = match name == self.args.id_field {
-                true => profile.choose_id_type(&name)?,
+                true => id_type,
                 false => profile.choose_type(&name)?,
             };
             Ok((name, column_type))
         };
         profiles.into_iter().map(choose_type).collect()
-    }
-
-    /// Returns whether several lines of `record` are rows if its quotes are ignored. A cell that
-    /// starts with a quote and a later one that ends with a quote give such a record.
-    fn has_merged_rows(&self, record: &ByteRecord) -> bool {
-        let is_line_end = |byte: &u8| matches!(byte, b'\r' | b'\n');
-        if !record.as_slice().iter().any(is_line_end) {
-            return false;
-        }
-        let is_row = |line: &&[u8]| {
-            let cells = line.split(|&byte| byte == self.delimiter);
-            cells.clone().count() == self.names.len()
-                && cells.zip(&self.names).any(|(cell, name)| {
-                    *name == self.args.vector_field
-                        && parse_vector(name, &String::from_utf8_lossy(cell)).is_ok()
-                })
-        };
-        let text = Vec::from_iter(record).join(&self.delimiter);
-        text.split(is_line_end).filter(is_row).count() > 1
     }
 }
 
@@ -256,7 +279,7 @@ fn split_cells<'a>(
 }
 
 /// Reads a list as JSON, Python, NumPy or PostgreSQL prints it.
-fn parse_vector(field: &str, cell: &str) -> tidegate_core::Result<Vec<f32>> {
+pub(super) fn parse_vector(field: &str, cell: &str) -> tidegate_core::Result<Vec<f32>> {
     let list = cell
         .trim()
         .strip_prefix(['[', '{', '('])
@@ -317,13 +340,18 @@ fn convert_untyped_record(
     record: &ByteRecord,
     names: &[String],
     args: &InputArgs,
+    id_type: TextType,
 ) -> tidegate_core::Result<Upsert> {
+    let get_text_type = |index: usize, _: &str| match names[index] == args.id_field {
+        true => id_type,
+        false => TextType::String,
+    };
     let get_own_type = |index: usize, cell: &str| match &names[index] {
-        name if *name == args.id_field => TextType::String,
+        name if *name == args.id_field => id_type,
         name if *name == args.attributes_field => TextType::Container,
         _ => TextType::from_value(cell),
     };
-    convert_record(record, names, args, |_, _| TextType::String)
+    convert_record(record, names, args, get_text_type)
         .or_else(|_| convert_record(record, names, args, get_own_type))
 }
 

@@ -10,7 +10,7 @@ use super::text_values::TextType;
 /// What NumPy, R, spreadsheets and databases write for an absent number.
 const MISSING_MARKERS: [&str; 6] = ["nan", "na", "n/a", "#n/a", "null", "\\n"];
 
-fn is_missing_marker(cell: &str) -> bool {
+pub(super) fn is_missing_marker(cell: &str) -> bool {
     let cell = cell.trim_ascii();
     cell.is_empty()
         || MISSING_MARKERS
@@ -45,6 +45,7 @@ pub(super) struct ColumnProfile {
     /// The location and text of the first cell that is neither a number nor digits like `007`.
     first_text: Option<(String, String)>,
     whole_number_count: u64,
+    has_missing_marker: bool,
     /// The location of the first `\N`.
     first_database_null: Option<String>,
 }
@@ -56,6 +57,7 @@ impl ColumnProfile {
             self.first_database_null.get_or_insert_with(format_location);
         }
         if is_missing_marker(cell) {
+            self.has_missing_marker = true;
             return;
         }
         self.column_type = Some(TextType::widen_column(self.column_type, cell));
@@ -92,8 +94,13 @@ impl ColumnProfile {
         }
     }
 
+    /// Returns whether a cell that is a valid id as text may be invalid as `id_type`.
+    pub fn may_have_invalid_id(&self, id_type: TextType) -> bool {
+        id_type == TextType::Float || (id_type != TextType::String && self.has_missing_marker)
+    }
+
     /// Ids are numbers only if all are whole, so `1.0` stays text beside `1.10`.
-    pub fn choose_id_type(self, name: &str) -> Result<TextType> {
+    pub fn choose_id_type(&self, name: &str) -> Result<TextType> {
         (self.column_type)
             .filter(|_| self.whole_number_count == self.cell_count)
             .map_or_else(|| self.choose_text_type(name), Ok)

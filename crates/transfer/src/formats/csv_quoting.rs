@@ -15,6 +15,8 @@ pub(super) const QUOTING_HINT: &str =
 enum State {
     RecordStart,
     CellStart,
+    /// In the spaces at the start of a cell.
+    Padding,
     Unquoted,
     Quoted,
     /// After a quote that closes its cell unless another one follows.
@@ -33,7 +35,9 @@ pub(super) struct QuotingValidator {
     previous_byte: u8,
     line_number: u64,
     /// The line in which the latest quoted cell starts.
-    quote_line_number: u64,
+    pub quote_line_number: u64,
+    /// Whether an unquoted cell has started with spaces and a quote.
+    pub has_padded_quote: bool,
     quoted_bytes: usize,
 }
 
@@ -47,6 +51,7 @@ impl QuotingValidator {
             previous_byte: 0,
             line_number: 1,
             quote_line_number: 0,
+            has_padded_quote: false,
             quoted_bytes: 0,
         }
     }
@@ -82,6 +87,11 @@ impl QuotingValidator {
                     self.line_number
                 );
                 return Err(self.create_error(&cause));
+            }
+            (State::RecordStart | State::CellStart | State::Padding, b' ') => State::Padding,
+            (State::Padding, b'"') => {
+                self.has_padded_quote = true;
+                State::Unquoted
             }
             _ => State::Unquoted,
         };

@@ -8,6 +8,7 @@ use walkdir::{DirEntry, WalkDir};
 
 /// The digits of the largest 64-bit number.
 const NUMBER_WIDTH: usize = 20;
+const UNIX_TIME_WIDTH: usize = 10;
 
 /// Leaves out the markers and checksums that writers name with a leading `_` or `.`.
 pub(super) fn list_directory(directory: &Path) -> Result<Vec<PathBuf>> {
@@ -31,16 +32,20 @@ pub(super) fn list_directory(directory: &Path) -> Result<Vec<PathBuf>> {
     Ok(paths)
 }
 
-/// Names of one length keep their byte order, which is also that of hexadecimal identifiers.
 fn list_files_in_order(
     directory: &Path,
     children: &mut HashMap<PathBuf, Vec<DirEntry>>,
 ) -> Vec<PathBuf> {
     let mut entries = children.remove(directory).unwrap_or_default();
     entries.sort_by(|left, right| left.file_name().cmp(right.file_name()));
-    if (entries.iter()).any(|entry| entry.file_name().len() != entries[0].file_name().len()) {
-        entries.sort_by_cached_key(|entry| pad_numbers(entry.file_name().as_encoded_bytes()));
-    }
+    let identifier_widths = (entries.iter())
+        .flat_map(|entry| split_words(entry.file_name().as_encoded_bytes()))
+        .filter(|word| may_be_identifier(word) && has_letter_after_digit(word))
+        .map(<[u8]>::len)
+        .collect();
+    entries.sort_by_cached_key(|entry| {
+        create_sort_key(entry.file_name().as_encoded_bytes(), &identifier_widths)
+    });
     let list_files = |entry: DirEntry| match entry.file_type().is_dir() {
         true => list_files_in_order(entry.path(), children),
         false => vec![entry.into_path()],
@@ -48,14 +53,45 @@ fn list_files_in_order(
     entries.into_iter().flat_map(list_files).collect()
 }
 
-/// Gives all runs of digits one width, so that `part-2` sorts before `part-10`.
-fn pad_numbers(name: &[u8]) -> Vec<u8> {
-    let mut key = Vec::new();
-    for run in name.chunk_by(|left, right| left.is_ascii_digit() == right.is_ascii_digit()) {
-        if run[0].is_ascii_digit() {
-            key.resize(key.len() + NUMBER_WIDTH.saturating_sub(run.len()), b'0');
+/// Returns the alphanumeric runs of `name`, and the separators between them.
+fn split_words(name: &[u8]) -> impl Iterator<Item = &[u8]> {
+    name.chunk_by(|left, right| left.is_ascii_alphanumeric() == right.is_ascii_alphanumeric())
+}
+
+/// Returns whether `word` is hexadecimal, like a part of a UUID, or long, like a ULID.
+fn may_be_identifier(word: &[u8]) -> bool {
+    word.len() >= NUMBER_WIDTH || word.iter().all(u8::is_ascii_hexdigit)
+}
+
+fn has_letter_after_digit(word: &[u8]) -> bool {
+    !word.is_sorted_by_key(u8::is_ascii_digit)
+}
+
+/// Returns whether `prefix` ends with the decimal point of a Unix time or a time of day.
+fn precedes_fraction(prefix: &[u8]) -> bool {
+    match prefix {
+        [.., b':', _, _, b'.'] => true,
+        [seconds @ .., b'.'] => (seconds.last_chunk::<UNIX_TIME_WIDTH>())
+            .is_some_and(|digits| digits.iter().all(u8::is_ascii_digit)),
+        _ => false,
+    }
+}
+
+/// Gives all integers one width, so that `part-2` sorts before `part-10`. Fractions of a second and
+/// identifiers with one of `identifier_widths` keep their byte order.
+fn create_sort_key(name: &[u8], identifier_widths: &HashSet<usize>) -> Vec<u8> {
+    let (mut key, mut offset) = (Vec::new(), 0);
+    for word in split_words(name) {
+        let is_identifier = may_be_identifier(word) && identifier_widths.contains(&word.len());
+        for run in word.chunk_by(|left, right| {
+            is_identifier || left.is_ascii_digit() == right.is_ascii_digit()
+        }) {
+            if run[0].is_ascii_digit() && !precedes_fraction(&name[..offset]) {
+                key.resize(key.len() + NUMBER_WIDTH.saturating_sub(run.len()), b'0');
+            }
+            key.extend(run);
+            offset += run.len();
         }
-        key.extend(run);
     }
     key
 }

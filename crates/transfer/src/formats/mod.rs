@@ -2,6 +2,7 @@
 
 mod csv;
 mod csv_columns;
+mod csv_merged_rows;
 mod csv_quoting;
 mod decimals;
 mod directories;
@@ -97,7 +98,7 @@ impl Format {
 pub(crate) struct InputArgs {
     /// The field or column with the id
     #[arg(long, value_name = "NAME", default_value = "id")]
-    id_field: String,
+    pub id_field: String,
     /// The field or column with the vector
     #[arg(long, value_name = "NAME", default_value = "vector")]
     vector_field: String,

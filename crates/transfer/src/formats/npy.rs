@@ -190,7 +190,6 @@ fn check_file_identity(path: &Path, file: Option<&File>) -> Result<()> {
 }
 
 /// The metadata file of an array, if it has one. It is opened once, because its path can be replaced.
-#[derive(Default)]
 pub(super) struct MetadataFile {
     pub path: PathBuf,
     pub file: Option<File>,

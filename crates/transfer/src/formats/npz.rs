@@ -66,14 +66,12 @@ fn extract_array(archive: &mut ZipArchive<File>, entry: &ArrayEntry) -> Result<F
 }
 
 /// `NAME.metadata.jsonl` describes rows by position, and may belong to an export `NAME.npy`.
+/// If the archive has ids, each row's id is compared with that of its line.
 fn open_metadata(path: &Path, entries: &[ArrayEntry], args: &InputArgs) -> Result<MetadataFile> {
-    let is_named = args.metadata.is_some();
-    if !is_named && entries.iter().any(|entry| entry.name == args.id_field) {
-        return Ok(MetadataFile::default());
-    }
+    let has_ids = entries.iter().any(|entry| entry.name == args.id_field);
     let (metadata, array_path) = (MetadataFile::open(path, args)?, path.with_extension("npy"));
     ensure!(
-        is_named || metadata.file.is_none() || !array_path.exists(),
+        has_ids || args.metadata.is_some() || metadata.file.is_none() || !array_path.exists(),
         "{} may describe the rows of {} instead; name it with --metadata, or rename the archive",
         metadata.path.display(),
         array_path.display()
@@ -122,8 +120,13 @@ impl NpzSource {
             let is_id = entry.name == args.id_field;
             let value_count = entry.shape.iter().copied().fold(1, u64::saturating_mul);
             if value_count == row_count && entry.shape.contains(&row_count) {
-                let reader = open_column(extract_array(&mut archive, entry)?, &entry.name, is_id)?;
-                source.columns.push((entry.name.clone(), reader));
+                match open_column(extract_array(&mut archive, entry)?, &entry.name, is_id) {
+                    Ok(reader) => source.columns.push((entry.name.clone(), reader)),
+                    Err(error) if is_id || entry.shape.len() == 1 => return Err(error),
+                    Err(error) => source
+                        .notices
+                        .push(format!("{}: {error}, so it is left out", path.display())),
+                }
             } else if is_id {
                 bail!(
                     "array {} must have the shape ({row_count},), got {:?}",
@@ -176,7 +179,7 @@ impl NpzSource {
         let merged_row = record.into_row(args)?;
         if !self.vectors.has_generated_ids() && merged_row.id != row.id {
             return Err(Error::invalid_argument(format!(
-                "the id is {} in the archive, but {} in the metadata file",
+                "the id is {} in the archive, but {} in the metadata file; rename the archive if that file describes other rows",
                 quote(&merged_row.id),
                 quote(&row.id)
             )));

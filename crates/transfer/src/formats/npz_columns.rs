@@ -5,6 +5,7 @@ use std::io::{self, BufReader};
 
 use anyhow::{Result, bail};
 use chrono::{DateTime, NaiveDate, TimeDelta};
+use npyz::half::f16;
 use npyz::{DType, NpyFile, TimeUnits, TypeChar};
 use serde::Serialize;
 use tidegate_core::Error;
@@ -28,6 +29,10 @@ fn encode_float(value: impl Into<f64> + Serialize + Copy) -> serde_json::Result<
 /// The shortest text of a large float32 has other digits than its value.
 fn encode_float_id(value: f32) -> serde_json::Result<String> {
     encode_float(f64::from(value))
+}
+
+fn encode_float16(value: f16) -> serde_json::Result<String> {
+    encode_float(value.to_f32())
 }
 
 fn encode_value(value: impl Serialize) -> serde_json::Result<String> {
@@ -116,9 +121,10 @@ pub(super) fn open_column(file: File, name: &str, is_id: bool) -> Result<ColumnR
         try_types!(encode_float_id: f32);
     }
     try_types!(encode_value: String, bool, i8, i16, i32, i64, u8, u16, u32, u64);
+    try_types!(encode_float16: f16);
     try_types!(encode_float: f32, f64);
     bail!(
-        "array {} must hold integers, float32, float64, booleans, times or text, got {}",
+        "array {} must hold integers, float16, float32, float64, booleans, times or text, got {}",
         quote(name),
         array.dtype().descr()
     )

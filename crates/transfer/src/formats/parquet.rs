@@ -97,22 +97,27 @@ fn find_range_index(schema: &Schema) -> Option<RangeIndex> {
     index.filter(|index| schema.column_with_name(&index.name).is_none())
 }
 
-/// Refuses the files of a data set if two have one range index. Arrow gives concatenated frames the
-/// range of the first, whose length each file may have.
-pub(super) fn check_range_indexes(paths: &[PathBuf]) -> Result<()> {
+/// Refuses two files whose ids are the same range index. Arrow gives concatenated frames the range
+/// of the first, whose length each file may have.
+pub(super) fn check_range_indexes<'a>(
+    paths: impl Iterator<Item = &'a Path>,
+    id_field: &str,
+) -> Result<()> {
     // An unreadable file is reported when it is opened.
     let read_index = |path| {
         let builder = create_reader_builder(File::open(path).ok()?).ok()?;
-        find_range_index(builder.schema())
-            .filter(|_| builder.metadata().file_metadata().num_rows() > 0)
+        find_range_index(builder.schema()).filter(|index| {
+            index.name == id_field && builder.metadata().file_metadata().num_rows() > 0
+        })
     };
     let mut first_paths = HashMap::new();
-    for path in paths {
+    for path in paths.filter(|path| path.is_file()) {
         if let Some(index) = read_index(path)
             && let Some(other_path) = first_paths.insert(index.clone(), path)
+            && other_path.canonicalize()? != path.canonicalize()?
         {
             bail!(
-                "{} and {} have the same pandas range index {}; write them with index=True, or name each file if the values do repeat",
+                "{} and {} have the same pandas range index {}; write them with index=True, or import them separately if the ids do repeat",
                 other_path.display(),
                 path.display(),
                 quote(&index.name)

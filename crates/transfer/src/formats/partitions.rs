@@ -59,6 +59,7 @@ impl Partition {
 pub(crate) fn list_input_files(
     paths: &[PathBuf],
     format: Option<Format>,
+    id_field: &str,
 ) -> Result<Vec<InputFile>> {
     let mut files = Vec::new();
     for input_path in paths {
@@ -71,7 +72,6 @@ pub(crate) fn list_input_files(
                     vec![input_path.clone()],
                 )
             };
-        check_range_indexes(&paths)?;
         for path in paths {
             let partitions = match format {
                 Format::Parquet => parse_partitions(&path, input_path)
@@ -87,7 +87,9 @@ pub(crate) fn list_input_files(
         }
     }
     let parquet_files = files.iter().filter(|file| file.format == Format::Parquet);
-    check_table_formats(parquet_files.map(|file| &*file.path))?;
+    let parquet_paths = parquet_files.map(|file| &*file.path);
+    check_table_formats(parquet_paths.clone())?;
+    check_range_indexes(parquet_paths, id_field)?;
     let csv_files = files.iter().filter(|file| file.format == Format::Csv);
     let csv_table = Rc::new(CsvTable::new(
         csv_files.map(|file| file.path.clone()).collect(),

@@ -42,7 +42,7 @@ fn read_file(path: &Path, flags: &[&str]) -> Result<Vec<Result<Upsert, String>>>
 fn read_files(paths: &[PathBuf], flags: &[&str]) -> Result<Vec<Result<Upsert, String>>> {
     let args = Flags::parse_from(["import"].iter().chain(flags)).input;
     let mut rows = Vec::new();
-    for file in list_input_files(paths, None)? {
+    for file in list_input_files(paths, None, &args.id_field)? {
         let mut source = open_source(&file, &args, 0)?;
         source.infer_column_types(VectorValidator {
             dimension: None,
@@ -447,4 +447,20 @@ fn mutated_files_give_valid_rows_or_errors() {
         }
         assert!(row_count > 0, "{path:?}");
     }
+}
+
+#[test]
+fn listing_does_not_open_a_named_pipe() {
+    let directory = TempDir::new().unwrap();
+    let path = directory.path().join("rows.jsonl");
+    let status = std::process::Command::new("mkfifo").arg(&path).status();
+    assert!(status.unwrap().success());
+    // Opening the pipe would block, because it has no writer. The missing file ends the read first.
+    let paths = [directory.path().join("missing.jsonl"), path];
+    let (sender, receiver) = std::sync::mpsc::channel();
+    std::thread::spawn(move || sender.send(read_files(&paths, &[]).is_err()));
+    assert_eq!(
+        receiver.recv_timeout(std::time::Duration::from_secs(30)),
+        Ok(true)
+    );
 }

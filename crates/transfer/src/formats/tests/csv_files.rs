@@ -13,6 +13,10 @@ fn stray_quote_is_refused_with_its_line() {
         ("2,\"a\" \"b\",[2]\n", "quote in line 3"),
         ("2,\"say \\\"no\\\"\",[2]\n", "quote in line 3"),
         ("2,\"open,[2]\n3,monitor 27\",[3]\n", "complete rows"),
+        ("2,\"open,\n3,monitor 27\",[3]\n", "complete rows"),
+        ("2,\"open,now,[2]\n3,monitor 27\",[3]\n", "complete rows"),
+        ("2,\"open,[2]\n3,a,monitor 27\",[3]\n", "complete rows"),
+        ("2,\"open,[2]\n3,monitor 27\",NA\n", "complete rows"),
     ] {
         for delimiter in [",", ";", "\t", "|"] {
             for line_end in ["\n", "\r\n", "\r"] {
@@ -105,6 +109,8 @@ fn invalid_row_does_not_change_the_column_types() {
     for line in [
         HEADER,
         ",[1],x,x,",
+        "NA,[1],x,x,",
+        "1e+17,[1],x,x,",
         "2,[nan],x,x,",
         "2,[1],x,x,{",
         &format!("2,[1],x,{},", "x".repeat(70_000)),
@@ -186,4 +192,35 @@ fn large_whole_number_with_a_zero_fraction_keeps_its_digits() {
     let text = "id,vector,x\n1,[1],9007199254740993.00";
     let rows = read_bytes("rows.csv", text, &[]);
     assert_eq!(describe_rows(rows), [r#"1 {"x":9007199254740993}"#]);
+}
+
+#[test]
+fn spaces_in_column_names_do_not_change_text() {
+    for (cell, expected) in [
+        ("\"    return a, b\n\"", "    return a, b\n"),
+        ("\" \"\"Save\"\" fails\"", " \"Save\" fails"),
+    ] {
+        let text = format!("id,vector,team ,note \n17,[1  0],sales,{cell}\n2,[1 0],a, b ");
+        let first = serde_json::json!({"note": expected, "team": "sales"});
+        assert_eq!(
+            describe_rows(read_bytes("rows.csv", text, &[])),
+            [&format!("17 {first}"), r#"2 {"note":" b ","team":"a"}"#]
+        );
+    }
+    read_bytes("rows.csv", "id, vector, note\n1, [1],\" \"\"a\"\"\"", &[]).unwrap();
+    let error = read_bytes("rows.csv", "id |vector|x\na  |[1.2345]|b", &[]).unwrap_err();
+    assert!(error.to_string().contains("--text-field"), "{error}");
+}
+
+#[test]
+fn multiline_text_with_delimiters_is_accepted() {
+    for note in [
+        "Hi Ann,\nthanks, Bob",
+        "Hi, Ann\n3,000 USD",
+        "see [1], [2], [3]\na, b",
+    ] {
+        let text = format!("id,note,vector\n2,\"{note}\",[1 3]");
+        let expected = format!("2 {}", serde_json::json!({"note": note}));
+        assert_eq!(describe_rows(read_bytes("rows.csv", text, &[])), [expected]);
+    }
 }

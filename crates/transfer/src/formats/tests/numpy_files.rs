@@ -36,12 +36,12 @@ fn archive_does_not_take_the_metadata_of_other_rows() {
     fs::write(&path, encode_archive("id", &ids)).unwrap();
     let metadata_path = npy::get_metadata_path(&path);
     fs::write(&metadata_path, "{\"id\":7,\"x\":7}\n{\"id\":8,\"x\":8}").unwrap();
-    assert_eq!(describe_rows(read_file(&path, &[])), ["7 {}", "9 {}"]);
-
     let flags = ["--metadata", metadata_path.to_str().unwrap()];
-    let rows = read_file(&path, &flags).unwrap();
-    assert_eq!(rows[0].as_ref().unwrap().attributes, r#"{"x":7}"#);
-    assert!(rows[1].as_ref().unwrap_err().contains("\"8\""), "{rows:?}");
+    for flags in [&flags[..], &[]] {
+        let rows = read_file(&path, flags).unwrap();
+        assert_eq!(rows[0].as_ref().unwrap().attributes, r#"{"x":7}"#);
+        assert!(rows[1].as_ref().unwrap_err().contains("\"8\""), "{rows:?}");
+    }
 
     fs::write(&path, encode_archive("y", &ids)).unwrap();
     let expected = [r#"7 {"x":7,"y":7}"#, r#"8 {"x":8,"y":9}"#];
@@ -136,4 +136,12 @@ fn archive_value_that_is_not_utf8_makes_only_its_row_invalid() {
     let mut rows = read_bytes("rows.npz", encode_archive("id", &ids), &[]).unwrap();
     rows.remove(0).unwrap_err();
     assert_eq!(describe_rows(Ok(rows)), ["bc {}"]);
+}
+
+#[test]
+fn archive_column_may_be_float16() {
+    let values = [0.5, 2.5].map(npyz::half::f16::from_f32).to_vec();
+    let bytes = encode_archive("x", &encode_npy(&[2, 1], Order::C, values));
+    let rows = read_bytes("rows.npz", bytes, &["--first-id", "0"]);
+    assert_eq!(describe_rows(rows), [r#"0 {"x":0.5}"#, r#"1 {"x":2.5}"#]);
 }

@@ -211,6 +211,23 @@ fn files_of_a_directory_are_read_in_numeric_order() {
         ["day=9/9.parquet", "day=9/10.parquet", "day=10/0.parquet"],
         // Time-ordered identifiers have a fixed width, and their digits are not decimal numbers.
         ["a/01919.parquet", "a/0191a.parquet", "bb/0.parquet"],
+        ["0000-base", "01919f3a-7c00", "0191a04b-1200"],
+        ["0-base", "0191a04b-1200", "01920000-1200"],
+        ["0-base", "0191-a04b", "0191-a123"],
+        [
+            "0",
+            "01J9ZZZZZZZZZZZZZZZZZZZZZZ",
+            "01JA0000000000000000000000",
+        ],
+        [
+            "p-1700000000.123456",
+            "p-1700000000.52345",
+            "p-1700000001.0",
+        ],
+        ["2024-9-30", "2024-10-1", "2024-10-2"],
+        ["p-2-f3a0", "p-999-0a1b", "p-1000-00c1"],
+        ["base", "d2", "d10"],
+        ["v1.2", "v1.10", "v2.0"],
     ] {
         let directory = TempDir::new().unwrap();
         for (id, name) in (0..).zip(names) {
@@ -320,4 +337,22 @@ fn range_index_that_several_files_of_a_directory_repeat_is_refused() {
     write_part(3, 0);
     let error = read_file(directory.path(), &[]).unwrap_err();
     assert!(error.to_string().contains("index=True"), "{error}");
+    for names in [["day=1", "day=3"], ["day=1/0.parquet", "day=3/0.parquet"]] {
+        let error = read_files(&names.map(|name| directory.path().join(name)), &[]).unwrap_err();
+        assert!(error.to_string().contains("index=True"), "{error}");
+    }
+}
+
+#[test]
+fn range_index_may_repeat_if_it_is_not_the_id() {
+    let directory = TempDir::new().unwrap();
+    let pandas = json!({"index_columns": [{"name": "row", "start": 0, "stop": 2, "step": 1}]});
+    for (name, ids) in [("0.parquet", [1, 2]), ("1.parquet", [3, 4])] {
+        write_file(
+            &directory.path().join(name),
+            encode_data_frame(Some(ids), &pandas),
+        );
+    }
+    let rows = describe_rows(read_file(directory.path(), &[]));
+    assert_eq!(rows[1..3], [r#"2 {"row":1}"#, r#"3 {"row":0}"#]);
 }
