@@ -12,3 +12,6 @@ underscore.
 
 **Test.** Its cases of `test_value_reads_back_equal_and_matches` and
 `test_value_without_a_json_equivalent_is_refused` failed before the fix. The tester's script passes.
+
+**Later.** [Private fields](bug-dataclass-private-fields-stored.md) are omitted again, and [a
+DataFrame](bug-array-protocol-values-refused.md) is accepted again.

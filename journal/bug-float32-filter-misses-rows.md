@@ -16,3 +16,6 @@ stored. A Python float is still compared exactly, so an operand that the caller 
 
 **Test.** `test_float32_operand_matches_its_exact_value_and_its_shortest_decimal` failed before the fix. The
 tester's script passes.
+
+**Later.** The rewrite [broke array operands](bug-float32-array-operand-changes.md). Since that fix, `$eq` beside
+`$in` is accepted.

@@ -8,3 +8,6 @@ Found by an independent tester of the clients (a model). It deleted a newer vers
 would fail the condition or count as a repeat. `add_texts` follows `batch_size` and refuses unknown names.
 
 **Test.** `test_no_argument_is_ignored` failed before the fix. The tester's script passes.
+
+**Later.** `add_texts` [refuses only arguments that would restrict the
+write](bug-langchain-add-refuses-retriever-arguments.md).

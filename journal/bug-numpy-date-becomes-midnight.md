@@ -8,3 +8,6 @@ Found by an independent tester (a model). A delete of earlier days also removed 
 keep their `T00:00:00`.
 
 **Test.** Its case of `test_value_reads_back_equal_and_matches` failed before the fix. The tester's script passes.
+
+**Later.** This fix [was replaced](bug-numpy-date-operand-misses-midnight.md): the value is stored as a midnight
+again, and an operand has both forms.

@@ -20,3 +20,5 @@ nodes have been silent for 1 s.
 `test_request_continues_after_three_attempts_on_paused_nodes` and
 `read_returns_to_a_node_that_refused_it_while_the_others_are_paused` failed before the fix. The tester's script
 passes.
+
+**Later.** A write [also gets a fourth attempt on a follower](bug-write-stalls-on-three-paused-nodes.md).

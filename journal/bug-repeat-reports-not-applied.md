@@ -15,3 +15,5 @@ relays single copies, so its errors are unchanged.
 
 **Test.** `test_repeat_accounts_for_the_earlier_call` and `refusal_of_a_repeat_leaves_the_earlier_call_open` failed
 before the fix. The tester's script passes.
+
+**Later.** Python [hides a refused key or token only in a known repeat](bug-own-request-id-hides-invalid-token.md).

@@ -97,3 +97,10 @@ def test_get_by_ids_requests_fit_the_response_limit_and_their_timeout() -> None:
     assert sum(len(call.args[1]) for call in calls) == 10_000
     assert all(len(call.args[1]) * max_row_bytes < 256 << 20 for call in calls)
     assert all(call.kwargs["timeout_ms"] >= 60_000 for call in calls)
+
+
+def test_arguments_of_a_retriever_are_accepted(store: TidegateVectorStore) -> None:
+    ids = store.add_documents([Document("refund")], current_time="2024-01-01")
+    with pytest.raises(TypeError, match="conditions"):
+        store.add_texts(["printer"], ids=ids, conditions={ids[0]: 1})
+    assert store.get_by_ids(ids)[0].page_content == "refund"

@@ -46,8 +46,6 @@ def test_request_continues_after_three_attempts_on_paused_nodes(
     def pause_at_next_request(node: Node) -> None:
         def pause_node(*_: object) -> None:
             node.is_paused |= sum(other.is_paused for other in nodes) < 3
-            if len(running := [other for other in nodes if not other.is_paused]) == 1:
-                running[0].leader_id, running[0].watermark = running[0].node_id, 1
 
         node.on_request = pause_node
 

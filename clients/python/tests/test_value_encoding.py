@@ -17,7 +17,7 @@ import pytz
 from conftest import DIMENSION
 
 from tidegate import Session, TidegateError
-from tidegate._json import encode_attributes, encode_filter
+from tidegate._json import decode_attributes, encode_attributes, encode_filter
 
 VECTOR = [1.0] * DIMENSION
 NOON = datetime(2026, 3, 6, 12)
@@ -50,7 +50,7 @@ class Limit(enum.Enum):
         (NOON.replace(tzinfo=timezone(timedelta(seconds=7185))), "2026-03-06T10:00:15+00:00"),
         (time(9, 30, 0, 40_000), "09:30:00.040000"),
         (Limit.DAY, "2026-03-01"),
-        (np.datetime64("2026-03-01"), "2026-03-01"),
+        (np.datetime64("2026-03-01"), "2026-03-01T00:00:00"),
         (np.datetime64("2026-03-01T10:17"), "2026-03-01T10:17:00"),
         (np.datetime64("2026-03-01T10:17:05.5", "ns"), "2026-03-01T10:17:05.500000"),
         (np.datetime64("2026-03-01T10:17:05.00000001"), "2026-03-01T10:17:05.000000010"),
@@ -87,7 +87,6 @@ def test_value_reads_back_equal_and_matches(
         np.complex64(1),
         time(9, tzinfo=UTC),
         datetime.min.replace(tzinfo=timezone(timedelta(seconds=1))),
-        pd.DataFrame({"serial": [2**60 + 1], "score": [0.5]}),
     ],
 )
 def test_value_without_a_json_equivalent_is_refused(value: object) -> None:
@@ -111,8 +110,9 @@ def test_float32_operand_matches_its_exact_value_and_its_shortest_decimal(
         matches = getattr(operator, name.replace("te", "e"))(scores, threshold)
         assert count_rows({f"${name}": threshold}) == 2 * matches.sum()
     assert count_rows(threshold) == count_rows({"$in": pd.Series([threshold])}) == 2
-    with pytest.raises(TidegateError, match=r"\$and"):
-        count_rows({"$eq": threshold, "$in": [1]})
+    assert count_rows({"$eq": threshold, "$in": [1]}) == 0
+    assert count_rows({"$eq": threshold, "$in": scores}) == 2
+    assert count_rows({"$ne": threshold, "$nin": scores[:1]}) == 4
 
 
 def test_no_datetime64_unit_ends_the_process() -> None:
@@ -124,7 +124,12 @@ for unit in ("15m", "10s", "M", "Y"):
     print(decode_attributes(encode_attributes("attributes", {"time": value}))["time"])
 """
     texts = subprocess.check_output([sys.executable, "-c", script], text=True).split()
-    assert texts == ["1969-12-03T10:15:00", "1969-12-03T10:17:10", "1969-12-01", "1969-01-01"]
+    assert texts == [
+        "1969-12-03T10:15:00",
+        "1969-12-03T10:17:10",
+        "1969-12-01T00:00:00",
+        "1969-01-01T00:00:00",
+    ]
 
 
 @pytest.mark.parametrize("ids", [{"team": "x"}, pd.DataFrame({"team": ["x"]})])
@@ -138,3 +143,74 @@ def test_masked_vector_component_is_refused(session: Session, collection: str) -
     for form in (vectors, list(vectors)):
         with pytest.raises(TidegateError, match="masked"):
             session.upsert(collection, ["a"], form)
+
+
+@dataclasses.dataclass
+class Author:
+    name: str
+    _session_key: str = "private"
+
+    def __post_init__(self) -> None:
+        self.initial = self.name[0]
+
+
+class ArrayLike:
+    def __array__(self, dtype: Any = None, copy: bool | None = None) -> Any:
+        return np.array([NOON], "datetime64[us]")
+
+
+class PolarsLikeSeries(ArrayLike):
+    def to_list(self) -> list[datetime]:
+        return [INSTANT]
+
+
+NESTED_FLOATS = pa.array([[0.7, None], None], pa.list_(pa.float32()))
+MIXED_COLUMNS: dict[str, Any] = {"serial": [2**60 + 1], "score": np.array([0.7], np.float32)}
+
+
+@pytest.mark.parametrize(
+    ("value", "expected"),
+    [
+        (Author("Ann"), {"name": "Ann", "initial": "A"}),
+        (ArrayLike(), [NOON.isoformat()]),
+        (PolarsLikeSeries(), [INSTANT_TEXT]),
+        (pd.DataFrame(MIXED_COLUMNS), [[2**60 + 1, 0.7]]),
+        (pa.table(MIXED_COLUMNS), [[2**60 + 1, 0.7]]),
+        (NESTED_FLOATS, [[0.7, None], None]),
+        (NESTED_FLOATS.to_pandas(types_mapper=pd.ArrowDtype), [[0.7, None], None]),
+        (pa.StructArray.from_arrays([NESTED_FLOATS], ["x"]), [{"x": [0.7, None]}, {"x": None}]),
+    ],
+)
+def test_container_keeps_its_values(value: object, expected: object) -> None:
+    assert decode_attributes(encode_attributes("object", {"value": value})) == {"value": expected}
+
+
+@pytest.mark.parametrize(
+    "array", [np.array([0.7, 0.1], np.float32), np.array([7, 1], "datetime64[D]")]
+)
+def test_array_operand_matches_both_stored_forms(
+    session: Session, collection: str, array: Any
+) -> None:
+    attributes = [{"value": value} for value in (array, array.tolist(), array[::-1])]
+    session.upsert(collection, range(3), [VECTOR] * 3, attributes, timeout_ms=60_000)
+    cases: list[tuple[dict[str, Any], int]] = [
+        ({"value": array}, 2),
+        ({"value": {"$not": {"$ne": array}}}, 2),
+        ({"value": {"$ne": array}}, 1),
+        ({"$not": {"value": {"$eq": array, "$exists": True}}}, 1),
+        ({"value": array, "$and": [{"other": 1}]}, 0),
+    ]
+    for filter, expected in cases:
+        assert session.count(collection, filter, timeout_ms=60_000).count == expected
+
+
+def test_numpy_date_operand_equals_the_date_and_its_midnight(
+    session: Session, collection: str
+) -> None:
+    days = np.array([1, 2, 3, 4], "datetime64[D]")
+    attributes = [{"due": day} for day in [*days.tolist(), *days.astype("datetime64[s]")]]
+    session.upsert(collection, range(8), [VECTOR] * 8, attributes, timeout_ms=60_000)
+    counts = {"$eq": 2, "$ne": 6, "$lt": 2, "$lte": 4, "$gt": 4, "$gte": 6, "$in": 2, "$nin": 6}
+    for name, expected in counts.items():
+        filter = {"due": {name: pa.array(days[1:2]) if name.endswith("in") else days[1]}}
+        assert session.count(collection, filter, timeout_ms=60_000).count == expected

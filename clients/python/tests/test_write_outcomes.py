@@ -57,7 +57,6 @@ def test_failed_bulk_load_awaits_its_other_batches(
     [
         ("UNAVAILABLE", "OUTCOME_UNKNOWN"),
         ("OVERLOADED", "OUTCOME_UNKNOWN"),
-        ("UNAUTHENTICATED", "OUTCOME_UNKNOWN"),
         ("REQUEST_EXPIRED", "REQUEST_EXPIRED"),
         ("FAILED_PRECONDITION", "FAILED_PRECONDITION"),
     ],
@@ -72,6 +71,24 @@ def test_repeat_accounts_for_the_earlier_call(
         client.create_session().delete("notes", ["a"], request_id="given", timeout_ms=TIMEOUT_MS)
     assert (caught.value.code.value, caught.value.request_id) == (expected_code, "given")
     assert caught.value.retry_after_ms == refusal.retry_after_ms
+
+
+@pytest.mark.parametrize("code", ["INVALID_TOKEN", "UNAUTHENTICATED", "PERMISSION_DENIED"])
+def test_refused_key_or_token_is_reported_unless_the_outcome_was_unknown(
+    network: Network, code: str
+) -> None:
+    [node] = start_nodes(network, 7, URLS[:1])
+
+    def get_reported_code(node_code: str) -> str:
+        refusal = messages.Error(code=node_code, retry_after_ms=2 * TIMEOUT_MS)
+        node.on_request = lambda _, response: response.error.CopyFrom(refusal)
+        with Client(URLS[0]) as client, pytest.raises(TidegateError) as caught:
+            client.create_session().delete("notes", ["a"], request_id=code, timeout_ms=TIMEOUT_MS)
+        return caught.value.code
+
+    assert get_reported_code(code) == code
+    assert get_reported_code("OUTCOME_UNKNOWN") == "OUTCOME_UNKNOWN"
+    assert get_reported_code(code) == "OUTCOME_UNKNOWN"
 
 
 def test_status_of_an_established_stream_is_not_given_to_unsent_requests(network: Network) -> None:

@@ -46,6 +46,8 @@ _NODE_LOCAL_CODES = RETRYABLE_CODES | {
     ErrorCode.UNAUTHENTICATED,
 }
 """Errors that say nothing about other copies of a write."""
+_uncertain_request_ids: deque[str] = deque(maxlen=100_000)
+"""The latest writes for which any client of this process raised `OUTCOME_UNKNOWN`."""
 
 T = TypeVar("T")
 
@@ -179,10 +181,10 @@ class Call(Generic[T]):
         pending = self._attempts.values()
         if len(pending) < _MAX_CONCURRENT_ATTEMPTS:
             return True
-        if not self._is_read:
-            return member is find_leader(context.cluster.members, now)
+        if not self._is_read and member is find_leader(context.cluster.members, now):
+            return True
         # Large responses on a slow link look like silence too, so further attempts wait longer.
-        is_at_limit = len(pending) == _MAX_CONCURRENT_ATTEMPTS
+        is_at_limit = self._is_read and len(pending) == _MAX_CONCURRENT_ATTEMPTS
         may_answer = Member.is_responsive if is_at_limit else Member.is_reachable
         return member.is_responsive(now) and not any(may_answer(other, now) for other in pending)
 
@@ -276,12 +278,24 @@ class Call(Generic[T]):
         if isinstance(self._options, messages.ReadOptions):
             return TidegateError(ErrorCode.UNAVAILABLE, error.message) if is_unknown else error
         is_node_local |= error.code in _NODE_LOCAL_CODES
-        # `REQUEST_EXPIRED` already leaves an earlier call open, and ends the caller's repeats.
-        is_repeat = not self._is_id_generated and error.code != ErrorCode.REQUEST_EXPIRED
-        if (is_repeat or self._may_have_applied()) and is_node_local and not is_unknown:
+        request_id = self._options.request_id
+        if (
+            is_node_local
+            and not is_unknown
+            and (self._may_have_applied() or self._may_be_repeat(request_id, error.code))
+        ):
             message = f"an earlier copy of the write may have applied; the last copy got {error}"
             retry_after_ms = error.retry_after_ms
             error = TidegateError(ErrorCode.OUTCOME_UNKNOWN, message)
             error.retry_after_ms = retry_after_ms
-        error.request_id = self._options.request_id
+        if error.code == ErrorCode.OUTCOME_UNKNOWN:
+            _uncertain_request_ids.append(request_id)
+        error.request_id = request_id
         return error
+
+    def _may_be_repeat(self, request_id: str, code: ErrorCode) -> bool:
+        # `REQUEST_EXPIRED` already leaves an earlier call open, and ends the caller's repeats.
+        if self._is_id_generated or code == ErrorCode.REQUEST_EXPIRED:
+            return False
+        # A first call must report a permanent error, or its caller would repeat it forever.
+        return code in RETRYABLE_CODES or request_id in _uncertain_request_ids.copy()

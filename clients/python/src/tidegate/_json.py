@@ -22,16 +22,22 @@ _SHORTEST_LARGE_INTEGER = b"0" * len(str(2**64))
 _ORJSON_OPTIONS = orjson.OPT_PASSTHROUGH_DATETIME | orjson.OPT_PASSTHROUGH_DATACLASS
 """orjson changes some times and UTC offsets, and hides the infinities in a dataclass."""
 _NARROW_FLOAT_TYPES = (np.float16, np.float32)
+_DATE_UNITS = ("Y", "M", "W", "D")
 _SET_OPERATORS = {"$eq": "$in", "$ne": "$nin"}
 
 
+def _is_numpy_date(value: object) -> bool:
+    if not isinstance(value, np.datetime64) or np.isnat(value):
+        return False
+    return np.datetime_data(value.dtype)[0] in _DATE_UNITS
+
+
 def _format_datetime64(value: np.datetime64) -> str:
-    """Return the `isoformat` of the equal date or datetime, with any nanoseconds."""
+    """Return the `isoformat` of the equal datetime, with any nanoseconds."""
     # Unlike `astype`, formatting in the finest unit cannot overflow.
     text, _, fraction = str(np.datetime_as_string(value, "as", casting="unsafe")).partition(".")
-    date = datetime.datetime.fromisoformat(text).date()
-    if np.datetime_data(value.dtype)[0] in ("Y", "M", "W", "D"):
-        return date.isoformat()
+    # This refuses a year outside 1 to 9999.
+    text = datetime.datetime.fromisoformat(text).isoformat()
     if fraction := fraction.rstrip("0"):
         text += "." + fraction.ljust(6 if len(fraction) <= 6 else 9, "0")
     return text
@@ -63,7 +69,30 @@ def _convert_numpy_scalar(value: np.generic) -> object:
     return value.item() if value.dtype.kind in "biu" or isinstance(value, float) else value
 
 
-def _convert_array(value: Any) -> object:
+def _restore_numpy_types(element: object, numpy_element: object) -> Any:
+    """Return `element` with the float32 values and dates of `numpy_element`, its NumPy form."""
+    if element is None:
+        return None if numpy_element is None else math.nan
+    if isinstance(numpy_element, _NARROW_FLOAT_TYPES) or _is_numpy_date(numpy_element):
+        return numpy_element
+    if isinstance(element, list) and isinstance(numpy_element, np.ndarray):
+        return [_restore_numpy_types(*pair) for pair in zip(element, numpy_element, strict=True)]
+    if isinstance(element, dict) and isinstance(numpy_element, dict):
+        return {key: _restore_numpy_types(element[key], numpy_element[key]) for key in element}
+    return element
+
+
+def _list_columns(table: Any) -> list[Any]:
+    """Return the columns of a pandas, Polars or Arrow table."""
+    if hasattr(table, "items"):
+        return [column for _, column in table.items()]
+    return [table[column] if isinstance(column, str) else column for column in table.columns]
+
+
+def _convert_array(value: Any) -> Any:
+    if hasattr(type(value), "columns"):
+        # One array would give all columns the same type.
+        return list(zip(*map(_convert_array, _list_columns(value)), strict=True))
     if isinstance(value, np.ma.MaskedArray) and value.ndim > 0:
         return list(value)
     array = np.asarray(value)
@@ -72,13 +101,18 @@ def _convert_array(value: Any) -> object:
     if isinstance(value, np.ndarray):
         return list(array)
     # `array` may have lost time zones, nulls and the digits of nullable integers.
-    is_narrow = array.dtype.type in _NARROW_FLOAT_TYPES
-    if hasattr(value, "to_pylist") and array.ndim == 1:
-        elements = [math.nan if element is None else element for element in value.to_pylist()]
-        return list(np.array(elements, array.dtype)) if is_narrow else elements
-    if is_narrow:
-        return list(array)
-    return value.tolist() if hasattr(value, "tolist") else value
+    if hasattr(value, "to_pylist"):
+        elements = _restore_numpy_types(value.to_pylist(), array)
+        return [math.nan if element is None else element for element in elements]
+    convert_to_list = getattr(value, "tolist", None) or getattr(value, "to_list", None)
+    return _restore_numpy_types(convert_to_list(), array) if convert_to_list else list(array)
+
+
+def _convert_dataclass(value: Any) -> dict[str, object]:
+    """Return the public attributes of `value`, as orjson does."""
+    has_slots = "__slots__" in vars(type(value))
+    names = [field.name for field in dataclasses.fields(value)] if has_slots else vars(value)
+    return {name: getattr(value, name) for name in names if not name.startswith("_")}
 
 
 def _convert_value(value: Any) -> object:
@@ -95,7 +129,7 @@ def _convert_value(value: Any) -> object:
     if isinstance(value, enum.Enum):
         return _convert_value(value.value)
     if dataclasses.is_dataclass(value) and not isinstance(value, type):
-        return {field.name: getattr(value, field.name) for field in dataclasses.fields(value)}
+        return _convert_dataclass(value)
     if value is np.ma.masked:
         return math.nan
     return _convert_array(value) if hasattr(value, "__array__") else value
@@ -109,7 +143,7 @@ def _convert_unsupported_value(value: object) -> object:
 
 def _prepare_numbers(path: str, value: object, is_nan_allowed: bool) -> object:
     """Refuse the numbers that orjson writes as null, and encode the integers that it refuses."""
-    if value is None or isinstance(value, str):
+    if value is None or isinstance(value, str) or _is_numpy_date(value):
         return value
     if not isinstance(value, (int, float, dict, list, np.floating)):
         value = _convert_value(value)
@@ -128,37 +162,69 @@ def _prepare_numbers(path: str, value: object, is_nan_allowed: bool) -> object:
 
 
 def _list_stored_forms(operand: Any) -> list[Any]:
-    """Return the values as which `operand` may be stored, in ascending order."""
-    if isinstance(operand, _NARROW_FLOAT_TYPES):
-        return sorted({float(operand), _get_shortest_decimal(operand)})
+    """Return the values as which `operand` may be stored.
+
+    `np.float32(0.7)` is stored as 0.7, but as 0.699999988079071 after `tolist` or `to_dict`.
+    Likewise, a NumPy date is stored as its midnight or as a date.
+    """
+    if isinstance(operand, list):
+        element_forms = [_list_stored_forms(element) for element in operand]
+        if any(len(forms) > 1 for forms in element_forms):
+            return [[forms[index] for forms in element_forms] for index in (0, -1)]
+    elif isinstance(operand, _NARROW_FLOAT_TYPES):
+        return list(dict.fromkeys([_get_shortest_decimal(operand), float(operand)]))
+    elif _is_numpy_date(operand):
+        midnight = _format_datetime64(operand)
+        return [midnight, midnight.partition("T")[0]]
     return [operand]
 
 
-def _expand_narrow_floats(value: object) -> object:
-    """Make each float32 operand in a filter equal to both of its stored forms.
-
-    `np.float32(0.7)` is stored as 0.7, but as 0.699999988079071 after `tolist` or `to_dict`.
-    """
-    if isinstance(value, list):
-        return [_expand_narrow_floats(form) for item in value for form in _list_stored_forms(item)]
-    if not isinstance(value, dict):
-        return value
-    expanded = {}
-    for key, operand in value.items():
+def _expand_operators(
+    name: str, operators: dict[str, Any], clauses: list[object]
+) -> dict[str, Any]:
+    """Rewrite the `operators` of the attribute `name`. Some must move to `clauses`."""
+    expanded: dict[str, Any] = {}
+    for key, operand in operators.items():
         forms = _list_stored_forms(operand)
-        if len(forms) == 1:
-            expanded[key] = _expand_narrow_floats(operand)
-        elif key in ("$lt", "$gte"):
-            expanded[key] = forms[0]
-        elif key in ("$gt", "$lte"):
-            expanded[key] = forms[1]
+        if key == "$not" and isinstance(operand, dict):
+            clauses.append({key: _expand_filter({name: operand})})
+        elif len(forms) == 1:
+            expanded[key] = operand
+        elif key in ("$in", "$nin") and isinstance(operand, list):
+            expanded[key] = [form for element in operand for form in _list_stored_forms(element)]
         elif key not in _SET_OPERATORS:
-            expanded[key] = {"$in": forms}
-        elif _SET_OPERATORS[key] not in value:
+            expanded[key] = min(forms) if key in ("$lt", "$gte") else max(forms)
+        elif isinstance(operand, list):
+            clauses.append(
+                {"$or" if key == "$eq" else "$and": [{name: {key: form}} for form in forms]}
+            )
+        elif _SET_OPERATORS[key] not in operators:
             expanded[_SET_OPERATORS[key]] = forms
         else:
-            raise ValueError(f"combine a float32 {key} and {_SET_OPERATORS[key]} with $and")
+            clauses.append({name: {_SET_OPERATORS[key]: forms}})
     return expanded
+
+
+def _expand_filter(filter: object) -> object:
+    """Make each operand in a filter, or in a list of filters, equal to all of its stored forms."""
+    if isinstance(filter, list):
+        return [_expand_filter(clause) for clause in filter]
+    if not isinstance(filter, dict):
+        return filter
+    expanded = {}
+    clauses: list[object] = []
+    for name, condition in filter.items():
+        if name in ("$and", "$or", "$not"):
+            expanded[name] = _expand_filter(condition)
+            continue
+        operators = condition if isinstance(condition, dict) else {"$eq": condition}
+        if (remaining := _expand_operators(name, operators, clauses)) or not operators:
+            expanded[name] = (
+                remaining if operators is condition else remaining.get("$eq", remaining)
+            )
+    if not clauses:
+        return expanded
+    return {"$and": [expanded, *clauses] if expanded else clauses}
 
 
 def _encode_object(name: str, value: Mapping[str, Any] | None, *, is_filter: bool) -> bytes:
@@ -172,7 +238,7 @@ def _encode_object(name: str, value: Mapping[str, Any] | None, *, is_filter: boo
     try:
         prepared = _prepare_numbers(name, value, is_nan_allowed=not is_filter)
         if is_filter:
-            prepared = _expand_narrow_floats(prepared)
+            prepared = _expand_filter(prepared)
         return orjson.dumps(prepared, _convert_unsupported_value, _ORJSON_OPTIONS)
     except (TypeError, ValueError, OverflowError, RecursionError) as error:
         raise create_argument_error(f"{name} cannot be encoded as JSON: {error}") from None

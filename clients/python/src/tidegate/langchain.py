@@ -149,10 +149,11 @@ class TidegateVectorStore(VectorStore):
         """Embed and upsert `texts`, and return their ids. A missing id is generated.
 
         `batch_size` limits the texts in one call of the embedding model. `batch_timeout_ms` is that
-        of `Session.bulk_load`.
+        of `Session.bulk_load`. Retrievers pass on their own arguments, so `kwargs` are ignored,
+        except those that would restrict the write.
         """
-        if kwargs:
-            raise TypeError(f"unexpected keyword argument {min(kwargs)!r}")
+        if unsupported := kwargs.keys() & {"conditions", "namespace", "node_id", "request_id"}:
+            raise TypeError(f"unsupported keyword argument {min(unsupported)!r}")
         texts = list(texts)
         if not texts:
             return []
