@@ -9,10 +9,11 @@ use anyhow::{Context, Result, ensure};
 use rand::Rng;
 use serde_json::{Value, json};
 use tidegate_client::{Client, ClientOptions, Session};
-use tidegate_core::Metric;
+use tidegate_core::{Error, ErrorCode, Metric};
 use tidegate_proto::{CountRequest, Update, Upsert, WriteOptions, WriteRequest};
 use tokio::time::sleep;
 
+use super::Fault;
 use super::runner::Runner;
 use crate::rows::generate_vector;
 
@@ -42,7 +43,15 @@ impl Runner {
 
     pub(super) async fn wait_for_heavy_clients(&mut self) -> Result<()> {
         while let Some(result) = self.heavy_clients.join_next().await {
-            self.note_event(result?.context("a heavy request failed its check")?);
+            // A request id rightly expires when most clocks jump past its window.
+            let has_clock_jumped = self.fault_counts.contains_key(&Fault::LargeClockJump);
+            let is_expired = |error: &Error| error.code == ErrorCode::RequestExpired;
+            self.note_event(match result? {
+                Err(error) if has_clock_jumped && error.downcast_ref().is_some_and(is_expired) => {
+                    format!("a heavy write got {error}")
+                }
+                result => result.context("a heavy request failed its check")?,
+            });
         }
         Ok(())
     }
