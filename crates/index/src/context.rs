@@ -32,11 +32,14 @@ pub struct EngineOptions {
     pub history_duration: Duration,
     /// Is notified after any watermark moves. Several engines can share one.
     pub watermark_sender: watch::Sender<()>,
+    /// Limits the input of one merge in an attribute index, which allocates as much again.
+    pub max_merge_bytes: Option<usize>,
 }
 
 impl Default for EngineOptions {
     fn default() -> Self {
         Self {
+            max_merge_bytes: None,
             thread_count: std::thread::available_parallelism().map_or(1, usize::from),
             tail_bytes: 2 << 20,
             min_retained_rows: 500_000,

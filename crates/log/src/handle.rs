@@ -32,7 +32,7 @@ use crate::{admin, host, membership, proposer, retention, transport, version};
 #[derive(Clone)]
 pub struct ReplicatedLog {
     pub(crate) context: Arc<Context>,
-    thread: Arc<LogThread>,
+    pub(crate) thread: Arc<LogThread>,
 }
 
 impl ReplicatedLog {

@@ -109,6 +109,12 @@ pub(crate) async fn handle_request(
             Response::CheckpointOffer(transfer::offer_checkpoint(context, &consensus)?)
         }
         Request::FetchChecksums => report_checksums(context)?,
+        Request::FetchFreeMemory => Response::FreeMemory(context.health.get_free_memory_bytes()),
+        Request::MeasureRows { collection, ids } => {
+            confirm_commit(context, &consensus, true).await?;
+            let ids = Vec::from_iter(ids.iter().map(String::as_str));
+            Response::RowBytes(context.store.pin_latest().measure_rows(&collection, &ids))
+        }
         Request::FetchChunk(request) => {
             Response::Chunk(transfer::read_chunk(context, request).await?)
         }

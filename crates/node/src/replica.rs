@@ -46,7 +46,7 @@ impl Replica {
         check_log_exists(config, &store, &required_version)?;
         let options = EngineOptions {
             thread_count: config.thread_count,
-            ..EngineOptions::default()
+            ..crate::space::build_engine_options()
         };
         let engine = Arc::new(IndexEngine::start(
             Arc::clone(&store),

@@ -141,18 +141,23 @@ async fn an_index_node_with_a_full_disk_keeps_serving() -> Result<()> {
 
 #[cfg(target_os = "linux")]
 async fn start_under_rlimit() -> Result<Fixture> {
-    let mut options = ClusterOptions::new(BINARY, 1);
+    start_cluster_under_rlimit(ClusterOptions::new(BINARY, 1)).await
+}
+
+#[cfg(target_os = "linux")]
+async fn start_cluster_under_rlimit(mut options: ClusterOptions) -> Result<Fixture> {
     options.arguments.push("--threads=2".to_owned());
     let mut fixture = Fixture::start_with(&options).await?;
     // Just above the size of the allocator's default arena.
     let prefix = ["sh", "-c", r#"ulimit -d 1120000 && exec "$@""#, "sh"];
-    (fixture.cluster.nodes[0].description.command).splice(..0, prefix.map(str::to_owned));
+    for node in &mut fixture.cluster.nodes {
+        (node.description.command).splice(..0, prefix.map(str::to_owned));
+    }
     fixture.restart_cluster().await?;
     Ok(fixture)
 }
 
 /// Upserts rows with `attributes` no faster than they are indexed.
-#[cfg(target_os = "linux")]
 async fn load_wide_rows(client: &Client, row_count: Key, attributes: Value) -> Result<()> {
     for first_key in (0..row_count).step_by(100) {
         let mut body = build_upserts((first_key..first_key + 100).map(|key| (key, key)));
@@ -165,7 +170,6 @@ async fn load_wide_rows(client: &Client, row_count: Key, attributes: Value) -> R
     Ok(())
 }
 
-#[cfg(target_os = "linux")]
 async fn wait_until_indexed(client: &Client) -> Result<()> {
     wait_until("an attribute index without a backlog", async || {
         let (_, metrics) = client.0.get_text("/metrics").await?;
@@ -179,7 +183,6 @@ async fn wait_until_indexed(client: &Client) -> Result<()> {
     .await
 }
 
-#[cfg(target_os = "linux")]
 fn build_updates(row_count: Key) -> Value {
     let build_update = |key| json!({"id": format_ids([key])[0], "attributes": {"is_closed": true}});
     json!({"updates": Value::from_iter((0..row_count).map(build_update))})
@@ -276,4 +279,68 @@ async fn a_node_that_is_filled_under_an_rlimit_restarts_and_recovers_by_a_delete
     })
     .await?;
     client.load_rows(0..1000).await.map(drop)
+}
+
+#[tokio::test]
+async fn a_large_update_needs_memory_on_a_majority_whichever_node_receives_it() -> Result<()> {
+    const ROW_COUNT: Key = 100;
+    let mut fixture = Fixture::start(3).await?;
+    let (leader, follower) = fixture.find_roles().await?;
+    let attributes = json!({"text": "x".repeat(60_000)});
+    load_wide_rows(&fixture.clients[follower], ROW_COUNT, attributes).await?;
+    for (index, is_accepted) in [(follower, true), (leader, false)] {
+        let client = &fixture.clients[index];
+        let token = client.write(build_updates(1)).await?.token;
+        client.get_rows(0..1, &token).await?;
+        (fixture.cluster.nodes[index].inject_faults(json!({"memory_limit_bytes": 1}))).await?;
+        wait_until("the space alarm", async || {
+            ensure!(client.get_metric("tidegate_space_alarm").await? > 0.0);
+            Ok(())
+        })
+        .await?;
+        wait_until("the expected reply", async || {
+            let reply = (client.call(Method::POST, "/write", build_updates(ROW_COUNT))).await?;
+            let expected = (!is_accepted).then_some("OVERLOADED");
+            ensure!(reply.get_error_code() == expected, "{reply:?}");
+            Ok(())
+        })
+        .await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn rows_are_saved_when_their_reserve_reaches_the_required_disk_space() -> Result<()> {
+    let mut fixture = Fixture::start_with(&ClusterOptions::new(BINARY, 1)).await?;
+    let node = &mut fixture.cluster.nodes[0];
+    let rows_directory = node.description.data_dir.join("rows");
+    let total_bytes = tidegate_store::file::measure_disk(&rows_directory).total_bytes;
+    let available_bytes = (total_bytes / 4).min(1 << 30) + (1 << 20);
+    (node.inject_faults(json!({"available_disk_bytes": available_bytes}))).await?;
+    // The first checkpoint is also due because the disk has become low.
+    for text in ["x", "y", "z"].map(|letter| letter.repeat(60_000)) {
+        load_wide_rows(&fixture.clients[0], 100, json!({"text": text})).await?;
+        wait_until("a checkpoint with the new rows", async || {
+            let mut contents = std::fs::read_dir(&rows_directory)?
+                .filter_map(|entry| std::fs::read(entry.ok()?.path()).ok());
+            ensure!(contents.any(|bytes| String::from_utf8_lossy(&bytes).contains(&text[..100])));
+            Ok(())
+        })
+        .await?;
+    }
+    Ok(())
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_follower_without_the_rows_refuses_an_update_that_does_not_fit() -> Result<()> {
+    let mut fixture = start_cluster_under_rlimit(ClusterOptions::new(BINARY, 3)).await?;
+    let (leader, follower) = fixture.find_roles().await?;
+    (fixture.cluster.nodes[follower].inject_faults(json!({"available_disk_bytes": 0}))).await?;
+    let attributes = json!({"text": "x".repeat(60_000)});
+    load_wide_rows(&fixture.clients[leader], 2800, attributes).await?;
+    let reply =
+        (fixture.clients[follower].call(Method::POST, "/write", build_updates(2800))).await?;
+    assert!(format!("{reply:?}").contains("send fewer"), "{reply:?}");
+    Ok(())
 }

@@ -24,7 +24,10 @@ pub(crate) struct ManagedAttributeIndex {
 impl ManagedAttributeIndex {
     pub fn new(context: &Arc<EngineContext>, start_timestamp: Timestamp) -> Self {
         Self {
-            index: AttributeIndex::default(),
+            index: AttributeIndex {
+                max_merge_bytes: context.options.max_merge_bytes,
+                ..AttributeIndex::default()
+            },
             context: Arc::clone(context),
             start_timestamp,
         }

@@ -19,6 +19,8 @@ mod demand;
 mod dictionary;
 mod field_query;
 mod managed;
+#[cfg(test)]
+mod merge_limit_tests;
 mod quantizer;
 mod reader;
 mod run;
@@ -72,6 +74,7 @@ pub(crate) struct AttributeIndex {
     run_states: Mutex<Vec<RunState>>,
     code_demand: Mutex<FieldDemand>,
     column_demand: Mutex<FieldDemand>,
+    max_merge_bytes: Option<usize>,
 }
 
 /// One immutable state of the index.
@@ -182,7 +185,7 @@ impl AttributeIndex {
     /// Returns whether [`compact`](Self::compact), [`update_codes`](Self::update_codes) or
     /// [`update_columns`](Self::update_columns) has work.
     pub fn is_compaction_due(&self) -> bool {
-        choose_runs(&self.run_states.lock()).is_some()
+        choose_runs(&self.run_states.lock(), self.max_merge_bytes).is_some()
             || self.is_code_update_due()
             || self.is_column_update_due()
     }
@@ -190,7 +193,7 @@ impl AttributeIndex {
     /// Merges or rewrites one group of runs, and returns whether there was one to compact.
     pub fn compact(&self, pin_table: impl FnOnce() -> Option<PinnedTable>) -> bool {
         let run_states = self.run_states.lock();
-        let Some(indexes) = choose_runs(&run_states) else {
+        let Some(indexes) = choose_runs(&run_states, self.max_merge_bytes) else {
             return false;
         };
         let snapshot = self.get_snapshot();
@@ -259,23 +262,29 @@ impl AttributeIndex {
 }
 
 /// Chooses the longest suffix of runs that is due for a merge, or else one run to rewrite. Of a very
-/// long suffix, it chooses the smallest group of adjacent runs.
-fn choose_runs(states: &[RunState]) -> Option<Range<usize>> {
+/// long suffix, it chooses the smallest group of adjacent runs. If no suffix within
+/// `max_merge_bytes` is due, it searches the earlier runs, so that emptied ones do not accumulate.
+fn choose_runs(states: &[RunState], max_merge_bytes: Option<usize>) -> Option<Range<usize>> {
+    let max_bytes = max_merge_bytes.unwrap_or(usize::MAX).min(Run::MAX_BYTES);
+    let mut end = states.len();
     let mut merge_start = None;
     let (mut later_row_count, mut total_bytes) = (0, 0);
     for (index, state) in states.iter().enumerate().rev() {
         total_bytes += state.memory_bytes;
-        if total_bytes > Run::MAX_BYTES {
-            break;
+        if total_bytes > max_bytes {
+            if merge_start.is_some() {
+                break;
+            }
+            (end, later_row_count, total_bytes) = (index + 1, 0, state.memory_bytes);
         }
-        if index + 1 < states.len() && state.get_live_row_count() * MERGE_RATIO <= later_row_count {
+        if index + 1 < end && state.get_live_row_count() * MERGE_RATIO <= later_row_count {
             merge_start = Some(index);
         }
         later_row_count += state.get_live_row_count();
     }
     if let Some(start) = merge_start {
-        let length = MAX_MERGED_RUNS.min(states.len() - start);
-        let groups = (start..=states.len() - length).map(|first| first..first + length);
+        let length = MAX_MERGED_RUNS.min(end - start);
+        let groups = (start..=end - length).map(|first| first..first + length);
         return groups.min_by_key(|group| {
             states[group.clone()]
                 .iter()

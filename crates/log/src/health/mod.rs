@@ -4,6 +4,7 @@
 //! leader before suspecting it, and whether this node is cut off.
 
 mod cpu;
+mod memory;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -70,6 +71,7 @@ impl PeerState {
 pub(crate) struct HealthMonitor {
     peers: Mutex<BTreeMap<ReplicaId, PeerState>>,
     cpu_use: Mutex<CpuUse>,
+    free_memory_bytes: Mutex<Option<u64>>,
     resigned_at: Mutex<Option<Instant>>,
     is_cut_off: AtomicBool,
 }
@@ -87,6 +89,10 @@ impl HealthMonitor {
             .filter(|(_, peer)| peer.iter_round_trips(REACHABILITY_TIMEOUT).next().is_some())
             .map(|(&replica, peer)| (replica, peer.health))
             .collect()
+    }
+
+    pub(crate) fn get_free_memory_bytes(&self) -> Option<u64> {
+        *self.free_memory_bytes.lock()
     }
 
     pub(crate) fn record_resignation(&self) {

@@ -136,6 +136,13 @@ pub(crate) enum Request {
     PrepareEpoch {
         epoch: u32,
     },
+    /// Needs cluster version 3.
+    FetchFreeMemory,
+    /// Asks the leader for the stored size of rows. It needs cluster version 3.
+    MeasureRows {
+        collection: String,
+        ids: Vec<String>,
+    },
 }
 
 /// The body of an envelope.
@@ -192,6 +199,9 @@ pub(crate) enum Response {
     /// Stands for `Checksums` if the rows are an unverified copy. Needs cluster version 3.
     UnverifiedChecksums(ChecksumReport),
     DescriptionWithDetails(Box<(NodeDescription, NodeDetails)>),
+    /// In bytes, or `None` without a known limit.
+    FreeMemory(Option<u64>),
+    RowBytes(usize),
 }
 
 impl Response {

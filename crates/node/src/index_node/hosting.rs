@@ -108,7 +108,7 @@ impl Hosting {
             directory,
             engine_options: EngineOptions {
                 thread_count: config.thread_count,
-                ..EngineOptions::default()
+                ..crate::space::build_engine_options()
             },
             cluster,
             indexing_delay: Mutex::default(),

@@ -39,6 +39,13 @@ impl DiskUsage {
         self.available_bytes < 2 * self.get_required_bytes()
     }
 
+    /// Returns whether the log and the reserve for the unsaved rows raise the alarm, or soon will.
+    /// Only a checkpoint frees them, and under the alarm no write makes one due.
+    pub fn is_checkpoint_due(self) -> bool {
+        let headroom_bytes = (self.available_bytes).saturating_sub(self.get_required_bytes());
+        (headroom_bytes.max(RESERVE_STEP_BYTES)..self.available_bytes).contains(&self.unsaved_bytes)
+    }
+
     /// Returns the most that one checkpoint may write while space is low. The log and the indexes
     /// grow meanwhile, until only the required space is free.
     pub fn get_checkpoint_limit_bytes(self) -> u64 {

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tidegate_core::{Error, Result};
+use tidegate_index::EngineOptions;
 use tidegate_log::{Resource, format_node_id, may_grow_data};
 use tokio::task::{JoinHandle, spawn_blocking};
 
@@ -29,6 +30,15 @@ pub(crate) const MEMORY_EXHAUSTED_RATIO: f64 = 0.9;
 /// The memory for each byte of an updated row: its new version, and its terms while they are merged.
 const UPDATE_MEMORY_FACTOR: u64 = 5;
 const RETRY_AFTER_MS: u32 = 1000;
+
+/// Returns the options of an index engine whose merges fit the memory that the alarm leaves.
+pub(crate) fn build_engine_options() -> EngineOptions {
+    let share_bytes = (measure_memory(None).limit_bytes / 32) as usize;
+    EngineOptions {
+        max_merge_bytes: (share_bytes > 0).then_some(share_bytes),
+        ..EngineOptions::default()
+    }
+}
 
 /// Injected limits.
 #[derive(Clone, Copy, Debug, Default)]
@@ -56,8 +66,6 @@ pub struct SpaceStatus {
 pub(crate) struct Space {
     pub faults: Mutex<SpaceFaults>,
     status: Mutex<SpaceStatus>,
-    /// Has no limit before the first measurement.
-    memory: Mutex<MemoryUsage>,
 }
 
 impl LogNode {
@@ -80,19 +88,30 @@ impl LogNode {
         Err(Error::overloaded(message, RETRY_AFTER_MS))
     }
 
-    /// Returns `OVERLOADED` if new versions of stored rows of `size_bytes` would exhaust the memory.
-    /// One commit adds them all, which is too sudden for the alarm.
-    pub(crate) fn check_update_memory(&self, size_bytes: usize) -> Result<()> {
-        let memory = *self.space.memory.lock();
-        let needed_bytes = UPDATE_MEMORY_FACTOR * size_bytes as u64;
-        let free_bytes = memory.get_usable_bytes().saturating_sub(memory.used_bytes);
-        if needed_bytes <= free_bytes || memory.limit_bytes == 0 {
+    /// Returns `OVERLOADED` if new versions of stored rows of `size_bytes` would exhaust the memory
+    /// of a quorum. One commit adds them all, which is too sudden for the alarm.
+    pub(crate) async fn check_update_memory(
+        &self,
+        size_bytes: usize,
+        deadline: Instant,
+    ) -> Result<()> {
+        if size_bytes == 0 {
             return Ok(());
         }
+        let needed_bytes = UPDATE_MEMORY_FACTOR * size_bytes as u64;
+        let shortage = self.replica.log.find_memory_shortage(needed_bytes);
+        let Ok(Ok(shortage)) = tokio::time::timeout_at(deadline.into(), shortage).await else {
+            return Err(Error::unavailable(
+                "the write was not applied: no quorum reported its free memory within timeout_ms",
+            ));
+        };
+        let Some((replica, free_bytes)) = shortage else {
+            return Ok(());
+        };
         let message = format!(
             "node {} is low on memory for the updates, which need up to {needed_bytes} bytes, \
              with {free_bytes} free; send fewer in one write",
-            self.reader.node_id
+            format_node_id(replica)
         );
         Err(Error::overloaded(message, RETRY_AFTER_MS))
     }
@@ -143,7 +162,8 @@ impl Monitor {
             tracing::debug!(%error, "cannot update the disk reserve");
         }
         let memory = measure_memory(faults.memory_limit_bytes);
-        *node.space.memory.lock() = memory;
+        let free_bytes = memory.get_usable_bytes().saturating_sub(memory.used_bytes);
+        (node.replica.log).set_free_memory_bytes((memory.limit_bytes > 0).then_some(free_bytes));
 
         let status = SpaceStatus {
             memory_used_ratio: memory.get_used_ratio(),
@@ -220,7 +240,7 @@ impl Monitor {
         let (store, log) = (&node.replica.store, node.replica.log.clone());
         let is_low = disk.is_low();
         let was_low = std::mem::replace(&mut self.was_disk_low, is_low);
-        if is_low && (has_deleted_rows || !was_low) {
+        if is_low && (has_deleted_rows || !was_low || disk.is_checkpoint_due()) {
             store.request_checkpoint();
         }
         if is_low

@@ -131,8 +131,10 @@ impl LogNode {
         changes: RowChanges<'_>,
     ) -> Result<CommandOutcome> {
         let admission = &self.write_admission;
-        let updated_bytes =
-            (self.replica.store.pin_latest()).measure_updated_rows(collection, &changes);
+        let updated_ids = Vec::from_iter(changes.base.updates.iter().map(|update| update.id));
+        let updated_bytes = (self.replica.log)
+            .measure_rows(collection, &updated_ids, write.deadline)
+            .await?;
         let acquire_permits = async {
             let update_guard = match changes.base.updates.is_empty() {
                 true => None,
@@ -148,7 +150,8 @@ impl LogNode {
         let _permits = wait_for_admission(write.deadline, acquire_permits).await?;
         self.wait_for_background_work(collection, write.deadline)
             .await?;
-        self.check_update_memory(updated_bytes)?;
+        self.check_update_memory(updated_bytes, write.deadline)
+            .await?;
         let mut staged = StagedWrite {
             node: self,
             write,

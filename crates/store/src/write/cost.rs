@@ -20,11 +20,10 @@ pub(super) fn estimate_parse_cost(changes: &RowChanges<'_>) -> Duration {
 }
 
 impl Snapshot {
-    /// Returns the size of the stored rows that the updates of `changes` copy.
-    pub fn measure_updated_rows(&self, collection: &str, changes: &RowChanges<'_>) -> usize {
-        let ids = Vec::from_iter(changes.base.updates.iter().map(|update| update.id));
+    /// Returns the size of the stored rows with `ids`.
+    pub fn measure_rows(&self, collection: &str, ids: &[&str]) -> usize {
         let tables = self.find_table(collection).into_iter();
-        (tables.flat_map(|table| table.find_rows(&ids)))
+        (tables.flat_map(|table| table.find_rows(ids)))
             .map(|row| row.vector.get_size_bytes() + row.attributes.len())
             .sum()
     }

@@ -1,0 +1,107 @@
+//! Asks the leader for the size of the rows that a write copies, and the voters for their free memory.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tidegate_core::{ClusterVersion, Error, Result};
+
+use crate::ReplicatedLog;
+use crate::config::ReplicaId;
+use crate::context::Context;
+use crate::proposer::FORWARD_TIMEOUT;
+use crate::transport::{Lane, Request, Response};
+use crate::view::is_quorum;
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(20);
+
+impl ReplicatedLog {
+    /// Returns the stored size of the rows with `ids` on the leader, since this node may lack them,
+    /// or `UNAVAILABLE` at `deadline`. Below cluster version 3, it measures this node's rows.
+    pub async fn measure_rows(
+        &self,
+        collection: &str,
+        ids: &[&str],
+        deadline: Instant,
+    ) -> Result<usize> {
+        if ids.is_empty() || self.get_cluster_version() < ClusterVersion::V3 {
+            return Ok(self
+                .context
+                .store
+                .pin_latest()
+                .measure_rows(collection, ids));
+        }
+        let context = self.context.clone();
+        let request = Request::MeasureRows {
+            collection: collection.to_owned(),
+            ids: ids.iter().map(|&id| id.to_owned()).collect(),
+        };
+        let call = async move {
+            loop {
+                match context
+                    .call_leader(Lane::Forwarding, request.clone(), FORWARD_TIMEOUT)
+                    .await
+                {
+                    Ok(Response::RowBytes(size_bytes)) => return size_bytes,
+                    _ => tokio::time::sleep(RETRY_INTERVAL).await,
+                }
+            }
+        };
+        let task = async move { Ok(tokio::time::timeout_at(deadline.into(), call).await) };
+        match self.thread.run(task).await {
+            Ok(Ok(size_bytes)) => Ok(size_bytes),
+            _ => Err(Error::unavailable(
+                "the write was not applied: no leader answered within timeout_ms",
+            )),
+        }
+    }
+
+    /// Sets the free memory that this node reports. `None` means that it has no limit.
+    pub fn set_free_memory_bytes(&self, free_bytes: Option<u64>) {
+        *self.context.health.free_memory_bytes.lock() = free_bytes;
+    }
+
+    /// Returns a voter with less free memory than `needed_bytes`, and its free bytes, unless a quorum
+    /// has enough. Below cluster version 3, only this node's memory is known.
+    pub async fn find_memory_shortage(
+        &self,
+        needed_bytes: u64,
+    ) -> Result<Option<(ReplicaId, u64)>> {
+        let context = self.context.clone();
+        let search = async move {
+            let membership = context.view.borrow().membership.clone();
+            let mut responses = FuturesUnordered::from_iter(
+                (membership.voter_ids()).map(|replica| fetch_free_memory(&context, replica)),
+            );
+            let (mut sufficient_voters, mut shortage) = (BTreeSet::new(), None);
+            while let Some(response) = responses.next().await {
+                match response {
+                    Some((_, free_bytes)) if free_bytes < needed_bytes => shortage = response,
+                    _ => sufficient_voters.extend(response.map(|(replica, _)| replica)),
+                }
+                if is_quorum(&membership, &sufficient_voters) {
+                    return Ok(None);
+                }
+            }
+            Ok(shortage)
+        };
+        self.thread.run(search).await
+    }
+}
+
+async fn fetch_free_memory(context: &Arc<Context>, replica: ReplicaId) -> Option<(ReplicaId, u64)> {
+    let free_bytes = if replica == context.get_replica() {
+        context.health.get_free_memory_bytes()
+    } else if context.required_version.get() >= ClusterVersion::V3
+        && let Some(peer) = context.get_peer(replica)
+        && let Ok(Response::FreeMemory(free_bytes)) =
+            peer.call_control(Request::FetchFreeMemory).await
+    {
+        free_bytes
+    } else {
+        return None;
+    };
+    Some((replica, free_bytes.unwrap_or(u64::MAX)))
+}
