@@ -23,7 +23,7 @@ use self::votes::Votes;
 use crate::config::ReplicaId;
 use crate::context::Context;
 use crate::host::spawn_blocking;
-use crate::transport::{Request, RequestError, Response};
+use crate::transport::{PeerError, Request, RequestError, Response};
 use crate::{ReplicatedLog, admin};
 
 const COMPARISON_INTERVAL: Duration = Duration::from_secs(1);
@@ -75,12 +75,23 @@ impl Checksums {
         self.markers.lock().get_state()
     }
 
-    /// Restores what earlier processes have found about the rows of `store`.
-    pub(crate) fn load_markers(&self, store: &Store) -> io::Result<()> {
+    /// Restores what earlier processes have found about the rows of `store`. `has_load_mismatch`
+    /// is whether their checksum differs from the one in their checkpoint.
+    pub(crate) fn load_markers(&self, store: &Store, has_load_mismatch: bool) -> io::Result<()> {
         let stored = store.get_directory().map(Markers::load).transpose()?;
         let stored = stored.unwrap_or_default();
         *self.saved_markers.lock() = Some(stored.clone());
-        self.update_markers(|markers| *markers = stored);
+        self.update_markers(|markers| {
+            *markers = stored;
+            markers.has_load_mismatch |= has_load_mismatch;
+        });
+        if has_load_mismatch {
+            tracing::warn!(
+                "the loaded rows differ from those that the checkpoint was written from"
+            );
+            // The next checkpoint records the checksum of the loaded rows.
+            self.try_save_markers(store);
+        }
         Ok(())
     }
 
@@ -89,6 +100,7 @@ impl Checksums {
         self.update_markers(|markers| {
             self.history.clear();
             markers.is_unverified = true;
+            markers.has_load_mismatch = false;
         });
         self.save_markers(store)
     }
@@ -103,6 +115,13 @@ impl Checksums {
     fn has_unsaved_markers(&self) -> bool {
         (self.saved_markers.try_lock())
             .is_none_or(|saved| saved.as_ref() != Some(&*self.markers.lock()))
+    }
+
+    /// The next comparison retries after a failure.
+    fn try_save_markers(&self, store: &Store) {
+        if let Err(error) = self.save_markers(store) {
+            tracing::warn!(%error, "cannot save the checksum state; retrying");
+        }
     }
 
     fn save_markers(&self, store: &Store) -> io::Result<()> {
@@ -149,7 +168,8 @@ impl ReplicatedLog {
 
 /// Only an admitted voter that is not about to discard its disk counts toward a majority.
 pub(crate) fn report_checksums(context: &Context) -> Result<Response, RequestError> {
-    if context.checksums.is_divergent() || context.get_recovery_cause().is_some() {
+    context.checksums.check_not_divergent()?;
+    if context.get_recovery_cause().is_some() {
         return Err(RequestError::Recovering);
     }
     let markers = context.checksums.markers.lock();
@@ -160,6 +180,33 @@ pub(crate) fn report_checksums(context: &Context) -> Result<Response, RequestErr
     } else {
         Err(RequestError::Recovering)
     }
+}
+
+/// Refuses a change of membership to `voters` if all of them are divergent.
+pub(crate) async fn check_remaining_voters(
+    context: &Arc<Context>,
+    voters: &BTreeSet<ReplicaId>,
+) -> Result<()> {
+    if voters.contains(&context.get_replica()) && !context.checksums.is_divergent() {
+        return Ok(());
+    }
+    for &replica in voters
+        .iter()
+        .filter(|&&voter| voter != context.get_replica())
+    {
+        let Some(peer) = context.get_peer(replica) else {
+            return Ok(());
+        };
+        match peer.call_control(Request::FetchChecksums).await {
+            Err(PeerError::Refused(RequestError::Failed(error)))
+                if error.code == ErrorCode::NotReady => {}
+            _ => return Ok(()),
+        }
+    }
+    Err(admin::make_precondition_error(format!(
+        "the change would leave {} voters, all of them divergent: no intact rows would remain",
+        voters.len()
+    )))
 }
 
 fn build_report(context: &Context) -> ChecksumReport {
@@ -214,11 +261,7 @@ pub(crate) async fn run_comparisons(context: Arc<Context>) {
         });
         let saving = checksums.has_unsaved_markers().then(|| {
             let context = context.clone();
-            spawn_blocking(move || {
-                if let Err(error) = context.checksums.save_markers(&context.store) {
-                    tracing::warn!(%error, "cannot save the checksum state; retrying");
-                }
-            })
+            spawn_blocking(move || context.checksums.try_save_markers(&context.store))
         });
         // A leader's rows decide the results of writes. An error means that Raft is stopped.
         let handover =

@@ -14,6 +14,7 @@ use openraft::{ChangeMembers, LogIdOptionExt};
 use tidegate_core::{ClusterVersion, Error, ErrorCode, Result};
 
 use crate::admin::{check_is_unused, describe_node, make_precondition_error};
+use crate::checksums::check_remaining_voters;
 use crate::config::{Member, ReplicaId, format_node_id};
 use crate::consensus::Consensus;
 use crate::context::Context;
@@ -102,6 +103,7 @@ pub(crate) async fn change_membership(
     voters.extend(added);
 
     wait_for_live_quorum(&context, &consensus, &voters, added).await?;
+    check_remaining_voters(&context, &voters).await?;
     // The precondition fails if another change has been made since `membership` was read.
     let unchanged = [openraft::Precondition::LastMembershipLogId {
         last_membership_log_id: *membership.log_id(),

@@ -10,7 +10,8 @@ use openraft::storage::{ApplyResponder, EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, LogIdOptionExt, RaftSnapshotBuilder, alias};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidegate_store::{Checkpoint, Store, StoreWriter};
+use tidegate_core::ClusterVersion;
+use tidegate_store::{Checkpoint, Checksum, Store, StoreWriter};
 
 use crate::TIMING_TARGET;
 use crate::apply_policy::ApplyPolicy;
@@ -41,11 +42,19 @@ pub(crate) struct AppliedState {
 impl AppliedState {
     /// A checkpoint that was restored from a backup has no state, and belongs to no cluster.
     pub(crate) fn decode(bytes: &[u8]) -> io::Result<Self> {
+        Ok(Self::decode_with_checksum(bytes)?.0)
+    }
+
+    /// From cluster version 3, the checksum of the rows in memory follows the state.
+    fn decode_with_checksum(bytes: &[u8]) -> io::Result<(Self, Option<Checksum>)> {
         if bytes.is_empty() {
-            return Ok(Self::default());
+            return Ok((Self::default(), None));
         }
         match postcard::take_from_bytes::<u32>(bytes).map_err(io::Error::other)? {
-            (STATE_FORMAT_VERSION, rest) => postcard::from_bytes(rest).map_err(io::Error::other),
+            (STATE_FORMAT_VERSION, rest) => {
+                let (state, trailer) = postcard::take_from_bytes(rest).map_err(io::Error::other)?;
+                Ok((state, postcard::from_bytes(trailer).ok()))
+            }
             (version, _) => Err(io::Error::other(format!(
                 "the checkpoint's log state has format version {version}; \
                  expected {STATE_FORMAT_VERSION}"
@@ -66,8 +75,12 @@ impl AppliedState {
 
 /// Returns the state in the newest durable checkpoint.
 pub(crate) fn get_checkpoint_state(store: &Store) -> io::Result<AppliedState> {
+    Ok(decode_checkpoint(store)?.0)
+}
+
+fn decode_checkpoint(store: &Store) -> io::Result<(AppliedState, Option<Checksum>)> {
     let checkpoint = store.get_checkpoint();
-    AppliedState::decode(checkpoint.as_ref().map_or(&[], |c| &c.log_state))
+    AppliedState::decode_with_checksum(checkpoint.as_ref().map_or(&[], |c| &c.log_state))
 }
 
 /// Owns the store's writer across restarts of Raft. Its methods block.
@@ -88,12 +101,14 @@ struct Inner {
 
 impl Applier {
     pub(crate) fn new(context: Arc<Context>, writer: StoreWriter) -> io::Result<Self> {
-        let state = get_checkpoint_state(&context.store)?;
+        let (state, saved_checksum) = decode_checkpoint(&context.store)?;
         if let Some(cluster_id) = state.cluster_id {
             context.identity.adopt_cluster_id(cluster_id);
         }
         context.identity.set_epoch_starts(&state.epoch_starts);
-        context.checksums.load_markers(&context.store)?;
+        let has_load_mismatch =
+            saved_checksum.is_some_and(|saved| saved != writer.compute_checksum());
+        (context.checksums).load_markers(&context.store, has_load_mismatch)?;
         Ok(Self {
             context,
             inner: Mutex::new(Inner {
@@ -142,7 +157,7 @@ impl Applier {
         let _checkpoint_guard = self.checkpoint_lock.lock();
         let (sender, receiver) = std::sync::mpsc::channel();
         let mut inner = self.inner.lock();
-        let log_state = self.encode_state(&mut inner.state)?;
+        let log_state = self.encode_state(&mut inner)?;
         let on_done = move |result| drop(sender.send(result));
         (inner.writer).start_checkpoint(log_state, on_done);
         drop(inner);
@@ -163,16 +178,23 @@ impl Applier {
     /// is applied meanwhile.
     pub(crate) fn write_final_checkpoint(&self) -> io::Result<()> {
         let _checkpoint_guard = self.checkpoint_lock.lock();
-        let Inner { writer, state, .. } = &mut *self.inner.lock();
-        if state.last_applied > get_checkpoint_state(&self.context.store)?.last_applied {
-            writer.write_checkpoint(self.encode_state(state)?)?;
+        let mut inner = self.inner.lock();
+        if inner.state.last_applied > get_checkpoint_state(&self.context.store)?.last_applied {
+            let log_state = self.encode_state(&mut inner)?;
+            inner.writer.write_checkpoint(log_state)?;
         }
         Ok(())
     }
 
-    fn encode_state(&self, state: &mut AppliedState) -> io::Result<Vec<u8>> {
+    fn encode_state(&self, inner: &mut Inner) -> io::Result<Vec<u8>> {
+        let Inner { writer, state, .. } = inner;
         state.cluster_id = self.context.identity.get_cluster_id();
-        postcard::to_stdvec(&(STATE_FORMAT_VERSION, state)).map_err(io::Error::other)
+        let encoded = if self.context.required_version.get() >= ClusterVersion::V3 {
+            postcard::to_stdvec(&(STATE_FORMAT_VERSION, state, writer.compute_checksum()))
+        } else {
+            postcard::to_stdvec(&(STATE_FORMAT_VERSION, state))
+        };
+        encoded.map_err(io::Error::other)
     }
 
     /// Makes restored rows the first entry of a new cluster with `membership`. That entry exists

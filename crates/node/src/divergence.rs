@@ -74,7 +74,8 @@ impl LogNode {
                 self.rebuild_policy.describe_next_step()
             )),
             (ChecksumState::Disputed, _) => {
-                Some("the replicas' rows differ, and no majority agrees".into())
+                Some("the replicas' rows differ, and no majority agrees; overwrite those rows, or start \
+                 the wrong or lost replica with an empty disk".into())
             }
             (ChecksumState::Consistent, ChecksumState::Consistent) => None,
             (ChecksumState::Consistent, _) => {

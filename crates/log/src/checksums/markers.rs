@@ -23,6 +23,8 @@ pub(super) struct Markers {
     pub(super) disputes: BTreeMap<ReplicaId, Timestamp>,
     /// The rows are a copy of a peer's, and would repeat its faults in a comparison.
     pub(super) is_unverified: bool,
+    /// A start loaded other rows than its checkpoint was written from.
+    pub(super) has_load_mismatch: bool,
 }
 
 impl Markers {
@@ -67,6 +69,7 @@ impl Markers {
                 (self.disputes).insert(replica.parse().ok()?, parse_timestamp(since)?);
             }
             ["unverified"] => self.is_unverified = true,
+            ["load", "mismatch"] => self.has_load_mismatch = true,
             _ => return None,
         }
         Some(())
@@ -77,6 +80,7 @@ impl Markers {
             .map(|(replica, since)| format!("disputed-{replica}-{}", since.0))
             .chain((self.divergent_since).map(|since| format!("divergent-{}", since.0)))
             .chain(self.is_unverified.then(|| "unverified".into()))
+            .chain(self.has_load_mismatch.then(|| "load-mismatch".into()))
             .map(|suffix| format!("{FILE_NAME_PREFIX}{suffix}"))
             .collect()
     }

@@ -74,9 +74,18 @@ impl Votes<'_> {
         let mut differences = Differences::default();
         for &own in own_samples.iter().rev() {
             let timestamp = own.timestamp;
-            match self.find_verified_majority(timestamp) {
+            // Unverified copies count against rows that other evidence already shows to be damaged.
+            let is_damaged = markers.has_load_mismatch
+                || (markers.divergent_since).is_some_and(|since| since <= timestamp);
+            let opposing_majority = (self.find_majority(timestamp))
+                .filter(|&majority| is_damaged && majority != own.checksum);
+            match self.find_verified_majority(timestamp).or(opposing_majority) {
                 Some(majority) if majority == own.checksum => {
-                    markers.divergent_since.take_if(|since| *since <= timestamp);
+                    // A sole voter always agrees with itself.
+                    let checksums = self.iter_checksums(timestamp);
+                    let is_shared = checksums.filter(|&(_, other)| other == majority).count() > 1;
+                    (markers.divergent_since).take_if(|since| is_shared && *since <= timestamp);
+                    markers.has_load_mismatch = false;
                     markers.disputes.retain(|_, since| *since > timestamp);
                     markers.is_unverified = false;
                     differences = Differences::default();
@@ -184,6 +193,31 @@ mod tests {
             (["----x", "----X", "-----"], Divergent),
             (["----c", "----c", "-----"], Consistent),
         ] {
+            let state = update_state(&mut markers, &[&[0, 1, 2]], &replicas);
+            assert_eq!(state, expected, "{replicas:?}");
+        }
+    }
+
+    #[test]
+    fn a_sole_voter_does_not_end_its_own_divergence() {
+        let mut markers = Markers::default();
+        update_state(&mut markers, &[&[0, 1, 2]], &["x", "a", "a"]);
+        assert_eq!(update_state(&mut markers, &[&[0]], &["-x"]), Divergent);
+    }
+
+    #[test]
+    fn a_load_mismatch_proves_divergence_only_with_an_opposing_majority() {
+        for (replicas, expected) in [
+            (["x", "a", "A"], Divergent),
+            (["x", "a", "-"], Disputed),
+            (["x", "X", "a"], Disputed),
+            (["a", "A", "-"], Consistent),
+            (["ax", "ab", "-B"], Disputed),
+        ] {
+            let mut markers = Markers {
+                has_load_mismatch: true,
+                ..Markers::default()
+            };
             let state = update_state(&mut markers, &[&[0, 1, 2]], &replicas);
             assert_eq!(state, expected, "{replicas:?}");
         }

@@ -110,6 +110,13 @@ async fn a_copy_and_its_source_do_not_outvote_another_replica() {
     block_link(intact, receiver);
     receiver.start();
     wait_until("the state transfer", || receiver.has_row("other")).await;
+    // Otherwise it could take a second checkpoint, from `intact`, after its restart.
+    let get_timestamp = |node: &Node| node.get_running().unwrap().store.get_applied_timestamp();
+    let purged_timestamp = get_timestamp(intact);
+    wait_until("the purged entries", || {
+        get_timestamp(receiver) > purged_timestamp
+    })
+    .await;
     // Both now have what they would if the source had lost the row before the transfer.
     for node in [receiver, source] {
         shut_down(node).await;
@@ -150,4 +157,59 @@ async fn a_divergent_replica_serves_after_a_restart_only_if_a_majority_has_its_r
     shut_down(damaged).await;
     damaged.start();
     wait_for_state(damaged, Consistent).await;
+}
+
+async fn restart_without_row(node: &Node) {
+    shut_down(node).await;
+    delete_stored_row(node);
+    node.start();
+}
+
+async fn wait_until_replaceable(node: &Node) {
+    let is_replaceable = async { node.get_log().wait_until_replaceable().await };
+    tokio::time::timeout(TIMEOUT, is_replaceable).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_copy_and_its_source_outvote_a_replica_that_loaded_other_rows_than_it_saved() {
+    let cluster = start_cluster().await;
+    let [source, receiver, damaged] = list_nodes(&cluster).await;
+    receiver.stop();
+    truncate_logs([source, damaged]).await;
+    shut_down(damaged).await;
+    delete_stored_row(damaged);
+    receiver.start();
+    wait_until("the state transfer", || receiver.has_row("other")).await;
+    damaged.start();
+    wait_until_replaceable(damaged).await;
+    assert_ne!(get_state(source), Divergent);
+}
+
+#[tokio::test]
+async fn a_copy_and_its_source_confirm_a_divergence_from_before_a_restart() {
+    let cluster = start_cluster().await;
+    let [source, receiver, damaged] = list_nodes(&cluster).await;
+    restart_without_row(damaged).await;
+    wait_until_replaceable(damaged).await;
+    shut_down(damaged).await;
+    shut_down(receiver).await;
+    std::fs::write(receiver.directory.join("rows/checksum-unverified"), []).unwrap();
+    receiver.start();
+    damaged.start();
+    wait_until_replaceable(damaged).await;
+    assert_eq!(get_state(source), Consistent);
+}
+
+#[tokio::test]
+async fn a_removal_that_leaves_only_a_divergent_voter_is_refused() {
+    let cluster = start_cluster().await;
+    let [leader, other, damaged] = list_nodes(&cluster).await;
+    restart_without_row(damaged).await;
+    wait_for_state(damaged, Divergent).await;
+    let log = leader.get_log();
+    let remove_node = async |node: &Node| log.remove_member(node.config.member.replica).await;
+    remove_node(other).await.unwrap();
+    let error = remove_node(leader).await.unwrap_err();
+    assert!(error.to_string().contains("divergent"), "{error}");
+    remove_node(damaged).await.unwrap();
 }

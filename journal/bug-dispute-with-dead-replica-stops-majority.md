@@ -1,0 +1,17 @@
+# Bug: a dispute with a dead replica stops the intact majority
+
+**Found by:** An independent tester of the fixes to checksums and space alarms (a model).
+
+Status: open
+
+**How it showed:** A damaged replica disputed with an intact one and died. The third needed a checkpoint, which the
+intact one refused, so nothing committed. Before the fix of bug 11, silence ended the dispute.
+
+**Cause:** A disputed replica sends no checkpoint, and only an answer or a committed removal ends a dispute.
+
+**Why it is open:** Sending a checkpoint while the opponent is silent breaks the documented rule, and would let a
+damaged survivor spread its rows, which is bug 11. No code was tried. Starting an empty node at the URL of the dead one
+ends the outage; `checksum.problem` and docs/checksums.md now say so.
+
+**Tests:** `a_dispute_outlasts_silence_and_a_restart_and_ends_when_a_disk_is_emptied` shows both the refusal and the
+remedy.
