@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use openraft::Instant;
 use openraft::async_runtime::WatchReceiver;
-use tidegate_core::Timestamp;
+use tidegate_core::{ClusterVersion, Timestamp};
 
 use crate::config::{ReplicaId, format_node_id};
 use crate::consensus::{Consensus, LEADER_LEASE};
@@ -21,6 +21,8 @@ const MAX_SUCCESSOR_SILENCE: Duration = Duration::from_secs(1);
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// The excess of failed over passed checks at which a leader resigns.
 const MAX_LAPSE_COUNT: u32 = 6;
+/// The consecutive checks without a ping at which a leader resigns. A follower pings twice a second.
+const MAX_UNREACHABLE_CHECK_COUNT: u32 = 12;
 /// How long a handover waits for the batches in flight.
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(300);
 
@@ -97,13 +99,14 @@ async fn hand_over_among(
 }
 
 /// Resigns when acknowledgements keep arriving later than the lease, or when this leader keeps
-/// applying entries much later than a follower does.
+/// applying entries much later than a follower does. It also resigns when no peer's pings arrive.
 ///
 /// Raft refuses writes without a lease, and answers a write only after the leader has applied it.
-/// In both cases the heartbeats keep the followers from electing another leader, so one slow node
+/// In all cases the heartbeats keep the followers from electing another leader, so one slow node
 /// would otherwise stop the cluster. A command that is slow on every replica causes no resignation.
 pub(crate) async fn resign_when_stalled(context: &Context, consensus: &Consensus) {
     let mut lapse_count: u32 = 0;
+    let mut unreachable_check_count: u32 = 0;
     loop {
         let watermarks = iter_candidates(context).map(|peer| peer.report.watermark.0);
         let applied_elsewhere = watermarks.max().unwrap_or(Timestamp::ZERO);
@@ -120,6 +123,24 @@ pub(crate) async fn resign_when_stalled(context: &Context, consensus: &Consensus
             lapse_count = 0;
             hand_over(context, consensus).await;
         }
+        unreachable_check_count += 1;
+        if context.health.take_ping_flag() {
+            unreachable_check_count = 0;
+        } else if unreachable_check_count >= MAX_UNREACHABLE_CHECK_COUNT {
+            unreachable_check_count = 0;
+            hand_over_to_connected_voter(context, consensus).await;
+        }
+    }
+}
+
+/// Transfers leadership, if this node leads, to a voter whose own connections reach a quorum.
+/// Followers forward writes only on the connections that they open, which also carry their pings.
+async fn hand_over_to_connected_voter(context: &Context, consensus: &Consensus) {
+    let mut peers = context.health.list_peer_healths();
+    peers.retain(|_, peer| peer.quorum_round_trip.is_some());
+    // Version 1 has no pings.
+    if !peers.is_empty() && context.required_version.get() > ClusterVersion::V1 {
+        hand_over_among(context, consensus, |peer| peers.contains_key(&peer)).await;
     }
 }
 

@@ -32,7 +32,10 @@ pub(crate) async fn handle_request(
         Request::FetchFragment(request) => {
             Response::Chunk(replication::read_fragment(context, &consensus, request).await?)
         }
-        Request::Ping => Response::Health(health::get_local_health(context)),
+        Request::Ping => {
+            context.health.record_ping();
+            Response::Health(health::get_local_health(context))
+        }
         Request::FetchRelayed {
             first_index,
             last_log_id,

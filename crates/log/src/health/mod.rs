@@ -74,6 +74,7 @@ pub(crate) struct HealthMonitor {
     free_memory_bytes: Mutex<Option<u64>>,
     resigned_at: Mutex<Option<Instant>>,
     is_cut_off: AtomicBool,
+    was_pinged: AtomicBool,
 }
 
 impl HealthMonitor {
@@ -93,6 +94,15 @@ impl HealthMonitor {
 
     pub(crate) fn get_free_memory_bytes(&self) -> Option<u64> {
         *self.free_memory_bytes.lock()
+    }
+
+    pub(crate) fn record_ping(&self) {
+        self.was_pinged.store(true, Ordering::Relaxed);
+    }
+
+    /// Returns whether a ping has arrived since the last call.
+    pub(crate) fn take_ping_flag(&self) -> bool {
+        self.was_pinged.swap(false, Ordering::Relaxed)
     }
 
     pub(crate) fn record_resignation(&self) {

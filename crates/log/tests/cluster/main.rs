@@ -14,3 +14,4 @@ mod recovery;
 mod replication;
 mod sole_copy;
 mod striping;
+mod unreachable_leader;
