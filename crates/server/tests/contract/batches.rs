@@ -123,7 +123,8 @@ async fn each_search_of_a_frame_has_the_result_of_a_unary_call() {
             }
             (result, expected) => {
                 let error = result.unwrap_err();
-                let expected = convert_status_to_error(&expected.unwrap_err()).unwrap();
+                let expected =
+                    convert_status_to_error(&expected.expect_err(&error.message)).unwrap();
                 assert_eq!(error.token.is_some(), expected.token.is_some());
                 assert_eq!(
                     (error.code, error.message),
