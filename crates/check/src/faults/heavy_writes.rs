@@ -13,11 +13,11 @@ use tidegate_core::{Error, ErrorCode, Metric};
 use tidegate_proto::{CountRequest, Update, Upsert, WriteOptions, WriteRequest};
 use tokio::time::sleep;
 
-use super::Fault;
 use super::runner::Runner;
 use crate::rows::generate_vector;
 
 const COLLECTION: &str = "heavy-writes";
+const CHECK_FAILURE: &str = "a heavy request failed its check";
 const DIMENSION: usize = 384;
 const WRITER_COUNT: usize = 4;
 const GROUP_ROW_COUNT: u64 = 1000;
@@ -41,17 +41,29 @@ impl Runner {
         Ok(Client::new([url], ClientOptions::default())?.create_session())
     }
 
+    /// Accepts `REQUEST_EXPIRED` for the heavy clients that run now, because the clocks are about to jump.
+    pub(super) fn allow_heavy_expiry(&mut self) -> Result<()> {
+        while let Some(result) = self.heavy_clients.try_join_next() {
+            self.note_event(result?.context(CHECK_FAILURE)?);
+        }
+        let mut running = std::mem::take(&mut self.heavy_clients);
+        self.heavy_clients.spawn(async move {
+            let is_expired = |error: &Error| error.code == ErrorCode::RequestExpired;
+            let mut outcomes = Vec::new();
+            while let Some(result) = running.join_next().await {
+                outcomes.push(match result? {
+                    Err(error) if error.downcast_ref().is_some_and(is_expired) => error.to_string(),
+                    result => result?,
+                });
+            }
+            Ok(format!("heavy clients during the clock jump: {outcomes:?}"))
+        });
+        Ok(())
+    }
+
     pub(super) async fn wait_for_heavy_clients(&mut self) -> Result<()> {
         while let Some(result) = self.heavy_clients.join_next().await {
-            // A request id rightly expires when most clocks jump past its window.
-            let has_clock_jumped = self.fault_counts.contains_key(&Fault::LargeClockJump);
-            let is_expired = |error: &Error| error.code == ErrorCode::RequestExpired;
-            self.note_event(match result? {
-                Err(error) if has_clock_jumped && error.downcast_ref().is_some_and(is_expired) => {
-                    format!("a heavy write got {error}")
-                }
-                result => result.context("a heavy request failed its check")?,
-            });
+            self.note_event(result?.context(CHECK_FAILURE)?);
         }
         Ok(())
     }

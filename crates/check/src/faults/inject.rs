@@ -188,7 +188,10 @@ impl Runner {
                 self.set_faults(victims, json!({"clock_offset_ms": offset_ms}))
                     .await
             }
-            Fault::LargeClockJump => self.jump_and_correct_clocks(victims).await,
+            Fault::LargeClockJump => {
+                self.allow_heavy_expiry()?;
+                self.jump_and_correct_clocks(victims).await
+            }
             Fault::RestartWithZoneDown => self.restart_with_zone_down().await,
             Fault::DiskFull => {
                 self.set_faults(victims, json!({"is_disk_full": true}))

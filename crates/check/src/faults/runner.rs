@@ -48,7 +48,7 @@ pub(super) struct Runner {
     pub schedule: Schedule,
     start: Instant,
     events: Vec<String>,
-    pub fault_counts: BTreeMap<Fault, u64>,
+    fault_counts: BTreeMap<Fault, u64>,
 }
 
 /// Starts a cluster in `directory`, runs the schedule under load, and checks the history.
