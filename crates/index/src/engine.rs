@@ -119,6 +119,12 @@ impl IndexEngine {
         self.state.pipeline.load().retain_history(timestamp);
     }
 
+    /// Declares whether the node is near its memory alarm. If so, a history of many rows is shortened,
+    /// despite [`retain_history`](Self::retain_history). A state transfer resets this.
+    pub fn set_memory_low(&self, is_memory_low: bool) {
+        self.state.pipeline.load().set_memory_low(is_memory_low);
+    }
+
     /// Declares whether other nodes keep the vector indexes. If so, this engine drops its own,
     /// answers searches by exact scans, and retains at least [`SHARDED_HISTORY_DURATION`](crate::SHARDED_HISTORY_DURATION)
     /// of history.

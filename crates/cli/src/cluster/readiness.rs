@@ -60,7 +60,9 @@ impl<'a> ReadinessMonitor<'a> {
                 return Err(error);
             }
             let now = Instant::now();
-            if ready_urls.len() >= majority_count
+            // A ready member has a leader, which a majority of the voters elected. `majority_count`
+            // can be higher, because a status does not tell whether a silent member votes.
+            if !ready_urls.is_empty()
                 && (awaited_urls.is_empty()
                     || now > *deadline.get_or_insert(now + MINORITY_TIMEOUT))
             {

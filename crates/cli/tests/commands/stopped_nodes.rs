@@ -41,6 +41,37 @@ async fn cluster_restarts_after_most_founders_were_replaced() {
     assert_note_is_found(url, "r0", &token).await;
 }
 
+#[tokio::test]
+async fn cluster_restarts_without_a_member_that_does_not_vote() {
+    let directory = tempfile::tempdir().unwrap();
+    let port = find_free_ports(2);
+    let address = format!("127.0.0.1:{}", port + 1);
+    let arguments = format!("cluster up --replicas 1 --base-port {port} --seeds http://{address}");
+    let (process, nodes) = start_cluster(&mut create_command(&arguments), directory.path());
+    let url = nodes[0]["url"].as_str().unwrap();
+    let token = save_note(&connect(url, Default::default()).await).await;
+    let serve = format!(
+        "serve --data-dir r1 --replica 1 --listen {address} --seeds {url} --enable-fault-injection"
+    );
+    let mut learner = Process::spawn(create_command(&serve).current_dir(&directory));
+    wait_until(|| !get_status(&format!("http://{address}")).is_null());
+    let builder = tidegate_client::ConnectionOptions::default().create_http_builder(url);
+    let request = builder
+        .unwrap()
+        .build()
+        .unwrap()
+        .put(format!("http://{address}/v1/faults"));
+    let response = request.json(&json!({"log_delay_ms": 60_000})).send().await;
+    response.unwrap().error_for_status().unwrap();
+    let add = format!("member add http://{address} --url {url}");
+    let addition = Process::spawn(&mut create_command(&add));
+    wait_until(|| get_status(url)["members"][1]["is_voter"] == false);
+    learner.stop(Signal::KILL);
+    drop((addition, process));
+    let _cluster = start_cluster(&mut create_command(&arguments), directory.path());
+    assert_note_is_found(url, "r0", &token).await;
+}
+
 #[test]
 fn a_restart_fails_only_if_no_majority_of_the_nodes_runs() {
     let directory = tempfile::tempdir().unwrap();

@@ -17,7 +17,7 @@ pub(crate) mod tracked_index;
 pub(crate) mod training_schedule;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use tidegate_core::Timestamp;
 use tidegate_core::limits::MAX_TIMEOUT_MS;
@@ -33,6 +33,7 @@ pub(crate) struct Pipeline {
     floor: AtomicU64,
     /// The oldest timestamp that was requested since the reclaimer's last round, or `u64::MAX`.
     oldest_request: AtomicU64,
+    is_memory_low: AtomicBool,
 }
 
 impl Pipeline {
@@ -43,6 +44,7 @@ impl Pipeline {
             subscription,
             floor: AtomicU64::new(0),
             oldest_request: AtomicU64::new(u64::MAX),
+            is_memory_low: AtomicBool::new(false),
         }
     }
 
@@ -57,6 +59,10 @@ impl Pipeline {
             self.oldest_request
                 .fetch_min(timestamp.0, Ordering::Relaxed);
         }
+    }
+
+    pub fn set_memory_low(&self, is_memory_low: bool) {
+        self.is_memory_low.store(is_memory_low, Ordering::Relaxed);
     }
 
     fn take_oldest_request(&self) -> Timestamp {

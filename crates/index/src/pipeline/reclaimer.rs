@@ -1,7 +1,8 @@
 //! Removes expired rows from the indexes and releases their slots to the store.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
 
 use rayon::ThreadPool;
 use rustc_hash::FxHashMap;
@@ -14,6 +15,11 @@ use super::history::History;
 use super::tracked_index::Workload;
 use crate::collection::CollectionIndexes;
 use crate::context::EngineContext;
+
+/// A node that is low on memory keeps its whole history up to one expired row for this many live ones.
+const LOW_MEMORY_ROW_DIVISOR: usize = 16;
+/// The history that it keeps beyond that, which suffices for single searches while no shard lags.
+const LOW_MEMORY_HISTORY_DURATION: Duration = Duration::from_secs(1);
 
 /// Works in rounds: each raises the floor, and ends when the rows below it are removed.
 pub(super) struct Reclaimer {
@@ -70,8 +76,15 @@ impl Reclaimer {
         let collections = pipeline.feed.collections.load_full();
         let duration = self.context.get_history_duration();
         let (now, requested) = (Instant::now(), pipeline.take_oldest_request());
-        let history_start = (self.history.advance(now, available, duration))
-            .min(self.history.record_request(now, requested, duration));
+        let oldest_request = self.history.record_request(now, requested, duration);
+        let is_history_too_large = pipeline.is_memory_low.load(Ordering::Relaxed)
+            && pipeline.feed.get_expired_row_count()
+                > count_live_rows(snapshot) / LOW_MEMORY_ROW_DIVISOR;
+        let history_start = if is_history_too_large {
+            (self.history).advance(now, available, duration.min(LOW_MEMORY_HISTORY_DURATION))
+        } else {
+            (self.history.advance(now, available, duration)).min(oldest_request)
+        };
         let target = self
             .choose_floor(pipeline, &collections, snapshot, available)
             .min(history_start);
@@ -105,14 +118,10 @@ impl Reclaimer {
         available: Timestamp,
     ) -> Timestamp {
         let expired_row_count = pipeline.feed.get_expired_row_count();
-        if expired_row_count > self.context.options.min_retained_rows {
-            let live_row_count: usize = snapshot
-                .list_tables()
-                .map(|table| table.get_row_count())
-                .sum();
-            if expired_row_count > live_row_count / 4 {
-                return available;
-            }
+        if expired_row_count > self.context.options.min_retained_rows
+            && expired_row_count > count_live_rows(snapshot) / 4
+        {
+            return available;
         }
         collections
             .values()
@@ -121,4 +130,11 @@ impl Reclaimer {
             .map(|index| index.backlog.get_indexed_timestamp())
             .fold(available, Timestamp::min)
     }
+}
+
+fn count_live_rows(snapshot: &Snapshot) -> usize {
+    snapshot
+        .list_tables()
+        .map(|table| table.get_row_count())
+        .sum()
 }

@@ -237,6 +237,10 @@ impl ClusterView {
 }
 
 impl ChangeSource for ClusterView {
+    fn is_memory_low(&self) -> bool {
+        self.memory.is_low()
+    }
+
     fn is_memory_exhausted(&self) -> bool {
         self.memory.is_exhausted()
     }

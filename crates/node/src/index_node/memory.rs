@@ -9,6 +9,9 @@ use crate::space::{
     INTERVAL, MEMORY_ALARM_RATIO, MEMORY_EXHAUSTED_RATIO, MemoryUsage, measure_memory,
 };
 
+/// Copies shorten their history from this ratio, so that it does not raise the alarm.
+const MEMORY_LOW_RATIO: f64 = MEMORY_ALARM_RATIO - 0.1;
+
 #[derive(Default)]
 pub(super) struct MemoryMonitor {
     pub injected_limit_bytes: Mutex<Option<u64>>,
@@ -18,6 +21,10 @@ pub(super) struct MemoryMonitor {
 impl MemoryMonitor {
     pub fn get_usage(&self) -> MemoryUsage {
         *self.usage.lock()
+    }
+
+    pub fn is_low(&self) -> bool {
+        self.get_usage().get_used_ratio() >= MEMORY_LOW_RATIO
     }
 
     pub fn is_exhausted(&self) -> bool {

@@ -49,6 +49,11 @@ pub trait ChangeSource: Send + Sync + 'static {
         request: PullChangesRequest,
     ) -> BoxFuture<'_, Result<PullChangesResponse>>;
 
+    /// Returns whether the receiving node is near its memory alarm, or beyond it.
+    fn is_memory_low(&self) -> bool {
+        false
+    }
+
     /// Returns whether the receiving node has no memory for more rows.
     fn is_memory_exhausted(&self) -> bool {
         false

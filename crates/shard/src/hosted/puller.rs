@@ -116,6 +116,7 @@ async fn follow_log(
         } else {
             pull_time = start_time;
         }
+        (writer.reader.engine).set_memory_low(sources.source.is_memory_low());
         if let Ok(response) = &pull_result {
             let has_memory = tokio::select! {
                 biased;

@@ -59,12 +59,47 @@ impl Round<'_> {
         if can_vacate {
             self.vacate_replica(active, next, incomplete_replicas, &replicas);
         }
-        let is_blocked = !can_vacate && self.count_live_copies(next).contains(&0);
+        let is_incomplete = self.count_live_copies(next).contains(&0);
         let has_deferred = self.defer_builds((active, next), &is_idle, &previous_counts);
-        if is_blocked {
+        if is_incomplete && !can_vacate {
             self.assign_layout(active, &replicas, false);
         }
+        if is_incomplete && replicas.iter().all(|replica| !replica.is_changing) {
+            self.evict_for_lost_shards(active, next, &replicas);
+        }
         has_deferred
+    }
+
+    /// Gives each shard of `active` without a live copy to a node that has room for it once it drops
+    /// its copies of `next`.
+    fn evict_for_lost_shards(
+        &mut self,
+        active: &LayoutSummary,
+        next: &LayoutSummary,
+        replicas: &[Replica],
+    ) {
+        let live_counts = (0..).zip(self.count_live_copies(active));
+        for (shard, _) in live_counts.filter(|&(_, count)| count == 0) {
+            let key = ShardKey {
+                layout: active.id,
+                shard,
+            };
+            for &index in replicas.iter().flat_map(|replica| &replica.usable_nodes) {
+                let mut node = self.map.nodes[index].clone();
+                node.copies.retain(|copy| copy.key.layout != next.id);
+                if node.copies.iter().all(|copy| copy.key != key)
+                    && self.estimate_free_bytes(&node, active) >= self.estimate_copy_bytes(active)
+                {
+                    node.copies.push(ShardCopy {
+                        key,
+                        state: CopyState::Building,
+                        is_outgoing: false,
+                    });
+                    self.map.nodes[index] = node;
+                    break;
+                }
+            }
+        }
     }
 
     fn list_replicas(&mut self) -> Vec<Replica> {
@@ -260,7 +295,9 @@ impl Round<'_> {
             nodes.any(|node| list_shards(node, layout).next().is_some())
         };
         let vacated_replicas = (replicas.iter())
-            .filter(|replica| has_layout(replica, next) && !has_layout(replica, active));
+            .filter(|replica| has_layout(replica, next) && !has_layout(replica, active))
+            // A replica that is too small for `active` had nothing to drop.
+            .filter(|replica| is_covered || self.compute_capacity(active, replica) > 0);
         if is_covered && complete_count >= replicas.len() / 2
             || vacated_replicas.count() >= replicas.len() / 2
             || replicas.iter().any(|replica| replica.is_changing)
@@ -388,8 +425,17 @@ impl Round<'_> {
         count_copies(nodes, &indexes, layout)
     }
 
+    /// Returns the memory of all shards by which copies of `layout` are assigned. The attribute indexes
+    /// may be far smaller than estimated, so they must not block a repair of the active layout.
+    fn select_total_bytes(&self, layout: &LayoutSummary) -> u64 {
+        match layout.id == self.map.get_active_layout_id() {
+            true => self.observation.sum_memory_bytes(),
+            false => self.total_bytes,
+        }
+    }
+
     fn estimate_copy_bytes(&self, layout: &LayoutSummary) -> u64 {
-        self.observation.sum_memory_bytes() / u64::from(layout.shard_count)
+        self.select_total_bytes(layout) / u64::from(layout.shard_count)
     }
 
     fn get_usable_bytes(&self, node: &IndexNode) -> u64 {
@@ -409,12 +455,13 @@ impl Round<'_> {
         let has_other_layout = node.copies.iter().any(|copy| copy.key.layout != layout.id);
         let observed = (self.observation.nodes.get(&node.id)).filter(|_| has_other_layout);
         let reported_bytes = observed.map_or(0, |node| node.report.memory_used_bytes);
+        let total_bytes = self.select_total_bytes(layout);
         let used_bytes = self.map.list_layouts().map(|layout| {
             let copies = node
                 .copies
                 .iter()
                 .filter(|copy| copy.key.layout == layout.id);
-            copies.count() as u64 * self.estimate_copy_bytes(layout)
+            copies.count() as u64 * (total_bytes / u64::from(layout.shard_count))
         });
         self.get_usable_bytes(node)
             .saturating_sub(reported_bytes.max(used_bytes.sum()))

@@ -200,7 +200,10 @@ impl Round<'_> {
         // A copy leaves room for one of the next layout, and for the cache of its vector files.
         let collections = self.observation.collections.iter();
         let required_bytes: u64 = collections
-            .map(|collection| 2 * collection.memory_bytes + collection.vector_file_bytes)
+            .map(|collection| {
+                2 * (collection.memory_bytes + collection.attribute_index_bytes)
+                    + collection.vector_file_bytes
+            })
             .sum();
         let required_node_count = (limits.filter(|&bytes| bytes > 0).min()).map_or(0.0, |bytes| {
             required_bytes as f64 / (bytes as f64 * MEMORY_FRACTION)

@@ -53,6 +53,8 @@ struct Round<'a> {
     observation: &'a Observation,
     timers: &'a mut Timers,
     load: &'a LoadMeter,
+    /// The estimated memory of one copy of every shard, with the attribute indexes.
+    total_bytes: u64,
     activity: Option<String>,
 }
 
@@ -71,6 +73,7 @@ impl Planner {
             observation,
             timers: &mut self.timers,
             load: &self.load,
+            total_bytes: observation.estimate_total_bytes(map),
             activity: None,
         };
         round.update_membership();

@@ -11,7 +11,7 @@ use tidegate_proto::{CopyReport, IndexNodeReport};
 
 use super::DOWN_TIMEOUT;
 use crate::placement::MAX_OVERLAP_FACTOR;
-use crate::{LayoutSummary, ShardKey};
+use crate::{LayoutSummary, ShardKey, ShardMap};
 
 /// The newest report of an index node.
 #[derive(Clone, Debug)]
@@ -40,8 +40,10 @@ impl NodeObservation {
 pub(crate) struct CollectionObservation {
     pub id: CollectionId,
     pub row_count: u64,
-    /// The estimated memory of all its rows on index nodes.
+    /// The estimated memory of all its rows on index nodes, without the attribute index.
     pub memory_bytes: u64,
+    /// The estimate for distinct values. Values that many rows share take far less.
+    pub attribute_index_bytes: u64,
     /// Whether a layout stores some of its rows in several shards.
     pub has_overlap: bool,
     /// The size of its vectors if they are read from files, and otherwise 0.
@@ -72,14 +74,38 @@ impl Observation {
         self.nodes.get(id).filter(|node| node.is_live())
     }
 
-    /// Returns the estimated memory of one copy of every shard.
+    /// Returns the estimated memory of one copy of every shard, without the attribute indexes.
     pub(super) fn sum_memory_bytes(&self) -> u64 {
+        self.sum_with_overlap(|collection| collection.memory_bytes)
+    }
+
+    /// Adds the attribute indexes to [`Self::sum_memory_bytes`], as far as the memory that nodes report
+    /// for their ready copies leaves room for them.
+    pub(super) fn estimate_total_bytes(&self, map: &ShardMap) -> u64 {
+        let reported_totals = self.nodes.values().filter_map(|node| {
+            let ready_copies = node.report.copies.iter().filter(|copy| copy.is_ready);
+            let row_share: f64 = ready_copies
+                .filter_map(|copy| map.list_layouts().find(|layout| layout.id == copy.layout))
+                .map(|layout| f64::from(layout.shard_count).recip())
+                .sum();
+            let used_bytes = node.report.memory_used_bytes;
+            (row_share > 0.0 && used_bytes > 0).then(|| (used_bytes as f64 / row_share) as u64)
+        });
+        let min_bytes = self.sum_memory_bytes();
+        let max_bytes =
+            min_bytes + self.sum_with_overlap(|collection| collection.attribute_index_bytes);
+        reported_totals
+            .max()
+            .map_or(max_bytes, |bytes| bytes.clamp(min_bytes, max_bytes))
+    }
+
+    fn sum_with_overlap(&self, get_bytes: impl Fn(&CollectionObservation) -> u64) -> u64 {
         let sizes = self
             .collections
             .iter()
             .map(|collection| match collection.has_overlap {
-                true => (collection.memory_bytes as f64 * f64::from(MAX_OVERLAP_FACTOR)) as u64,
-                false => collection.memory_bytes,
+                true => (get_bytes(collection) as f64 * f64::from(MAX_OVERLAP_FACTOR)) as u64,
+                false => get_bytes(collection),
             });
         sizes.sum()
     }

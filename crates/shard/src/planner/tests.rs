@@ -23,6 +23,7 @@ struct SimulatedNode {
     zone: String,
     replica: Option<u32>,
     is_running: bool,
+    memory_limit_bytes: u64,
     /// Its copies never become ready.
     is_stuck: bool,
     /// When each copy is ready.
@@ -74,6 +75,7 @@ impl Cluster {
                 zone: format!("z{}", number % 3),
                 replica: None,
                 is_running: true,
+                memory_limit_bytes: 4 * GIB,
                 is_stuck: false,
                 copies: BTreeMap::new(),
             };
@@ -86,6 +88,7 @@ impl Cluster {
             id: CollectionId(Timestamp(1)),
             row_count,
             memory_bytes,
+            attribute_index_bytes: 0,
             has_overlap: false,
             vector_file_bytes: 0,
             has_drifted: false,
@@ -146,7 +149,7 @@ impl Cluster {
                     zone: node.zone.clone(),
                     replica: node.replica,
                     copies: copies.collect(),
-                    memory_limit_bytes: 4 * GIB,
+                    memory_limit_bytes: node.memory_limit_bytes,
                     memory_used_bytes: self.used_bytes_per_copy * node.copies.len() as u64,
                     core_count: self.core_count,
                     ..IndexNodeReport::default()

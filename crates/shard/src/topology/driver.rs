@@ -115,10 +115,12 @@ impl Term {
             let dimension = collection.settings.dimension;
             let file_bytes_per_row =
                 usize::from(has_external_vectors(dimension)) * dimension * size_of::<f32>();
+            let (row_bytes, index_bytes) = estimate_row_bytes(table);
             CollectionObservation {
                 id: collection.id,
                 row_count,
-                memory_bytes: row_count * estimate_row_bytes(table),
+                memory_bytes: row_count * row_bytes,
+                attribute_index_bytes: row_count * index_bytes,
                 has_overlap: (state.layouts.iter())
                     .any(|layout| layout.get_placement(collection.id).has_overlap()),
                 vector_file_bytes: row_count * file_bytes_per_row as u64,
@@ -147,8 +149,9 @@ impl Shared {
     }
 }
 
-/// Returns the memory that a row of `table` takes on an index node (docs/sizing.md).
-fn estimate_row_bytes(table: TableView<'_>) -> u64 {
+/// Returns the memory that a row of `table` takes on an index node (docs/sizing.md): outside the
+/// attribute index, and in it.
+fn estimate_row_bytes(table: TableView<'_>) -> (u64, u64) {
     const FIXED_BYTES: usize = 220;
     const INDEX_BYTES_PER_VALUE: usize = 24;
     const SAMPLE_ROWS: usize = 64;
@@ -164,15 +167,14 @@ fn estimate_row_bytes(table: TableView<'_>) -> u64 {
         .scan_by_key(RowKey(0))
         .take(sample_count)
         .map(|row| row.1);
-    let sample_bytes: usize = table
-        .read_rows(slots)
-        .map(|(_, row)| {
-            row.id.len()
-                + row.attributes.len()
-                + INDEX_BYTES_PER_VALUE * count_values(row.attributes)
-        })
-        .sum();
-    (FIXED_BYTES + vector_bytes + sample_bytes / sample_count.max(1)) as u64
+    let (mut sample_bytes, mut value_count) = (0, 0);
+    for (_, row) in table.read_rows(slots) {
+        sample_bytes += row.id.len() + row.attributes.len();
+        value_count += count_values(row.attributes);
+    }
+    let row_bytes = FIXED_BYTES + vector_bytes + sample_bytes / sample_count.max(1);
+    let index_bytes = INDEX_BYTES_PER_VALUE * value_count / sample_count.max(1);
+    (row_bytes as u64, index_bytes as u64)
 }
 
 /// Counts the values of `attributes`, with each element of an array as one.

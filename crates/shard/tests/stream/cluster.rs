@@ -113,6 +113,7 @@ pub struct Network {
     /// The probability that a response is lost, and the source of that decision.
     pub loss: Mutex<(f64, StdRng)>,
     pub traffic: Mutex<Traffic>,
+    pub is_memory_low: AtomicBool,
     pub is_memory_exhausted: AtomicBool,
     /// The requests of a copy that has applied this timestamp fail.
     pub failure_timestamp: Mutex<Timestamp>,
@@ -136,6 +137,10 @@ impl Network {
 }
 
 impl ChangeSource for Network {
+    fn is_memory_low(&self) -> bool {
+        self.is_memory_low.load(Ordering::Relaxed)
+    }
+
     fn is_memory_exhausted(&self) -> bool {
         self.is_memory_exhausted.load(Ordering::Relaxed)
     }
@@ -224,6 +229,7 @@ impl Cluster {
                 links: (0..log_node_count).map(|_| Link::default()).collect(),
                 loss: Mutex::new((0.0, StdRng::seed_from_u64(0))),
                 traffic: Mutex::default(),
+                is_memory_low: AtomicBool::new(false),
                 is_memory_exhausted: AtomicBool::new(false),
                 failure_timestamp: Mutex::new(Timestamp::MAX),
             }),

@@ -22,6 +22,17 @@ async fn start_cluster(options: PublisherOptions) -> (Cluster, ShardKey) {
     (cluster, key)
 }
 
+/// Starts a copy that has 1,000 rows and keeps an hour of history.
+async fn start_cluster_with_long_history(options: PublisherOptions) -> (Cluster, ShardKey) {
+    let (mut cluster, key) = start_cluster(options).await;
+    cluster.stop_copy(key).await;
+    cluster.history_duration = Duration::from_secs(3_600);
+    cluster.commit(encode_upserts(0..1000, DIMENSION, 1));
+    cluster.start_copy(key);
+    cluster.check_all_copies(NOTES).await;
+    (cluster, key)
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_copy_serves_every_timestamp_within_the_default_staleness() {
     let (mut cluster, key) = start_cluster(PublisherOptions::default()).await;
@@ -46,14 +57,28 @@ async fn a_copy_that_must_not_be_evicted_serves_while_it_waits_for_memory() {
     cluster.stop_copy(key).await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_copy_that_is_low_on_memory_drops_only_a_large_history() {
+    let (mut cluster, key) = start_cluster_with_long_history(PublisherOptions::default()).await;
+    let timestamp = cluster.get_timestamp();
+    (cluster.network.is_memory_low).store(true, Ordering::Relaxed);
+    for _ in 0..20 {
+        cluster.commit(encode_upserts(0..1, DIMENSION, 2));
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    assert!(cluster.check_copy(key, NOTES, timestamp));
+    cluster.commit(encode_upserts(0..1000, DIMENSION, 2));
+    let deadline = Instant::now() + Duration::from_secs(30);
+    while cluster.check_copy(key, NOTES, timestamp) {
+        assert!(Instant::now() < deadline, "the copy kept its history");
+        cluster.commit(encode_upserts(0..1, DIMENSION, 2));
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
 /// Deletes 1,000 rows, and asserts that the copy still serves the timestamp before that.
 async fn check_large_delete(options: PublisherOptions) {
-    let (mut cluster, key) = start_cluster(options).await;
-    cluster.stop_copy(key).await;
-    cluster.history_duration = Duration::from_secs(3_600);
-    cluster.commit(encode_upserts(0..1000, DIMENSION, 1));
-    cluster.start_copy(key);
-    cluster.check_all_copies(NOTES).await;
+    let (mut cluster, key) = start_cluster_with_long_history(options).await;
     let timestamp = cluster.get_timestamp();
     cluster.commit(encode_team_deletion(1));
     cluster.check_all_copies(NOTES).await;

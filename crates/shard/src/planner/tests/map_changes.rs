@@ -148,3 +148,62 @@ fn a_collection_below_the_training_minimum_causes_no_layout() {
         assert_eq!((cluster.built_copy_count, cluster.activity), (2, None));
     }
 }
+
+#[test]
+fn a_replica_too_small_for_the_active_layout_does_not_block_the_next() {
+    let mut cluster = Cluster::new(3, Some(1), Some(1));
+    cluster.set_collection(10_000_000, 5 * GIB / 2);
+    cluster.add_nodes(3);
+    cluster.nodes.get_mut("i2").unwrap().memory_limit_bytes = 2 * GIB;
+    cluster.wait_until_settled();
+    cluster.map.settings.shard_count = Some(4);
+    run_until(&mut cluster, |cluster| {
+        cluster.get_active().shard_count == 4
+    });
+}
+
+#[test]
+fn a_lost_shard_evicts_the_copies_of_an_incomplete_next_layout() {
+    let mut cluster = start_cluster(1, 3, 2, 4 * GIB);
+    cluster.map.rebalance_count += 1;
+    cluster.run_for(10);
+    assert_eq!(cluster.list_node_sizes(), [1].into());
+    cluster.set_running("i0", false);
+    cluster.run_for(15);
+    assert_eq!(cluster.count_copies(0), [1, 1]);
+    assert_eq!(cluster.built_copy_count, 4);
+}
+
+#[test]
+fn a_lost_shard_does_not_evict_a_next_layout_that_has_all_shards() {
+    let mut cluster = start_cluster(1, 2, 1, 2 * GIB);
+    cluster.map.rebalance_count += 1;
+    cluster.nodes.get_mut("i1").unwrap().is_stuck = true;
+    cluster.run_for(10);
+    cluster.set_running("i0", false);
+    cluster.run_for(15);
+    cluster.nodes.get_mut("i1").unwrap().is_stuck = false;
+    run_until(&mut cluster, Cluster::is_searchable);
+    assert_eq!(cluster.built_copy_count, 2);
+}
+
+#[test]
+fn an_overestimated_attribute_index_does_not_block_a_repair() {
+    let mut cluster = start_cluster(1, 2, 1, GIB);
+    cluster.observation.collections[0].attribute_index_bytes = 4 * GIB;
+    cluster.set_running("i0", false);
+    cluster.run_for(15);
+    assert_eq!(cluster.count_copies(0), [1]);
+}
+
+#[test]
+fn a_next_layout_needs_room_for_the_attribute_index_up_to_the_reported_memory() {
+    for (used_bytes, expected_shard_count) in [(GIB, 1), (2 * GIB, 2)] {
+        let mut cluster = start_cluster(1, 3, 2, GIB);
+        cluster.observation.collections[0].attribute_index_bytes = 4 * GIB;
+        cluster.used_bytes_per_copy = used_bytes;
+        cluster.map.settings.shard_count = Some(1);
+        cluster.run_for(30);
+        assert_eq!(cluster.get_active().shard_count, expected_shard_count);
+    }
+}
