@@ -10,4 +10,5 @@ has this bug.
 
 **Cost.** The batch then starts again, and can time out. Log nodes hold its watermark at any memory use.
 
-**Test.** `a_copy_that_is_low_on_memory_drops_only_a_large_history` covers the shortened history. The script passes.
+**Test.** `a_copy_that_is_low_on_memory_drops_only_a_large_history` covers the shortened history. In the script, all 805
+writes succeeded; the batch timed out after 60 s, in a debug build on a loaded machine.

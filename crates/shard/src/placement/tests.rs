@@ -275,6 +275,27 @@ fn off_topic_queries_do_not_inherit_the_limit_of_the_others() {
     assert!(recall >= 0.98, "recall {recall}");
 }
 
+/// Expected to fail; see `journal/bug-two-topic-queries-skip-shards.md`.
+#[test]
+#[should_panic(expected = "two-topic queries have recall")]
+fn queries_between_two_topics_do_not_inherit_the_limit_of_the_others() {
+    let rng = &mut SmallRng::seed_from_u64(1);
+    let fixture = Fixture::train(Metric::L2, generate_topics(rng, 4000, 200));
+    let mut recall_sum = 0.0;
+    for _ in 0..10 {
+        fixture.run_searches(&generate_topics(rng, 1000, 0), None);
+        let mut queries = generate_topics(rng, 20, 0);
+        let others = generate_topics(rng, 20 + TOPIC_COUNT, 0);
+        let offset = rng.random_range(1..TOPIC_COUNT) * others.dimension;
+        for (value, other) in queries.values.iter_mut().zip(&others.values[offset..]) {
+            *value = value.midpoint(*other);
+        }
+        recall_sum += fixture.run_searches(&queries, None).1;
+    }
+    let recall = recall_sum / 10.0;
+    assert!(recall >= 0.98, "two-topic queries have recall {recall}");
+}
+
 #[test]
 fn duplicates_are_spread_over_shards_and_all_of_them_are_asked() {
     for duplicate_count in [1000, 2000] {
@@ -469,4 +490,19 @@ fn tiny_vectors_are_divided_evenly() {
             "{row_counts:?}"
         );
     }
+}
+
+/// Expected to fail; see `journal/bug-small-tiny-collections-never-settle.md`.
+#[test]
+#[should_panic(expected = "all rows are in one shard")]
+fn a_small_collection_of_tiny_vectors_is_divided() {
+    let mut rows = generate_clusters(1, 4000, 0.0);
+    rows.values.iter_mut().for_each(|value| *value *= 1e-30);
+    let (snapshot, collection) = load_rows(Metric::L2, &rows);
+    let choices = LayoutChoices::new(SHARD_COUNT, PlacementPolicy::Neighborhood);
+    let row_shards = assign_rows(&Layout::train(&snapshot, choices).0, collection, &rows);
+    assert!(
+        row_shards.iter().any(|shards| *shards != row_shards[0]),
+        "all rows are in one shard"
+    );
 }

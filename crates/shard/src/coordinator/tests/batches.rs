@@ -39,3 +39,23 @@ async fn a_batch_renews_its_watermark_on_the_nodes_that_wait_for_a_slow_shard() 
         assert!(interval < Duration::from_secs(2), "{node_id}: {interval:?}");
     }
 }
+
+/// Expected to fail; see `journal/bug-long-search-loses-watermark.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the watermark was not renewed")]
+async fn a_single_search_renews_its_watermark_while_it_waits_for_a_slow_shard() {
+    let cluster = Cluster::start_hashed(2);
+    cluster.set_shard_behavior(0, Behavior::Slow(Duration::from_secs(10)));
+    let request = Request {
+        is_exact: true,
+        timeout: Duration::from_secs(60),
+        ..Request::default()
+    };
+    cluster.search(&request).await.unwrap().result.unwrap();
+    let interval = cluster.get_max_call_interval("replica0-shard1");
+    // The interval is zero if the node got only one call.
+    assert!(
+        !interval.is_zero() && interval < Duration::from_secs(2),
+        "the watermark was not renewed"
+    );
+}
