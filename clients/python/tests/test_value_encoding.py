@@ -11,6 +11,7 @@ from typing import Any
 
 import numpy as np
 import pandas as pd
+import polars as pl
 import pyarrow as pa
 import pytest
 import pytz
@@ -214,3 +215,26 @@ def test_numpy_date_operand_equals_the_date_and_its_midnight(
     for name, expected in counts.items():
         filter = {"due": {name: pa.array(days[1:2]) if name.endswith("in") else days[1]}}
         assert session.count(collection, filter, timeout_ms=60_000).count == expected
+
+
+@pytest.mark.parametrize("fraction", ["", ".123456", ".000000001", ".123456789"])
+@pytest.mark.parametrize("year", [1969, 2026])
+def test_polars_series_keeps_its_nanoseconds(year: int, fraction: str) -> None:
+    text = f"{year}-03-01T10:00:00{fraction}"
+    series = pl.Series(np.array([text], "datetime64[ns]"))
+    cases: list[tuple[object, object]] = [
+        (series, [text]),
+        (series.dt.replace_time_zone("Asia/Kolkata"), [f"{text}+05:30"]),
+        (series.implode(), [[text]]),
+        (series.to_frame(), [[text]]),
+    ]
+    for value, expected in cases:
+        for encode in (encode_attributes, encode_filter):
+            assert decode_attributes(encode("value", {"time": value})) == {"time": expected}
+
+
+def test_arrow_date64_is_encoded_like_a_numpy_date() -> None:
+    days = np.array([-1, 1], "datetime64[D]")
+    array = pa.array(days.tolist(), pa.date64())
+    for encode in (encode_attributes, encode_filter):
+        assert encode("value", {"due": {"$nin": array}}) == encode("value", {"due": {"$nin": days}})

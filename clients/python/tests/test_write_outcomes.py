@@ -10,6 +10,7 @@ from mock_nodes import TIMEOUT_MS, URLS, Network, start_nodes
 from tidegate import Client, ErrorCode, TidegateError
 from tidegate import _messages_pb2 as messages
 from tidegate._bulk_load import _MAX_BATCH_ROWS
+from tidegate._call import _uncertain_request_ids
 from tidegate._connection import Connection, Outcome
 from tidegate._stream import Credentials, StreamError
 
@@ -124,3 +125,20 @@ def test_retry_that_reaches_the_first_release_leaves_the_outcome_open(network: N
     with Client(URLS[0]) as client, pytest.raises(TidegateError) as caught:
         client.create_session().delete("notes", ["a"], filter={"team": "x"}, timeout_ms=TIMEOUT_MS)
     assert caught.value.code == ErrorCode.OUTCOME_UNKNOWN
+
+
+@pytest.mark.parametrize("code", ["INVALID_TOKEN", "UNAUTHENTICATED", "PERMISSION_DENIED"])
+def test_repeat_of_a_generated_id_is_recognized_without_process_state(
+    network: Network, code: str
+) -> None:
+    [node] = start_nodes(network, 7, URLS[:1])
+    refusal = messages.Error(retry_after_ms=2 * TIMEOUT_MS)
+    node.on_request = lambda _, response: response.error.CopyFrom(refusal)
+    options: dict[str, Any] = {"timeout_ms": TIMEOUT_MS}
+    for node_code in ("OUTCOME_UNKNOWN", code):
+        refusal.code = node_code
+        with Client(URLS[0]) as client, pytest.raises(TidegateError) as caught:
+            client.create_session().delete("notes", ["a"], **options)
+        assert caught.value.code == ErrorCode.OUTCOME_UNKNOWN
+        options["request_id"] = caught.value.request_id
+        _uncertain_request_ids.clear()

@@ -13,7 +13,7 @@ from typing import Generic, TypeVar
 
 from tidegate import _messages_pb2 as messages
 from tidegate._connection import Outcome
-from tidegate._encoding import renew_old_request_id
+from tidegate._encoding import has_generated_id_marker, renew_old_request_id
 from tidegate._errors import (
     RETRYABLE_CODES,
     ErrorCode,
@@ -297,5 +297,8 @@ class Call(Generic[T]):
         # `REQUEST_EXPIRED` already leaves an earlier call open, and ends the caller's repeats.
         if self._is_id_generated or code == ErrorCode.REQUEST_EXPIRED:
             return False
+        # The caller can have such an id only from the error of an earlier call.
+        if has_generated_id_marker(request_id):
+            return True
         # A first call must report a permanent error, or its caller would repeat it forever.
         return code in RETRYABLE_CODES or request_id in _uncertain_request_ids.copy()

@@ -20,6 +20,8 @@ _DEFAULT_WRITE_TIMEOUT_MS = 5000
 _MAX_TIMEOUT_MS = 600_000
 _REQUEST_ID_RENEWAL_AGE_MS = 60_000
 """About half of the time after which the cluster refuses a `request_id`."""
+_GENERATED_ID_MARKER = 0xD6A
+"""The `rand_a` field of each UUIDv7 that this client generates."""
 _FLOAT32 = np.dtype("<f4")
 _ON_LAG = {"auto": messages.ON_LAG_AUTO, "wait": messages.ON_LAG_WAIT, "fail": messages.ON_LAG_FAIL}
 _CONSISTENCY = {"session": messages.CONSISTENCY_SESSION, "strong": messages.CONSISTENCY_STRONG}
@@ -138,11 +140,16 @@ def renew_old_request_id(message: messages.WriteOptions) -> None:
         message.request_id = _create_uuid7()
 
 
+def has_generated_id_marker(request_id: str) -> bool:
+    """Return whether a Python client in any process may have generated `request_id`."""
+    return request_id.split("-")[2:3] == [f"7{_GENERATED_ID_MARKER:03x}"]
+
+
 def _create_uuid7() -> str:
     """Return a UUID of version 7, which the standard library has only from Python 3.14."""
     unix_ms = time.time_ns() // 1_000_000
     version, variant = 7 << 76, 2 << 62
-    random_bits = secrets.randbits(12) << 64 | secrets.randbits(62)
+    random_bits = _GENERATED_ID_MARKER << 64 | secrets.randbits(62)
     return str(uuid.UUID(int=unix_ms << 80 | version | variant | random_bits))
 
 

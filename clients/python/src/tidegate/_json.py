@@ -69,12 +69,28 @@ def _convert_numpy_scalar(value: np.generic) -> object:
     return value.item() if value.dtype.kind in "biu" or isinstance(value, float) else value
 
 
+def _restore_nanoseconds(value: datetime.datetime, numpy_value: np.datetime64) -> object:
+    """Return `value`, or its text if `numpy_value` has a fraction of a microsecond."""
+    fraction = _format_datetime64(numpy_value).partition(".")[2]
+    if len(fraction) <= 6:
+        return value
+    text = _format_date_or_time(value.replace(microsecond=0))
+    index = len("YYYY-MM-DDTHH:MM:SS")
+    return f"{text[:index]}.{fraction}{text[index:]}"
+
+
 def _restore_numpy_types(element: object, numpy_element: object) -> Any:
-    """Return `element` with the float32 values and dates of `numpy_element`, its NumPy form."""
+    """Return `element` with the float32 values, dates and nanoseconds of `numpy_element`."""
     if element is None:
         return None if numpy_element is None else math.nan
     if isinstance(numpy_element, _NARROW_FLOAT_TYPES) or _is_numpy_date(numpy_element):
         return numpy_element
+    if isinstance(numpy_element, np.datetime64):
+        if type(element) is datetime.date:
+            return np.datetime64(element, "D")
+        # The subclass of pandas has its own nanoseconds.
+        if type(element) is datetime.datetime:
+            return _restore_nanoseconds(element, numpy_element)
     if isinstance(element, list) and isinstance(numpy_element, np.ndarray):
         return [_restore_numpy_types(*pair) for pair in zip(element, numpy_element, strict=True)]
     if isinstance(element, dict) and isinstance(numpy_element, dict):
