@@ -9,3 +9,5 @@ its delimiters are aligned with a padded header. In any other row under such a h
 refused. The quoting validator confirms a space before a quote.
 
 **Test.** `spaces_in_column_names_do_not_change_text` failed before the fix. The tester's script passes.
+
+**Later.** The test of alignment [was removed](bug-csv-trimming-depends-on-id-length.md).

@@ -14,3 +14,5 @@ is refused.
 
 **Later.** Counting padded names [changed valid files](bug-csv-header-spaces-trim-text.md), and was replaced by a
 test of alignment.
+That [was removed too](bug-csv-trimming-depends-on-id-length.md): the script now sees its padded id refused, and
+[other aligned cells keep their spaces](bug-csv-aligned-quoted-vectors.md).

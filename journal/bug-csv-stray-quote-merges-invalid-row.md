@@ -1,15 +1,14 @@
-# Bug: stray quotes merged an invalid row with a valid one
+# Bug: stray quotes merge an invalid row with a valid one
 
-Found by an independent tester of the import and Python fixes (a model). Id 2 got the vector of id 3, with exit
-status 0.
+Status: open
 
-**Cause.** The check of bug 83 needed two complete rows.
+Found by an independent tester of the import and Python fixes (a model). Id 2 gets the vector of id 3, with exit
+status 0, as in release 0.2.0.
 
-**Fix.** A line also counts as a row if it has extra cells and a vector of the same dimension, or if it has a
-missing or malformed vector and an id of the same numbered form.
+**Cause.** In a file written without quoting, one cell starts with `"` and a later one ends with it. These are
+exactly the bytes that a CSV writer produces for one row with a multiline cell, so no reader can tell the two files
+apart. That also holds if both rows are valid.
 
-The suggested count of cells was rejected, because it refuses ordinary text like `Hi Ann,` followed by `thanks,
-Bob`. A row with too few cells, or with neither a vector nor a digit in its id, cannot be told from such text, and
-is still read as the valid CSV that it is.
-
-**Test.** `stray_quote_is_refused_with_its_line` failed before the fix. The tester's script passes.
+**Tried.** Counting cells refuses text like `Hi Ann,` followed by `thanks, Bob`. A check for lines with a vector or
+a numbered id passed the script, but [refused valid files](bug-csv-citations-refused.md) and was removed. Such data
+must be exported with quoting.

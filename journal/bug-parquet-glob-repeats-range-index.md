@@ -11,3 +11,5 @@ as in release 0.2.0.
 
 **Test.** `range_index_that_several_files_of_a_directory_repeat_is_refused` and
 `range_index_may_repeat_if_it_is_not_the_id` failed before the fix. The tester's script passes.
+
+**Later.** Partitions [are compared under any index name](bug-parquet-repeated-range-attribute-wrong.md).

@@ -10,3 +10,5 @@ times of day, keep their byte order. Other digits are integers. Names cannot alw
 read as versions.
 
 **Test.** `files_of_a_directory_are_read_in_numeric_order` failed before the fix. The tester's script passes.
+
+**Later.** The detection of identifiers [was removed](bug-parquet-sortable-names-misordered.md).

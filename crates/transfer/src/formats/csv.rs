@@ -13,8 +13,7 @@ use tidegate_core::validation::quote;
 use tidegate_proto::Upsert;
 
 use super::csv_columns::{ColumnProfile, is_absent};
-use super::csv_merged_rows::has_merged_rows;
-use super::csv_quoting::{QUOTING_HINT, QuotingValidator};
+use super::csv_quoting::QuotingValidator;
 use super::fields::Record;
 use super::json_lines::open_text;
 use super::text_values::TextType;
@@ -42,7 +41,6 @@ pub(super) struct CsvSource {
     table: Rc<CsvTable>,
     path: PathBuf,
     reader: Reader<QuotingValidator>,
-    delimiter: u8,
     file_bytes: Option<u64>,
     names: Vec<String>,
     /// The names with their padding.
@@ -51,15 +49,6 @@ pub(super) struct CsvSource {
     column_types: Vec<TextType>,
     next_index: u64,
     args: InputArgs,
-}
-
-/// Returns whether spaces in `header` put its delimiters right above those of `record`.
-fn is_aligned(header: &StringRecord, record: &ByteRecord) -> bool {
-    let names = || header.iter().take(header.len() - 1);
-    names().any(|name| name.trim() != name)
-        && names().zip(record).all(|(name, cell)| {
-            name.chars().count() == String::from_utf8_lossy(cell).chars().count()
-        })
 }
 
 impl CsvSource {
@@ -102,7 +91,6 @@ impl CsvSource {
                     table: Rc::clone(table),
                     path: path.to_owned(),
                     reader,
-                    delimiter,
                     file_bytes,
                     names,
                     column_types: Vec::new(),
@@ -124,8 +112,8 @@ impl CsvSource {
         )
     }
 
-    /// Trims the cells if the header has a space after each delimiter, or is aligned with `record`.
-    fn remove_padding(&self, record: &mut ByteRecord, has_quoted_cell: bool) -> Result<()> {
+    /// Trims the cells if the header has a space after each delimiter.
+    fn remove_padding(&self, record: &mut ByteRecord) -> Result<()> {
         let Self {
             header,
             names,
@@ -133,9 +121,7 @@ impl CsvSource {
             next_index,
             ..
         } = self;
-        if header.iter().skip(1).all(|name| name.starts_with(' '))
-            || (!has_quoted_cell && is_aligned(header, record))
-        {
+        if header.iter().skip(1).all(|name| name.starts_with(' ')) {
             let is_quoted_late =
                 |cell: &[u8]| cell.starts_with(b" ") && cell.trim_ascii().starts_with(b"\"");
             ensure!(
@@ -159,12 +145,9 @@ impl CsvSource {
     /// Returns the next record that has a cell which is not blank.
     fn read_record(&mut self) -> Result<Option<ByteRecord>> {
         let mut record = ByteRecord::new();
-        let previous_quote_line = self.reader.get_ref().quote_line_number;
         while self.reader.read_byte_record(&mut record)? {
             if !record.as_slice().trim_ascii().is_empty() {
-                let has_quoted_cell =
-                    self.reader.get_ref().quote_line_number != previous_quote_line;
-                self.remove_padding(&mut record, has_quoted_cell)?;
+                self.remove_padding(&mut record)?;
                 return Ok(Some(record));
             }
         }
@@ -197,10 +180,6 @@ impl CsvSource {
                 .collect();
             let mut valid_rows = Vec::new();
             for ((row_index, record), row) in records.iter().zip(rows) {
-                ensure!(
-                    !has_merged_rows(record, self.delimiter, names, args),
-                    "row index {row_index}: a cell starts with a quote and spans lines that look like complete rows; {QUOTING_HINT}, or use JSON Lines"
-                );
                 if row.and_then(|row| validator.validate_row(row)).is_ok() {
                     valid_rows.push((*row_index, split_cells(record, names)?));
                 }
@@ -279,7 +258,7 @@ fn split_cells<'a>(
 }
 
 /// Reads a list as JSON, Python, NumPy or PostgreSQL prints it.
-pub(super) fn parse_vector(field: &str, cell: &str) -> tidegate_core::Result<Vec<f32>> {
+fn parse_vector(field: &str, cell: &str) -> tidegate_core::Result<Vec<f32>> {
     let list = cell
         .trim()
         .strip_prefix(['[', '{', '('])

@@ -10,7 +10,7 @@ use super::text_values::TextType;
 /// What NumPy, R, spreadsheets and databases write for an absent number.
 const MISSING_MARKERS: [&str; 6] = ["nan", "na", "n/a", "#n/a", "null", "\\n"];
 
-pub(super) fn is_missing_marker(cell: &str) -> bool {
+fn is_missing_marker(cell: &str) -> bool {
     let cell = cell.trim_ascii();
     cell.is_empty()
         || MISSING_MARKERS

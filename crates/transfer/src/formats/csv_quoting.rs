@@ -8,7 +8,7 @@ use super::json_lines::{BYTE_ORDER_MARK, MAX_LINE_BYTES};
 /// A longer line is checked in several parts.
 const MAX_PART_BYTES: u64 = 64 << 10;
 
-pub(super) const QUOTING_HINT: &str =
+const QUOTING_HINT: &str =
     "enclose such a cell in quotes and double each quote in it, as PostgreSQL's FORMAT csv does";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -35,7 +35,7 @@ pub(super) struct QuotingValidator {
     previous_byte: u8,
     line_number: u64,
     /// The line in which the latest quoted cell starts.
-    pub quote_line_number: u64,
+    quote_line_number: u64,
     /// Whether an unquoted cell has started with spaces and a quote.
     pub has_padded_quote: bool,
     quoted_bytes: usize,

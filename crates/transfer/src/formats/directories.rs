@@ -1,13 +1,14 @@
 //! Lists the files of a Parquet data set.
 
 use std::collections::{HashMap, HashSet};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
 use walkdir::{DirEntry, WalkDir};
 
-/// The digits of the largest 64-bit number.
-const NUMBER_WIDTH: usize = 20;
+/// The digits of a date like `20260301`.
+const DATE_WIDTH: usize = 8;
 const UNIX_TIME_WIDTH: usize = 10;
 
 /// Leaves out the markers and checksums that writers name with a leading `_` or `.`.
@@ -38,13 +39,9 @@ fn list_files_in_order(
 ) -> Vec<PathBuf> {
     let mut entries = children.remove(directory).unwrap_or_default();
     entries.sort_by(|left, right| left.file_name().cmp(right.file_name()));
-    let identifier_widths = (entries.iter())
-        .flat_map(|entry| split_words(entry.file_name().as_encoded_bytes()))
-        .filter(|word| may_be_identifier(word) && has_letter_after_digit(word))
-        .map(<[u8]>::len)
-        .collect();
+    let counter_widths = find_counter_widths(&entries);
     entries.sort_by_cached_key(|entry| {
-        create_sort_key(entry.file_name().as_encoded_bytes(), &identifier_widths)
+        create_sort_key(entry.file_name().as_encoded_bytes(), &counter_widths)
     });
     let list_files = |entry: DirEntry| match entry.file_type().is_dir() {
         true => list_files_in_order(entry.path(), children),
@@ -53,18 +50,37 @@ fn list_files_in_order(
     entries.into_iter().flat_map(list_files).collect()
 }
 
-/// Returns the alphanumeric runs of `name`, and the separators between them.
-fn split_words(name: &[u8]) -> impl Iterator<Item = &[u8]> {
-    name.chunk_by(|left, right| left.is_ascii_alphanumeric() == right.is_ascii_alphanumeric())
+/// Returns the positions of the integers in `name` that no letter follows.
+fn find_integers(name: &[u8]) -> impl Iterator<Item = Range<usize>> {
+    let mut end = 0;
+    name.chunk_by(|left, right| left.is_ascii_digit() == right.is_ascii_digit())
+        .filter_map(move |run| {
+            let start = end;
+            end += run.len();
+            let is_integer = run[0].is_ascii_digit()
+                && !name.get(end).is_some_and(u8::is_ascii_alphabetic)
+                && !precedes_fraction(&name[..start]);
+            is_integer.then_some(start..end)
+        })
 }
 
-/// Returns whether `word` is hexadecimal, like a part of a UUID, or long, like a ULID.
-fn may_be_identifier(word: &[u8]) -> bool {
-    word.len() >= NUMBER_WIDTH || word.iter().all(u8::is_ascii_hexdigit)
-}
-
-fn has_letter_after_digit(word: &[u8]) -> bool {
-    !word.is_sorted_by_key(u8::is_ascii_digit)
+/// Maps each prefix that an integer shorter than a date follows to the width of its longest integer.
+fn find_counter_widths(entries: &[DirEntry]) -> HashMap<Vec<u8>, usize> {
+    let mut widths = HashMap::new();
+    for entry in entries {
+        let name = entry.file_name().as_encoded_bytes();
+        for range in find_integers(name) {
+            let (min_width, max_width) = widths
+                .entry(&name[..range.start])
+                .or_insert((usize::MAX, 0));
+            *min_width = range.len().min(*min_width);
+            *max_width = range.len().max(*max_width);
+        }
+    }
+    (widths.into_iter())
+        .filter(|&(_, (min_width, _))| min_width < DATE_WIDTH)
+        .map(|(prefix, (_, max_width))| (prefix.to_vec(), max_width))
+        .collect()
 }
 
 /// Returns whether `prefix` ends with the decimal point of a Unix time or a time of day.
@@ -77,22 +93,18 @@ fn precedes_fraction(prefix: &[u8]) -> bool {
     }
 }
 
-/// Gives all integers one width, so that `part-2` sorts before `part-10`. Fractions of a second and
-/// identifiers with one of `identifier_widths` keep their byte order.
-fn create_sort_key(name: &[u8], identifier_widths: &HashSet<usize>) -> Vec<u8> {
+/// Pads the counters in `name` with zeros, so that `part-2` sorts before `part-10`. Identifiers of a
+/// fixed width, such as UUIDs, need no padding and keep their byte order.
+fn create_sort_key(name: &[u8], counter_widths: &HashMap<Vec<u8>, usize>) -> Vec<u8> {
     let (mut key, mut offset) = (Vec::new(), 0);
-    for word in split_words(name) {
-        let is_identifier = may_be_identifier(word) && identifier_widths.contains(&word.len());
-        for run in word.chunk_by(|left, right| {
-            is_identifier || left.is_ascii_digit() == right.is_ascii_digit()
-        }) {
-            if run[0].is_ascii_digit() && !precedes_fraction(&name[..offset]) {
-                key.resize(key.len() + NUMBER_WIDTH.saturating_sub(run.len()), b'0');
-            }
-            key.extend(run);
-            offset += run.len();
+    for range in find_integers(name) {
+        if let Some(width) = counter_widths.get(&name[..range.start]) {
+            key.extend(&name[offset..range.start]);
+            key.resize(key.len() + width - range.len(), b'0');
+            offset = range.start;
         }
     }
+    key.extend(&name[offset..]);
     key
 }
 

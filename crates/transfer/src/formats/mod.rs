@@ -2,7 +2,6 @@
 
 mod csv;
 mod csv_columns;
-mod csv_merged_rows;
 mod csv_quoting;
 mod decimals;
 mod directories;

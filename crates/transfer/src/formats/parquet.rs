@@ -29,7 +29,7 @@ use super::infinity::InfinityEncoderFactory;
 use super::pandas::{PandasMetadata, RangeIndex};
 use super::parquet_schema::create_reader_builder;
 use super::parquet_times::{TimeEncoderFactory, check_times};
-use super::partitions::Partition;
+use super::partitions::{InputFile, Partition};
 use super::uuid_text::UuidEncoderFactory;
 use super::{InputArgs, InputRow, Output, Position, RowSink, RowSource};
 
@@ -97,27 +97,28 @@ fn find_range_index(schema: &Schema) -> Option<RangeIndex> {
     index.filter(|index| schema.column_with_name(&index.name).is_none())
 }
 
-/// Refuses two files whose ids are the same range index. Arrow gives concatenated frames the range
-/// of the first, whose length each file may have.
+/// Refuses two files with the same range index, if it is their id or both are partitions. Arrow gives
+/// concatenated frames the range of the first, whose length each file may have.
 pub(super) fn check_range_indexes<'a>(
-    paths: impl Iterator<Item = &'a Path>,
+    files: impl Iterator<Item = &'a InputFile>,
     id_field: &str,
 ) -> Result<()> {
     // An unreadable file is reported when it is opened.
     let read_index = |path| {
         let builder = create_reader_builder(File::open(path).ok()?).ok()?;
-        find_range_index(builder.schema()).filter(|index| {
-            index.name == id_field && builder.metadata().file_metadata().num_rows() > 0
-        })
+        find_range_index(builder.schema())
+            .filter(|_| builder.metadata().file_metadata().num_rows() > 0)
     };
     let mut first_paths = HashMap::new();
-    for path in paths.filter(|path| path.is_file()) {
+    for file in files.filter(|file| file.path.is_file()) {
+        let path = &file.path;
         if let Some(index) = read_index(path)
+            && (index.name == id_field || !file.partitions.is_empty())
             && let Some(other_path) = first_paths.insert(index.clone(), path)
             && other_path.canonicalize()? != path.canonicalize()?
         {
             bail!(
-                "{} and {} have the same pandas range index {}; write them with index=True, or import them separately if the ids do repeat",
+                "{} and {} have the same pandas range index {}; write them with index=True, or import them separately if its values do repeat",
                 other_path.display(),
                 path.display(),
                 quote(&index.name)

@@ -87,9 +87,8 @@ pub(crate) fn list_input_files(
         }
     }
     let parquet_files = files.iter().filter(|file| file.format == Format::Parquet);
-    let parquet_paths = parquet_files.map(|file| &*file.path);
-    check_table_formats(parquet_paths.clone())?;
-    check_range_indexes(parquet_paths, id_field)?;
+    check_table_formats(parquet_files.clone().map(|file| &*file.path))?;
+    check_range_indexes(parquet_files, id_field)?;
     let csv_files = files.iter().filter(|file| file.format == Format::Csv);
     let csv_table = Rc::new(CsvTable::new(
         csv_files.map(|file| file.path.clone()).collect(),

@@ -12,11 +12,6 @@ fn stray_quote_is_refused_with_its_line() {
         ("2,\"Save\" fails,[2]\n", "quote in line 3"),
         ("2,\"a\" \"b\",[2]\n", "quote in line 3"),
         ("2,\"say \\\"no\\\"\",[2]\n", "quote in line 3"),
-        ("2,\"open,[2]\n3,monitor 27\",[3]\n", "complete rows"),
-        ("2,\"open,\n3,monitor 27\",[3]\n", "complete rows"),
-        ("2,\"open,now,[2]\n3,monitor 27\",[3]\n", "complete rows"),
-        ("2,\"open,[2]\n3,a,monitor 27\",[3]\n", "complete rows"),
-        ("2,\"open,[2]\n3,monitor 27\",NA\n", "complete rows"),
     ] {
         for delimiter in [",", ";", "\t", "|"] {
             for line_end in ["\n", "\r\n", "\r"] {
@@ -25,8 +20,7 @@ fn stray_quote_is_refused_with_its_line() {
                     .replace('\n', line_end);
                 let message = read_bytes("rows.csv", &text, &[]).unwrap_err().to_string();
                 assert!(
-                    (message.starts_with("line 3: ") || message.starts_with("row index 1: "))
-                        && message.contains(expected),
+                    message.starts_with("line 3: ") && message.contains(expected),
                     "{text:?}: {message}"
                 );
             }
@@ -171,15 +165,24 @@ fn column_has_one_type_in_all_files_of_a_command() {
 }
 
 #[test]
-fn padding_does_not_become_part_of_a_value() {
+fn cells_are_trimmed_only_if_a_space_follows_each_delimiter_of_the_header() {
+    for (header, team) in [("id,team ,vector", "EMEA "), ("id, team, vector", "EMEA")] {
+        let text = format!("{header}\n9,EMEA ,[1]\n10,EMEA ,[1]\n11,EMEA ,\"[1]\"");
+        assert_eq!(
+            describe_rows(read_bytes("rows.csv", text, &[])),
+            [9, 10, 11].map(|id| format!(r#"{id} {{"team":"{team}"}}"#))
+        );
+    }
+}
+
+#[test]
+fn ambiguous_padding_of_an_id_or_a_quote_is_refused() {
     for text in [
         "id |vector|team\na  |[1]   |x   ",
         "id|vector |team \na |[1]    |x    ",
     ] {
-        assert_eq!(
-            describe_rows(read_bytes("rows.csv", text, &[])),
-            [r#"a {"team":"x"}"#]
-        );
+        let error = read_bytes("rows.csv", text, &[]).unwrap_err();
+        assert!(error.to_string().contains("may be padding"), "{error}");
     }
     let rows = read_bytes("rows.csv", "id,vector,team \na,[1], x ", &[]);
     assert_eq!(describe_rows(rows), [r#"a {"team":" x "}"#]);
@@ -218,6 +221,9 @@ fn multiline_text_with_delimiters_is_accepted() {
         "Hi Ann,\nthanks, Bob",
         "Hi, Ann\n3,000 USD",
         "see [1], [2], [3]\na, b",
+        "see [1], [2], [3], and\nalso [4], [5], [6], too",
+        "a, b = [], []\nc, d = [], []\n",
+        "open,[2 1]\n3,monitor 27",
     ] {
         let text = format!("id,note,vector\n2,\"{note}\",[1 3]");
         let expected = format!("2 {}", serde_json::json!({"note": note}));

@@ -227,6 +227,9 @@ fn files_of_a_directory_are_read_in_numeric_order() {
         ["2024-9-30", "2024-10-1", "2024-10-2"],
         ["p-2-f3a0", "p-999-0a1b", "p-1000-00c1"],
         ["base", "d2", "d10"],
+        ["p-20260301", "p-202603011530", "p-20260302"],
+        ["p-mm719zk0", "p-mm71azuo", "p-mm71c05c"],
+        ["p-0", "p-5000000", "p-10000000"],
         ["v1.2", "v1.10", "v2.0"],
     ] {
         let directory = TempDir::new().unwrap();
@@ -355,4 +358,16 @@ fn range_index_may_repeat_if_it_is_not_the_id() {
     }
     let rows = describe_rows(read_file(directory.path(), &[]));
     assert_eq!(rows[1..3], [r#"2 {"row":1}"#, r#"3 {"row":0}"#]);
+}
+
+#[test]
+fn range_index_that_partitions_repeat_is_refused_under_any_name() {
+    let directory = TempDir::new().unwrap();
+    let pandas = json!({"index_columns": [{"name": "ticket", "start": 0, "stop": 2, "step": 1}]});
+    for (name, ids) in [("day=1/0.parquet", [1, 2]), ("day=2/0.parquet", [3, 4])] {
+        let bytes = encode_data_frame(Some(ids), &pandas);
+        write_file(&directory.path().join(name), bytes);
+    }
+    let error = read_file(directory.path(), &[]).unwrap_err();
+    assert!(error.to_string().contains("index \"ticket\""), "{error}");
 }
