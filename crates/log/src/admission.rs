@@ -88,6 +88,8 @@ struct Admission<'a> {
     started_at: Instant,
     quorum_reported_at: Option<Instant>,
     record_reports: BTreeMap<ReplicaId, RecordReport>,
+    /// The replicas that have applied an epoch which this node has skipped.
+    conflicting_replicas: BTreeSet<ReplicaId>,
 }
 
 /// Adds the voters of `committed` to the report of `node`, because a voter leads, votes and counts
@@ -131,6 +133,7 @@ pub(crate) async fn run_admission(context: &Arc<Context>, consensus: &Consensus)
         has_seed_named_cluster: false,
         quorum_reported_at: None,
         record_reports: BTreeMap::new(),
+        conflicting_replicas: BTreeSet::new(),
         has_peer_named_leader: false,
         missing: MissingEntries::read_marker(directory, last_log)?,
         was_sole_voter: Marker::SoleVoter.is_present(directory)?,
@@ -155,6 +158,11 @@ pub(crate) async fn run_admission(context: &Arc<Context>, consensus: &Consensus)
             () = context.admission_wakeup.notified() => admission.send_requests().await,
             _ = view.changed() => admission.send_requests().await,
             Some(answer) = admission.requests.next() => admission.record_answer(answer),
+        }
+        if admission.has_abandoned_epoch() {
+            // The error reports the divergence, and the restart ends this task.
+            let _ = consensus.record_divergence(context).await;
+            return std::future::pending().await;
         }
         admission.restore_fence_when_due();
         let fence = consensus.rejoin.lock().get_fence();
@@ -218,7 +226,9 @@ impl Admission<'_> {
                 .members
                 .get(&context.get_replica())
                 .is_some_and(|m| m.url == *url);
-            if !is_own && self.pending_urls.insert(url.clone()) {
+            if is_own {
+                self.untried_seeds.remove(url);
+            } else if self.pending_urls.insert(url.clone()) {
                 let url = url.clone();
                 let request = async move {
                     let state = fetch_peer_state(context, &url, has_unused_record).await;
@@ -277,6 +287,7 @@ impl Admission<'_> {
                         _ => {
                             if own_cluster_id.is_some() {
                                 self.learn_member_history(&url, &peer);
+                                self.compare_epochs(&peer);
                             }
                             self.record_description(round, *peer);
                         }
@@ -407,6 +418,22 @@ impl Admission<'_> {
         }
     }
 
+    fn compare_epochs(&mut self, peer: &PeerState) {
+        let mut starts = peer
+            .details
+            .iter()
+            .flat_map(|details| &details.epoch_starts);
+        if starts.any(|start| self.context.identity.has_skipped_epoch(start.epoch)) {
+            self.conflicting_replicas.insert(peer.node.member.replica);
+        }
+    }
+
+    /// Returns whether a quorum has recovered without this node's epoch, under a lower number.
+    fn has_abandoned_epoch(&self) -> bool {
+        (self.own.as_ref())
+            .is_some_and(|(own, _)| view::is_quorum(&own.membership, &self.conflicting_replicas))
+    }
+
     /// Returns the seeds of this node and of the voters that have not answered, and may know of a
     /// later membership.
     fn list_silent_seeds(&self) -> BTreeSet<String> {
@@ -481,7 +508,11 @@ impl Admission<'_> {
             let prefers_record =
                 rejoin.get_fence().is_none() && self.find_valid_confirmations().is_some();
             rejoin.set_conditions(RoundConditions {
-                is_suspended: prefers_record || self.is_awaiting_seeds() || self.lacks_source(),
+                // A removed seed is not awaited, but it may have been added again.
+                is_suspended: prefers_record
+                    || !self.untried_seeds.is_empty()
+                    || self.is_awaiting_seeds()
+                    || self.lacks_source(),
                 // Every entry that a sole voter has flushed is committed.
                 min_log: self
                     .missing

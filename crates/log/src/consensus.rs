@@ -24,7 +24,7 @@ use crate::raft_types::{
     AppendRequest, LogId, Raft, StoredMembership, Types, Vote, VoteRequest, VoteResponse, get_term,
     to_position,
 };
-use crate::rejoin::{MemberReport, Refusal, Rejoin};
+use crate::rejoin::{MemberReport, Refusal, Rejoin, get_epoch};
 use crate::state_machine::{Applier, StateMachine, get_checkpoint_state};
 use crate::transport::{NodeDescription, NodeDetails, RequestError, Response};
 use crate::wal::{Wal, WalGuard, WalOptions};
@@ -243,8 +243,11 @@ impl Consensus {
             // The node acknowledges nothing, but learns the leader, which it asks to rejoin.
             Err(Refusal::Recovering) => {
                 let heartbeat = make_heartbeat(request.vote, None);
+                // Admission has yet to find out whether the cluster has abandoned a higher epoch.
+                let may_depose_leader =
+                    get_epoch(request.vote.leader_id.term) >= context.identity.get_applied_epoch();
                 match self.raft.append_entries(heartbeat).await {
-                    result @ Ok(Err(AppendError::HigherVote(_))) => result,
+                    result @ Ok(Err(AppendError::HigherVote(_))) if may_depose_leader => result,
                     _ => return Err(RequestError::Recovering),
                 }
             }

@@ -194,7 +194,7 @@ impl Consensus {
     }
 
     /// Always fails. The restart ends any leadership of this node.
-    async fn record_divergence(&self, context: &Context) -> Result<(), RequestError> {
+    pub(crate) async fn record_divergence(&self, context: &Context) -> Result<(), RequestError> {
         if let Err(error) = context
             .change_marker(|directory| Marker::Diverged.create_file(directory))
             .await

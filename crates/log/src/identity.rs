@@ -52,6 +52,12 @@ impl Identity {
             .map_or(0, |start| start.epoch)
     }
 
+    /// Returns whether the node has applied a higher epoch than `epoch`, but not `epoch` itself.
+    pub(crate) fn has_skipped_epoch(&self, epoch: u32) -> bool {
+        (1..self.get_applied_epoch()).contains(&epoch)
+            && (self.epoch_starts.load().iter()).all(|start| start.epoch != epoch)
+    }
+
     pub(crate) fn list_epoch_starts(&self) -> Arc<Vec<EpochStart>> {
         self.epoch_starts.load_full()
     }
@@ -83,7 +89,7 @@ impl Identity {
             return Err(Error::new(ErrorCode::NotReady, message));
         }
         let epoch_starts = self.epoch_starts.load();
-        if token.epoch > 0 && epoch_starts.iter().all(|start| start.epoch != token.epoch) {
+        if self.has_skipped_epoch(token.epoch) {
             let message = format!(
                 "token is from epoch {}, which the cluster has lost",
                 token.epoch

@@ -82,14 +82,15 @@ impl Marker {
 }
 
 /// Returns whether the log in `directory` may be that of a cluster's only voter. Releases before
-/// 0.3 stored no evidence of other voters.
+/// 0.3 stored no evidence of other voters. A damaged history still shows a later release, which
+/// maintains the file `sole-voter`.
 pub fn is_sole_copy(directory: &Path) -> io::Result<bool> {
     let newest =
         MemberHistory::read_file(directory)?.and_then(|history| history.newest_voter_count);
     Ok(Marker::SoleVoter.is_present(directory)?
         || match newest {
             Some((_, voter_count)) => voter_count == 1,
-            None => has_log_segments(directory)?,
+            None => !Marker::MemberHistory.is_present(directory)? && has_log_segments(directory)?,
         })
 }
 

@@ -66,7 +66,9 @@ async fn truncate_log(context: &Context, consensus: &Consensus) -> io::Result<()
     consensus.applier.run_blocking(write_if_due).await?;
 
     let checkpoint = get_checkpoint_state(&context.store)?.last_applied;
-    if checkpoint > raft.metrics().borrow_watched().snapshot {
+    let snapshot = raft.metrics().borrow_watched().snapshot;
+    // A founding or an installation writes a checkpoint that Raft learns of only by its restart.
+    if checkpoint > snapshot && checkpoint <= consensus.get_committed() {
         raft.trigger().snapshot().await.map_err(io::Error::other)?;
         // Raft ignores a purge beyond the snapshot that it knows. A timeout only delays the purge.
         let wait = raft.wait(Some(CHECK_INTERVAL));

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryStreamExt};
+use tidegate_core::{BuildVersion, ClusterVersion};
 use tokio::io::AsyncReadExt;
 
 use tokio::sync::mpsc;
@@ -164,6 +165,44 @@ async fn handle_envelope(
         link.context.admission_wakeup.notify_one();
         return (envelope.id, Err(RequestError::OtherCluster));
     }
+    if let Some(request) = find_implied_request(&envelope.body, &link.peer_build)
+        && let Err(error) = Box::pin(service::handle_request(&link.context, request)).await
+    {
+        return (envelope.id, Err(error));
+    }
     let reply = service::handle_request(&link.context, envelope.body).await;
     (envelope.id, reply)
+}
+
+/// Returns the request that must precede `request`, if `sender_build` is too old to have sent it.
+fn find_implied_request(request: &Request, sender_build: &BuildVersion) -> Option<Request> {
+    match request {
+        Request::Waive(waiver)
+            if sender_build.max_cluster_version < ClusterVersion::V3.to_number() =>
+        {
+            Some(Request::PrepareEpoch {
+                epoch: waiver.epoch,
+            })
+        }
+        _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::rejoin::Waiver;
+
+    #[test]
+    fn only_the_waiver_of_an_earlier_release_prepares_its_epoch() {
+        let request = Request::Waive(Waiver {
+            members: [2].into(),
+            epoch: 7,
+        });
+        let mut build = BuildVersion::get_current();
+        assert!(find_implied_request(&request, &build).is_none());
+        build.max_cluster_version = ClusterVersion::V2.to_number();
+        let implied = find_implied_request(&request, &build);
+        assert!(matches!(implied, Some(Request::PrepareEpoch { epoch: 7 })));
+    }
 }

@@ -1,8 +1,10 @@
 //! Seeds that name removed members, and disks from before a membership change.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use tidegate_core::ErrorCode;
+use tidegate_log::LogFaults;
 
 use crate::growth::{assert_seeds_prevent_addition, grow_cluster};
 use crate::harness::*;
@@ -19,8 +21,7 @@ fn reboot_nodes(nodes: &[Node]) {
 /// Removes `removed` through `member`, and stops it.
 async fn remove_node(member: &Node, removed: &Node) {
     let (log, replica) = (member.get_log(), removed.config.member.replica);
-    // A repetition fails if the first attempt has completed the change.
-    let _ = repeat_change(|| log.remove_member(replica)).await;
+    complete_removal(|| log.remove_member(replica)).await;
     wait_until("the removal", || !list_replicas(member).contains(&replica)).await;
     member.upsert("after-removal").await;
     removed.stop();
@@ -169,4 +170,34 @@ async fn a_node_without_a_member_history_finds_removed_seeds_in_its_log() {
     std::fs::remove_file(node.config.directory.join("member-history")).unwrap();
     reboot_nodes(&cluster.nodes[..1]);
     cluster.wait_until_converged().await;
+}
+
+#[tokio::test]
+async fn a_copy_from_before_a_regrowth_asks_its_removed_seeds() {
+    let cluster = Cluster::start(3, |_| {}).await;
+    let (restored, peers) = cluster.nodes.split_first().unwrap();
+    for peer in peers {
+        remove_node(restored, peer).await;
+    }
+    restored.stop();
+    restored.save_directory();
+    cluster.nodes.iter().for_each(Node::start);
+    for peer in peers {
+        restored.add_member(peer).await;
+    }
+    restored.upsert("late").await;
+    cluster.wait_until_converged().await;
+    restored.stop();
+    restored.roll_back_directory();
+    restored.erase_flush_record();
+    for peer in peers {
+        peer.get_log().set_faults(LogFaults {
+            peer_delay: Duration::from_millis(30),
+            ..LogFaults::default()
+        });
+    }
+    restored.start();
+    restored.upsert("last").await;
+    cluster.wait_until_converged().await;
+    assert!(restored.has_row("late") && peers[0].has_row("last"));
 }

@@ -318,6 +318,17 @@ pub async fn repeat_change<F: Future<Output = Result<()>>>(change: impl Fn() -> 
     }
 }
 
+/// Completes a change that removes a member. Only a repetition may find the member absent.
+pub async fn complete_removal<F: Future<Output = Result<()>>>(change: impl Fn() -> F) {
+    match Box::pin(change()).await {
+        Err(error) if error.code.is_retryable() => match repeat_change(change).await {
+            Err(error) if error.code == tidegate_core::ErrorCode::NotFound => {}
+            result => result.unwrap(),
+        },
+        result => result.unwrap(),
+    }
+}
+
 pub fn encode_create_collection() -> Bytes {
     encode_command(Operation::CreateCollection(CollectionSettings {
         dimension: DIMENSION,

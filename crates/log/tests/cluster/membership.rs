@@ -97,25 +97,27 @@ async fn members_are_added_replaced_moved_and_removed() {
     let (nodes, urls) = (&cluster.nodes, cluster.list_urls());
     let log = nodes[1].get_log();
     nodes[3].start();
-    log.add_member(urls[3].clone()).await.unwrap();
+    nodes[1].add_member(&nodes[3]).await;
     cluster.wait_until_converged().await;
     assert_eq!(list_replicas(&nodes[3]), [0, 1, 2, 3]);
 
     nodes[0].stop();
     nodes[4].start();
     nodes[1].upsert("b").await;
-    log.replace_member(0, urls[4].clone()).await.unwrap();
+    complete_removal(|| log.replace_member(0, urls[4].clone())).await;
     cluster.wait_until_converged().await;
     assert_eq!(list_replicas(&nodes[4]), [1, 2, 3, 4]);
 
     nodes[5].start();
-    let error = log.add_member(urls[5].clone()).await.unwrap_err();
+    let error = repeat_change(|| log.add_member(urls[5].clone()))
+        .await
+        .unwrap_err();
     assert_eq!(error.code, ErrorCode::FailedPrecondition);
     assert!(!nodes[5].get_log().get_status().is_voter);
     nodes[2].stop();
     nodes[1].upsert("c").await;
-    log.remove_member(2).await.unwrap();
-    log.add_member(urls[5].clone()).await.unwrap();
+    complete_removal(|| log.remove_member(2)).await;
+    nodes[1].add_member(&nodes[5]).await;
     cluster.wait_until_converged().await;
     assert!(nodes[5].has_row("a"));
 
@@ -127,12 +129,15 @@ async fn members_are_added_replaced_moved_and_removed() {
     let survivor = survivor.unwrap();
     drop(log);
     let removed = leader.config.member.replica;
-    survivor.get_log().remove_member(removed).await.unwrap();
+    let log = survivor.get_log();
+    complete_removal(|| log.remove_member(removed)).await;
     leader.stop();
     survivor.upsert("d").await;
     cluster.wait_until_converged().await;
     assert_eq!(list_replicas(survivor).len(), 3);
-    let error = survivor.get_log().remove_member(removed).await.unwrap_err();
+    let error = repeat_change(|| log.remove_member(removed))
+        .await
+        .unwrap_err();
     assert_eq!(error.code, ErrorCode::NotFound);
 }
 
@@ -144,7 +149,8 @@ async fn removed_replicas_report_that_they_are_not_members_until_added_again() {
     partitioned.block_peers(0..5);
     for node in [partitioned, follower, leader] {
         let replica = node.config.member.replica;
-        survivor.get_log().remove_member(replica).await.unwrap();
+        let log = survivor.get_log();
+        complete_removal(|| log.remove_member(replica)).await;
         node.block_peers([]);
         let is_reported = || {
             let status = node.get_log().get_status();
@@ -156,7 +162,7 @@ async fn removed_replicas_report_that_they_are_not_members_until_added_again() {
     }
     survivor.upsert("a").await;
     for node in [partitioned, follower, leader] {
-        survivor.get_log().add_member(node.get_url()).await.unwrap();
+        survivor.add_member(node).await;
     }
     cluster.wait_until_converged().await;
     assert_eq!(list_replicas(follower), [0, 1, 2, 3, 4]);
@@ -208,7 +214,7 @@ async fn the_last_voter_cannot_be_removed_and_one_replica_can_grow() {
         log.remove_member(0).await.unwrap_err().code,
         ErrorCode::FailedPrecondition
     );
-    log.add_member(cluster.nodes[1].get_url()).await.unwrap();
+    cluster.nodes[0].add_member(&cluster.nodes[1]).await;
     cluster.nodes[1].upsert("a").await;
     cluster.wait_until_converged().await;
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidegate_core::ErrorCode;
+use tidegate_log::LogFaults;
 
 use crate::harness::*;
 use crate::membership::list_replicas;
@@ -244,4 +245,30 @@ async fn a_forced_recovery_replaces_the_uncommitted_writes_of_a_participant() {
     cluster.wait_until_converged().await;
     assert!(old_leader.has_row("a") && !old_leader.has_row("uncommitted"));
     assert!(survivor.get_log().get_status().term < 1 << f64::MANTISSA_DIGITS);
+}
+
+#[tokio::test]
+async fn an_abandoned_epoch_with_a_higher_number_does_not_stop_the_majority() {
+    let cluster = Cluster::start(3, |_| {}).await;
+    let nodes = &cluster.nodes;
+    for (intact, missing, clock_offset_ms, id) in [(0, 2, 3_600_000, "lost"), (2, 0, 0, "kept")] {
+        nodes.iter().for_each(Node::stop);
+        nodes[1].erase_directory();
+        [1, intact].iter().for_each(|&index| nodes[index].start());
+        nodes[1].get_log().set_faults(LogFaults {
+            clock_offset_ms,
+            ..LogFaults::default()
+        });
+        proceed_without(&nodes[1], &nodes[missing]).await;
+        // Later writes flush the commit position of the first.
+        for _ in 0..3 {
+            nodes[intact].upsert(id).await;
+        }
+    }
+    nodes[0].start();
+    nodes[0].wait_for_cause_text(DIVERGED_TEXT).await;
+    nodes[2].upsert("last").await;
+    nodes[0].stop();
+    cluster.wait_until_converged().await;
+    assert!(nodes[1].has_row("kept"));
 }

@@ -149,3 +149,34 @@ async fn a_sole_voter_of_an_earlier_release_counts_as_the_sole_copy() {
     assert!(tidegate_log::is_sole_copy(&node.config.directory).unwrap());
     assert_start_is_refused(node);
 }
+
+fn truncate_segments_and_member_history(node: &Node) {
+    node.stop();
+    let paths = read_log_files(node).into_keys();
+    let segment_paths = paths.filter(|path| path.extension().is_some());
+    for path in segment_paths.chain([node.config.directory.join("member-history")]) {
+        fs::write(path, []).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_member_with_a_damaged_history_fetches_its_log_again() {
+    let cluster = Cluster::start(3, |_| {}).await;
+    let node = &cluster.nodes[2];
+    node.upsert(DAMAGED_ID).await;
+    cluster.wait_until_converged().await;
+    truncate_segments_and_member_history(node);
+    node.start();
+    cluster.wait_until_converged().await;
+    assert!(node.has_row(DAMAGED_ID));
+}
+
+#[tokio::test]
+async fn a_sole_voter_with_a_damaged_history_does_not_cut_its_log() {
+    let cluster = move_single_node().await;
+    let node = &cluster.nodes[1];
+    let marker_path = node.config.directory.join("sole-voter");
+    wait_until("the marker", || marker_path.exists()).await;
+    truncate_segments_and_member_history(node);
+    assert_start_is_refused(node);
+}
