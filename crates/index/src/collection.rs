@@ -43,6 +43,14 @@ impl CollectionIndexes {
         let tail_limit = get_tail_limit(context, collection);
         let attributes = ManagedAttributeIndex::new(context, start_timestamp);
         let has_vectors = !context.is_sharded();
+        let outdated_kind = existing_row_count
+            .filter(|_| has_vectors)
+            .and_then(|_| context.pending_rebuilds.read_outdated_kind(collection.id));
+        // The saved index serves until its replacement, of the catalog's kind, has caught up.
+        let serving_collection = Collection {
+            index_kind: outdated_kind.or(collection.index_kind),
+            ..collection.clone()
+        };
         Self {
             name: Arc::from(&*collection.name),
             attributes: Arc::new(TrackedIndex::new(
@@ -53,15 +61,18 @@ impl CollectionIndexes {
                 None,
             )),
             vectors: if has_vectors {
-                create_restorable_index(context, collection, start_timestamp, existing_row_count)
+                create_restorable_index(
+                    context,
+                    &serving_collection,
+                    start_timestamp,
+                    existing_row_count,
+                )
             } else {
                 create_unused_index(context, collection)
             },
             has_vectors,
-            replacement: (has_vectors
-                && existing_row_count.is_some()
-                && context.pending_rebuilds.is_pending(collection.id))
-            .then(|| create_replacement(context, collection, start_timestamp)),
+            replacement: outdated_kind
+                .map(|_| create_replacement(context, collection, start_timestamp)),
         }
     }
 

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tidegate_core::{CollectionId, Timestamp};
+use tidegate_core::{CollectionId, IndexKind, Timestamp};
 use tidegate_store::file::sync_directory;
 
 pub(super) const EXTENSION: &str = "rebuild";
@@ -31,9 +31,13 @@ impl PendingRebuilds {
         super::get_path(&self.directory, id).with_extension(EXTENSION)
     }
 
-    /// Returns whether the collection has a saved index from before its last request.
-    pub fn is_pending(&self, id: CollectionId) -> bool {
-        self.get_marker_path(id).exists() && super::get_path(&self.directory, id).exists()
+    /// Returns the kind of the collection's saved index, if it is from before its last request.
+    pub fn read_outdated_kind(&self, id: CollectionId) -> Option<IndexKind> {
+        if !self.get_marker_path(id).exists() {
+            return None;
+        }
+        let (_, header) = super::open_file(&super::get_path(&self.directory, id)).ok()?;
+        Some(header.kind)
     }
 
     /// Records a request that follows `timestamp`. It must be durable before a checkpoint of the

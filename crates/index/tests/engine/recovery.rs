@@ -187,3 +187,18 @@ fn a_rebuild_that_a_restart_interrupts_starts_again_once() {
         );
     }
 }
+
+#[test]
+fn a_restart_during_a_rebuild_to_another_kind_builds_only_the_replacement() {
+    let rows = generate_rows(0..3_000);
+    let mut fixture = Fixture::open(create_loaded_fixture(IndexKind::Partitioned, &rows).close());
+    fixture.wait_until_indexed();
+    fixture.engine.set_paused(true);
+    fixture.apply(Operation::SetIndexKind(Some(IndexKind::Graph)));
+    let fixture = Fixture::open(fixture.close());
+    fixture.wait_until_indexed();
+    let status = fixture.engine.get_status();
+    assert_eq!(status.indexes[0].name, "graph");
+    // A file that was saved during the load may lack up to 1,024 rows.
+    assert!((3_000..4_100).contains(&status.inserted_rows), "{status:?}");
+}
