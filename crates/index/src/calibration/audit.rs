@@ -13,6 +13,7 @@ use tidegate_kernels::{
 use tidegate_store::TableView;
 
 use super::queries::{MAX_TOTAL_FILTER_BYTES, count_filter_bytes};
+use super::{PREFIX_COUNT, get_prefix_length};
 use crate::read::top_hits::is_match;
 
 /// The vectors that one step reads.
@@ -35,10 +36,8 @@ pub(super) struct Reference {
     pub filter: Option<Filter>,
     /// The timestamp of the view that it searched.
     pub timestamp: Timestamp,
-    /// The distance of the last hit.
-    pub distance_bound: f64,
-    /// The distance of the first hit.
-    pub best_distance: f64,
+    /// The distance of the last hit of each prefix.
+    pub distance_bounds: [f64; PREFIX_COUNT],
     /// The hits, and the row that was left out.
     pub known_slots: Vec<u32>,
 }
@@ -72,11 +71,8 @@ pub(super) struct Audit {
     position: f64,
     /// The compared pairs of a reference and a row, in units of one exact answer.
     exposure: f64,
-    /// Each missed row adds `1 / k` to the first sum, and its square to the second.
-    miss_sum: f64,
-    squared_miss_sum: f64,
-    /// How often a block had a row that beats the first hit of a reference.
-    best_hit_miss_count: f64,
+    /// For each prefix, a missed row adds `1 / length` to the first sum, and its square to the second.
+    miss_sums: [[f64; 2]; PREFIX_COUNT],
 }
 
 impl Audit {
@@ -84,28 +80,18 @@ impl Audit {
         self.exposure
     }
 
-    /// Returns the estimate. The exposure must not be zero.
-    pub fn get_miss_rate(&self) -> MissRate {
-        MissRate {
-            mean: self.miss_sum / self.exposure,
-            variance: self.squared_miss_sum / self.exposure.powi(2),
-        }
-    }
-
-    /// Returns the same for the first hit alone.
-    pub fn get_best_hit_miss_rate(&self) -> MissRate {
-        MissRate {
-            mean: self.best_hit_miss_count / self.exposure,
-            variance: self.best_hit_miss_count / self.exposure.powi(2),
-        }
+    /// Returns the estimate for each prefix. The exposure must not be zero.
+    pub fn get_miss_rates(&self) -> [MissRate; PREFIX_COUNT] {
+        self.miss_sums.map(|[sum, sum_of_squares]| MissRate {
+            mean: sum / self.exposure,
+            variance: sum_of_squares / self.exposure.powi(2),
+        })
     }
 
     /// Multiplies the weight of all comparisons so far by `factor`.
     pub fn scale_weight(&mut self, factor: f64) {
         self.exposure *= factor;
-        self.miss_sum *= factor;
-        self.best_hit_miss_count *= factor;
-        self.squared_miss_sum *= factor;
+        (self.miss_sums.iter_mut().flatten()).for_each(|sum| *sum *= factor);
     }
 
     /// Adds `reference`, in place of an old one if there are enough for the size of `table`.
@@ -189,7 +175,8 @@ impl Audit {
             let compared_count = timestamps.partition_point(|&other| other <= reference.timestamp);
             self.exposure += compared_count as f64 / table.get_row_count().max(1) as f64;
             // The last term admits the rows whose estimates have underflowed.
-            let limit = reference.distance_bound as f32 - norm_weight * self.squared_norms[index]
+            let limit = reference.distance_bounds[0] as f32
+                - norm_weight * self.squared_norms[index]
                 + MIN_ACCURATE_SQUARED_NORM;
             let may_beat_bound = (dots[index * rows.len()..].iter().zip(&row_terms))
                 .map(|(dot, row_term)| row_term - dot_weight * dot < limit);
@@ -200,18 +187,21 @@ impl Audit {
                         && timestamp <= reference.timestamp
                         && !reference.known_slots.contains(&slot)
                         && reference.query.compute_precise_distance(vector)
-                            < reference.distance_bound
+                            < reference.distance_bounds[0]
                         && (reference.filter.as_ref())
                             .is_none_or(|filter| is_match(table, slot, filter))
                 });
-                let missed_vectors = Vec::from_iter(misses.take(reference.k).map(|(row, _)| row.1));
-                let is_best = |vector: &&[f32]| {
-                    reference.query.compute_precise_distance(vector) < reference.best_distance
-                };
-                self.best_hit_miss_count += f64::from(missed_vectors.iter().any(is_best));
-                let missed_share = missed_vectors.len() as f64 / reference.k as f64;
-                self.miss_sum += missed_share;
-                self.squared_miss_sum += missed_share / reference.k as f64;
+                let distances = Vec::from_iter(
+                    misses.map(|(row, _)| reference.query.compute_precise_distance(row.1)),
+                );
+                for (prefix, [sum, sum_of_squares]) in self.miss_sums.iter_mut().enumerate() {
+                    let length = get_prefix_length(prefix, reference.k);
+                    let is_missed =
+                        |distance: &&f64| **distance < reference.distance_bounds[prefix];
+                    let missed_count = distances.iter().filter(is_missed).take(length).count();
+                    *sum += missed_count as f64 / length as f64;
+                    *sum_of_squares += missed_count as f64 / (length as f64).powi(2);
+                }
             }
         }
         self.scale_weight((MAX_EXPOSURE / self.exposure).min(1.0));
@@ -278,15 +268,14 @@ mod tests {
                     k: 10,
                     filter: None,
                     timestamp: table.get_timestamp(),
-                    distance_bound: hits.get_precise_distance_bound(),
-                    best_distance: 0.0,
+                    distance_bounds: [hits.get_precise_distance_bound(); PREFIX_COUNT],
                     known_slots: hits.into_neighbors().iter().map(|hit| hit.slot).collect(),
                     query,
                 };
                 audit.add_reference(table, reference);
                 (0..3).for_each(|_| audit.audit_block(audited.find_table("rows").unwrap(), None));
             }
-            let mean = audit.get_miss_rate().mean;
+            let mean = audit.get_miss_rates()[0].mean;
             assert!(expected.contains(&mean), "the miss rate is {mean}");
         }
     }

@@ -38,12 +38,20 @@ use crate::context::EngineOptions;
 
 /// A search for fewer hits finds this many, and returns the best of them.
 pub(crate) const MIN_SAMPLED_K: usize = 10;
+/// Recall is measured for this many *prefixes* of the hits. Prefix 0 stands for all hits, and any
+/// other prefix `n` for the first `n`.
+const PREFIX_COUNT: usize = MIN_SAMPLED_K;
 /// The largest `k` of the promised recall.
 const MAX_SAMPLED_K: usize = 100;
 /// The margin until real queries have been sampled, since they can be harder than stored rows.
 const UNKNOWN_QUERIES_MARGIN: f32 = 1.5;
 /// A result no longer describes a collection that has grown by this factor.
 const MAX_GROWTH: usize = 2;
+
+/// Returns the number of hits in `prefix` for a search of `k` hits.
+fn get_prefix_length(prefix: usize, k: usize) -> usize {
+    if prefix == 0 { k } else { prefix }
+}
 
 /// How affordable an exact scan of a table is.
 #[derive(Clone, Copy, PartialEq, Eq)]

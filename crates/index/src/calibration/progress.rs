@@ -249,7 +249,7 @@ impl Progress {
             curves,
             difficulty,
         } = sampler.measure_query(query, efforts, &stratum_efforts);
-        let (curve, distance) = (curves[0], reference.distance_bound);
+        let (curve, distance) = (curves[0], reference.distance_bounds[0]);
         self.strata
             .add_sample(difficulty, curves, sampler.row_count);
         if is_real_query {
@@ -293,16 +293,13 @@ impl Progress {
         change_count: u64,
         extra_recall: f64,
     ) {
-        let miss_rates = [
-            self.audit.get_miss_rate(),
-            self.audit.get_best_hit_miss_rate(),
-        ];
+        let miss_rates = self.audit.get_miss_rates();
         let is_mixed = sampler.class != SearchClass::Top10 || sampler.partial.is_some();
         let class_extra_recall = extra_recall + f64::from(is_mixed) * MIXED_CLASS_EXTRA_RECALL;
         let choice = self.ladder.choose_effort(miss_rates[0], class_extra_recall);
-        let miss_rate = miss_rates[0]
-            .mean
-            .max(miss_rates[1].compute_lower_bound(1.0));
+        let miss_rate = (miss_rates[1..].iter())
+            .map(|rate| rate.compute_lower_bound(1.0))
+            .fold(miss_rates[0].mean, f64::max);
         if (miss_rate > MAX_MISS_RATE || choice.effort.is_infinite())
             && self.get_reference_effort(calibration.get_result().effort) < MAX_EFFORT
         {

@@ -11,7 +11,7 @@ use super::audit::Reference;
 use super::curve::{Curve, LEVEL_COUNT, get_effort, get_level};
 use super::queries::SampledQuery;
 use super::strata::StratumEfforts;
-use super::{MIN_SAMPLED_K, SearchClass};
+use super::{MIN_SAMPLED_K, PREFIX_COUNT, SearchClass, get_prefix_length};
 use crate::collection::CollectionIndexes;
 use crate::partial::PartialIndex;
 use crate::read::search::Structure;
@@ -26,8 +26,8 @@ const STRATUM_REFERENCE_RATIO: f32 = 3.0;
 /// What one query says about the index.
 pub(super) struct Measurement {
     pub reference: Reference,
-    /// The recall of all hits of the reference, and that of its first hit.
-    pub curves: [Curve; 2],
+    /// The recall of each prefix of the hits of the reference.
+    pub curves: [Curve; PREFIX_COUNT],
     /// What the first attempt of a real search would show.
     pub difficulty: Difficulty,
 }
@@ -107,7 +107,8 @@ impl Sampler<'_> {
         let hits = &search(reference_level).1;
         // Rows in the tail are always found, and say nothing about the main structure.
         let miss_weight = 1.0 + tail.len() as f64 / self.row_count as f64;
-        let curves = [k, 1].map(|rank| {
+        let ranks: [_; PREFIX_COUNT] = std::array::from_fn(|prefix| get_prefix_length(prefix, k));
+        let curves = ranks.map(|rank| {
             let distance_bound = get_distance(reference_level, rank);
             Curve::measure(current_effort, reference_level, |effort| {
                 // A row as near as the last hit counts, whichever of several ties it is.
@@ -119,8 +120,7 @@ impl Sampler<'_> {
             })
         });
         let reference = Reference {
-            distance_bound: get_distance(reference_level, k),
-            best_distance: get_distance(reference_level, 1),
+            distance_bounds: ranks.map(|rank| get_distance(reference_level, rank)),
             known_slots: (hits.iter().map(|hit| hit.slot).chain(excluded_slot)).collect(),
             query,
             k,

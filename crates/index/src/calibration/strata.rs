@@ -5,9 +5,11 @@
 //! *strata* by each measure of that, and each stratum must reach the recall by itself.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use super::PREFIX_COUNT;
 use super::audit::MissRate;
 use super::curve::{Curve, LEVEL_COUNT, get_effort};
 use super::ladder::PROMISED_RECALL;
@@ -26,7 +28,14 @@ const MAX_MARGIN_SHARE: f64 = 0.7;
 /// The stored value of a sample that misses all hits.
 const MISS_UNITS: f64 = 200.0;
 
-/// The efforts that reach one measure of recall in each stratum.
+struct Stratum {
+    max_difficulty: f64,
+    sample_count: usize,
+    /// The least effort that reaches the recall of each prefix.
+    efforts: [f32; PREFIX_COUNT],
+}
+
+/// The efforts that reach the recall in each stratum.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct EffortTable {
     /// The effort of a first attempt that has the least expected cost, counting second attempts.
@@ -36,32 +45,31 @@ struct EffortTable {
 }
 
 impl EffortTable {
-    /// Creates the table for the difficulties and miss curves of `samples`, hardest first.
+    /// Creates the table for `strata`, hardest first, and the recall of each of `prefixes`.
     fn new(
-        samples: &[(f64, &MissCurve)],
-        max_missed_share: f64,
+        strata: &[Stratum],
+        prefixes: Range<usize>,
         [min_effort, outlier_effort]: [f32; 2],
     ) -> Self {
-        let strata = split_strata(samples);
         // A small stratum can pass by chance, so it takes at least the effort of the easier ones.
         let (mut steps, mut min_difficulty, mut effort) =
             (Vec::new(), f64::NEG_INFINITY, min_effort);
         for stratum in strata.iter().rev() {
-            let curves = stratum.iter().map(|sample| sample.1);
-            effort = effort.max(find_least_effort(curves, max_missed_share));
+            effort = (stratum.efforts[prefixes.clone()].iter().copied()).fold(effort, f32::max);
             steps.push((min_difficulty, effort));
-            min_difficulty = stratum[0].0;
+            min_difficulty = stratum.max_difficulty;
         }
         steps.reverse();
         steps[0].1 = effort.max(outlier_effort);
+        let sample_count: usize = strata.iter().map(|stratum| stratum.sample_count).sum();
         let compute_cost = |initial_effort: f32| -> f32 {
             let repeats = steps
                 .iter()
-                .zip(&strata)
+                .zip(strata)
                 .filter(|(step, _)| step.1 > initial_effort);
-            initial_effort * samples.len() as f32
+            initial_effort * sample_count as f32
                 + repeats
-                    .map(|(step, stratum)| step.1 * stratum.len() as f32)
+                    .map(|(step, stratum)| step.1 * stratum.sample_count as f32)
                     .sum::<f32>()
         };
         let initial_effort = (steps.iter().map(|step| step.1))
@@ -79,27 +87,35 @@ impl EffortTable {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct StratumEfforts {
     all_hits: [EffortTable; 2],
-    /// The best hit can be harder to find than the others, which matters to a search for fewer than 10.
-    best_hit: [EffortTable; 2],
+    /// The first hits can be harder to find than the others, which matters to a search for fewer
+    /// than 10. Only these tables use the distance of the best hit.
+    first_hits: [EffortTable; 3],
 }
 
 impl StratumEfforts {
-    fn iter_tables(&self, is_small_k: bool) -> impl Iterator<Item = &EffortTable> {
-        (self.all_hits.iter()).chain(self.best_hit.iter().filter(move |_| is_small_k))
+    /// Returns the tables that apply, each with the index of its measure.
+    fn iter_tables(&self, is_small_k: bool) -> impl Iterator<Item = (usize, &EffortTable)> {
+        (self.all_hits.iter().enumerate()).chain(
+            self.first_hits
+                .iter()
+                .enumerate()
+                .filter(move |_| is_small_k),
+        )
     }
 
     /// Returns the least effort of a first attempt. It is infinite if only an exact scan suffices.
     pub fn get_initial_effort(&self, is_small_k: bool) -> f32 {
-        (self.iter_tables(is_small_k)).fold(0.0, |effort, table| table.initial_effort.max(effort))
+        (self.iter_tables(is_small_k))
+            .fold(0.0, |effort, (_, table)| table.initial_effort.max(effort))
     }
 
     /// Returns the effort for a search whose first attempt has shown `difficulty`.
     pub fn get_required_effort(&self, is_small_k: bool, difficulty: Difficulty) -> f32 {
-        (self
-            .iter_tables(is_small_k)
-            .zip(difficulty.into_iter().cycle()))
-        .filter_map(|(table, value)| table.steps.iter().find(|step| value > step.0))
-        .fold(0.0, |effort, step| step.1.max(effort))
+        (self.iter_tables(is_small_k))
+            .filter_map(|(measure, table)| {
+                table.steps.iter().find(|step| difficulty[measure] > step.0)
+            })
+            .fold(0.0, |effort, step| step.1.max(effort))
     }
 
     /// Returns whether too few samples reach `difficulty` to justify a low effort.
@@ -109,13 +125,10 @@ impl StratumEfforts {
     }
 }
 
-/// The share of the hits that a query misses at each level, in [`MISS_UNITS`].
-type MissCurve = [u8; LEVEL_COUNT];
-
 struct Sample {
     difficulty: Difficulty,
-    /// For all hits, and for the best one.
-    misses: [MissCurve; 2],
+    /// The missed share of each prefix in [`MISS_UNITS`], for each level up to the last with a miss.
+    misses: Box<[[u8; PREFIX_COUNT]]>,
 }
 
 /// The latest samples, oldest first.
@@ -131,11 +144,21 @@ impl Strata {
         self.samples.len()
     }
 
-    /// Adds the recalls of all hits and of the best hit, for a query in an index of `row_count` rows.
-    pub fn add_sample(&mut self, difficulty: Difficulty, curves: [Curve; 2], row_count: usize) {
+    /// Adds the recalls of each prefix, for a query in an index of `row_count` rows.
+    pub fn add_sample(
+        &mut self,
+        difficulty: Difficulty,
+        curves: [Curve; PREFIX_COUNT],
+        row_count: usize,
+    ) {
         self.retain_latest((row_count / ROWS_PER_SAMPLE).clamp(MIN_CAPACITY, MAX_CAPACITY) - 1);
         let encode_recall = |recall: f64| ((1.0 - recall) * MISS_UNITS).round() as u8;
-        let misses = curves.map(|curve| curve.0.map(encode_recall));
+        let encode_level =
+            |level: usize| curves.each_ref().map(|curve| encode_recall(curve.0[level]));
+        let last_level = (0..LEVEL_COUNT).rfind(|&level| encode_level(level) != [0; PREFIX_COUNT]);
+        let misses = (0..last_level.map_or(0, |level| level + 1))
+            .map(encode_level)
+            .collect();
         self.samples.push_back(Sample { difficulty, misses });
         self.new_sample_count += 1;
     }
@@ -148,11 +171,11 @@ impl Strata {
 
     /// Returns new efforts, unless few samples were added since the last call.
     ///
-    /// `miss_rates` are those of the references, for all hits and for the best one. The hardest
+    /// `miss_rates` are those of the references, for each prefix of the hits. The hardest
     /// stratum also stands for every search beyond it, so it gets at least `outlier_effort`.
     pub fn choose_efforts(
         &mut self,
-        miss_rates: [MissRate; 2],
+        miss_rates: [MissRate; PREFIX_COUNT],
         extra_recall: f64,
         [class_effort, outlier_effort]: [f32; 2],
     ) -> Option<StratumEfforts> {
@@ -160,34 +183,38 @@ impl Strata {
             return None;
         }
         self.new_sample_count = 0;
-        let orders = [0, 1].map(|measure| {
+        let max_missed_shares =
+            miss_rates.map(|rate| (1.0 - PROMISED_RECALL - extra_recall - rate.mean).max(0.0));
+        let strata = [0, 1, 2].map(|measure| {
             let mut samples = Vec::from_iter(
                 self.samples
                     .iter()
-                    .map(|sample| (sample.difficulty[measure], &sample.misses)),
+                    .map(|sample| (sample.difficulty[measure], &*sample.misses)),
             );
             samples.sort_unstable_by(|left, right| right.0.total_cmp(&left.0));
-            samples
+            Vec::from_iter(split_strata(&samples).into_iter().map(|samples| Stratum {
+                max_difficulty: samples[0].0,
+                sample_count: samples.len(),
+                efforts: find_least_efforts(
+                    samples.iter().map(|sample| sample.1),
+                    max_missed_shares,
+                ),
+            }))
         });
-        let [all_hits, best_hit] = [0, 1].map(|index| {
-            let miss_rate = miss_rates[index];
-            let max_missed_share = (1.0 - PROMISED_RECALL - extra_recall - miss_rate.mean).max(0.0);
-            let is_reachable = miss_rate.compute_lower_bound(2.0) < 1.0 - PROMISED_RECALL;
+        let create_table = |measure: usize, prefixes: Range<usize>| {
+            let is_reachable = (miss_rates[prefixes.clone()].iter())
+                .all(|rate| rate.compute_lower_bound(2.0) < 1.0 - PROMISED_RECALL);
             let min_effort = if is_reachable {
                 class_effort
             } else {
                 f32::INFINITY
             };
-            orders.each_ref().map(|samples| {
-                let samples = Vec::from_iter(
-                    samples
-                        .iter()
-                        .map(|&(difficulty, misses)| (difficulty, &misses[index])),
-                );
-                EffortTable::new(&samples, max_missed_share, [min_effort, outlier_effort])
-            })
-        });
-        Some(StratumEfforts { all_hits, best_hit })
+            EffortTable::new(&strata[measure], prefixes, [min_effort, outlier_effort])
+        };
+        Some(StratumEfforts {
+            all_hits: std::array::from_fn(|measure| create_table(measure, 0..1)),
+            first_hits: std::array::from_fn(|measure| create_table(measure, 1..PREFIX_COUNT)),
+        })
     }
 }
 
@@ -202,31 +229,36 @@ fn split_strata<T>(mut samples: &[T]) -> Vec<&[T]> {
     strata
 }
 
-/// Returns the effort from which `curves` miss at most `max_missed_share` of the hits, with a margin.
-fn find_least_effort<'a>(
-    curves: impl ExactSizeIterator<Item = &'a MissCurve>,
-    max_missed_share: f64,
-) -> f32 {
+/// Returns for each prefix the effort from which `curves` miss at most its value in
+/// `max_missed_shares`, with a margin.
+fn find_least_efforts<'a>(
+    curves: impl ExactSizeIterator<Item = &'a [[u8; PREFIX_COUNT]]>,
+    max_missed_shares: [f64; PREFIX_COUNT],
+) -> [f32; PREFIX_COUNT] {
     let count = curves.len() as f64;
-    let (mut sums, mut sums_of_squares) = ([0; LEVEL_COUNT], [0; LEVEL_COUNT]);
-    for curve in curves {
-        for level in 0..LEVEL_COUNT {
-            sums[level] += u32::from(curve[level]);
-            sums_of_squares[level] += u32::from(curve[level]).pow(2);
+    let [mut sums, mut sums_of_squares] = [[[0; PREFIX_COUNT]; LEVEL_COUNT]; 2];
+    for (level, misses) in curves.flat_map(|curve| curve.iter().enumerate()) {
+        for (prefix, &units) in misses.iter().enumerate() {
+            sums[level][prefix] += u32::from(units);
+            sums_of_squares[level][prefix] += u32::from(units).pow(2);
         }
     }
-    let is_failing = |&level: &usize| {
-        let mean = f64::from(sums[level]) / MISS_UNITS / count;
-        // A small stratum may lack the rare query that misses half of its hits.
-        let variance =
-            (f64::from(sums_of_squares[level]) / MISS_UNITS.powi(2) + 0.25) / count - mean * mean;
-        let margin = MARGIN_STANDARD_ERRORS * (variance / count).sqrt();
-        mean + margin.min(MAX_MARGIN_SHARE * max_missed_share) > max_missed_share
-    };
-    let level = (0..LEVEL_COUNT)
-        .rfind(is_failing)
-        .map_or(0, |level| level + 1);
-    get_effort(level as f32)
+    std::array::from_fn(|prefix| {
+        let max_missed_share = max_missed_shares[prefix];
+        let is_failing = |&level: &usize| {
+            let mean = f64::from(sums[level][prefix]) / MISS_UNITS / count;
+            // A small stratum may lack the rare query that misses half of its hits.
+            let variance = (f64::from(sums_of_squares[level][prefix]) / MISS_UNITS.powi(2) + 0.25)
+                / count
+                - mean * mean;
+            let margin = MARGIN_STANDARD_ERRORS * (variance / count).sqrt();
+            mean + margin.min(MAX_MARGIN_SHARE * max_missed_share) > max_missed_share
+        };
+        let level = (0..LEVEL_COUNT)
+            .rfind(is_failing)
+            .map_or(0, |level| level + 1);
+        get_effort(level as f32)
+    })
 }
 
 #[cfg(test)]
@@ -248,8 +280,8 @@ mod tests {
                     (0.0, 0.05)
                 };
                 strata.add_sample(
-                    [offset + rng.random::<f64>(); 2],
-                    [draw_curve(rng, difficulty); 2],
+                    [offset + rng.random::<f64>(); 3],
+                    [draw_curve(rng, difficulty); PREFIX_COUNT],
                     100_000,
                 );
             }
@@ -257,7 +289,8 @@ mod tests {
                 .choose_efforts(Default::default(), 0.0, [0.125, 8.0])
                 .unwrap();
             let recalls = (0..2_000).map(|_| {
-                let effort = efforts.get_required_effort(false, [1.0 + rng.random::<f64>(), 0.0]);
+                let effort =
+                    efforts.get_required_effort(false, [1.0 + rng.random::<f64>(), 0.0, 0.0]);
                 draw_curve(rng, 4.0).interpolate(effort)
             });
             let recall = recalls.sum::<f64>() / 2_000.0;
@@ -265,7 +298,7 @@ mod tests {
                 recall >= PROMISED_RECALL,
                 "share {hard_share}: recall {recall}"
             );
-            assert!(efforts.get_required_effort(false, [0.1, 0.0]) < 0.2);
+            assert!(efforts.get_required_effort(false, [0.1, 0.0, 0.0]) < 0.2);
         }
     }
 }

@@ -41,9 +41,9 @@ impl PartialOrd for Neighbor {
     }
 }
 
-/// Two measures that are higher for a harder search: the distance of its last hit, and the negated
-/// [contrast](Reranker::record_contrast).
-pub(crate) type Difficulty = [f64; 2];
+/// Three measures that are higher for a harder search: the distance of its last hit, the negated
+/// [contrast](Reranker::record_contrast), and the distance of its best hit.
+pub(crate) type Difficulty = [f64; 3];
 
 /// What a search asks for.
 #[derive(Clone, Copy)]
@@ -59,7 +59,7 @@ pub(crate) struct Criteria<'a> {
 /// The best hits so far. Of rows at equal distance, the first submitted is kept.
 pub(crate) struct TopHits<'a> {
     pub criteria: Criteria<'a>,
-    /// Whether the caller returns fewer hits than `criteria` asks for.
+    /// Whether the caller may return fewer hits than `criteria` asks for.
     pub is_small_k: bool,
     /// The worst hit is on top.
     hits: BinaryHeap<Neighbor>,
@@ -120,16 +120,22 @@ impl<'a> TopHits<'a> {
         self.create_difficulty(self.find_tenth_distance())
     }
 
-    fn create_difficulty(&self, mut distance: f64) -> Difficulty {
-        let Criteria { table, query, .. } = self.criteria;
+    fn create_difficulty(&self, distance: f64) -> Difficulty {
+        let Criteria {
+            table, query, k, ..
+        } = self.criteria;
+        // With fewer than `k` hits here, the best one may be on another shard.
+        let best_hit = self.hits.iter().min().filter(|_| self.hits.len() == k);
+        let best_distance = best_hit.map_or(f64::NEG_INFINITY, |hit| hit.distance);
+        let mut norm = 1.0;
         if table.get_collection().settings.metric == Metric::Dot {
             let squares = query
                 .get_vector()
                 .iter()
                 .map(|&value| f64::from(value).powi(2));
-            distance /= squares.sum::<f64>().sqrt().max(f64::MIN_POSITIVE);
+            norm = squares.sum::<f64>().sqrt().max(f64::MIN_POSITIVE);
         }
-        [distance, -self.contrast]
+        [distance / norm, -self.contrast, best_distance / norm]
     }
 
     /// Scores one row, if it is visible.

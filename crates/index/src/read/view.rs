@@ -211,7 +211,9 @@ impl ReadView {
             filter,
             excluded_slot,
         });
-        hits.is_small_k = query.k < MIN_SAMPLED_K;
+        // Like a small `k`, a user's threshold can leave only the first hits.
+        hits.is_small_k =
+            query.k < MIN_SAMPLED_K || query.score_threshold.is_some() && !query.has_score_bound;
         if let Some(score) = query.score_threshold.filter(|_| query.has_score_bound) {
             hits.set_distance_bound(get_distance_above(metric, score));
         } else if let Some(indexes) = self

@@ -151,20 +151,8 @@ fn recall_holds_right_after_most_rows_are_deleted() {
 
 #[test]
 fn the_best_hit_is_found_although_it_lies_apart_from_the_next_nine() {
-    let mut topics = Topics::new();
-    let unrelated_vectors = topics.generate_unrelated_vectors(30_000);
-    let queries = Vec::from_iter(
-        (unrelated_vectors
-            .iter()
-            .zip(topics.centers.iter().cycle())
-            .take(1_000))
-        .map(|(row, center)| Vec::from_iter(row.iter().zip(center).map(|(a, b)| a + 0.9 * b))),
-    );
-    let vectors = [unrelated_vectors, topics.generate_vectors(30_000, 0.1)].concat();
-    let fixture = load_vectors(Metric::Cosine, &vectors);
-    calibrate_effort(&fixture, &queries[..300], build_query(&[], 10), |status| {
-        status.sampled_recall
-    });
+    let [rows, queries] = generate_isolated_hits(TOPIC_COUNT, 0.9);
+    let fixture = load_calibrated_fixture(&rows, &queries[..300]);
     fixture.assert_recall(&queries[300..], build_query(&[], 1));
 }
 
@@ -206,4 +194,63 @@ fn off_topic_queries_keep_their_recall_although_wide_topics_have_equally_distant
     for k in [15, 10] {
         fixture.assert_recall(&topics.generate_unrelated_vectors(100), build_query(&[], k));
     }
+}
+
+/// Returns rows, and 1,000 queries whose best hit lies apart from the topic of their next nine.
+fn generate_isolated_hits(topic_count: usize, topic_weight: f32) -> [Vec<Vec<f32>>; 2] {
+    let mut topics = Topics::new();
+    topics.centers.truncate(topic_count);
+    let centers = topics
+        .centers
+        .iter()
+        .cycle()
+        .take(1_000)
+        .cloned()
+        .collect::<Vec<_>>();
+    let mut rows = topics.generate_unrelated_vectors(30_000);
+    let queries = Vec::from_iter(rows.iter().zip(&centers).map(|(row, center)| {
+        Vec::from_iter(row.iter().zip(center).map(|(a, b)| a + topic_weight * b))
+    }));
+    rows.extend(topics.generate_vectors(30_000, 0.1));
+    [rows, queries]
+}
+
+fn load_calibrated_fixture(rows: &[Vec<f32>], queries: &[Vec<f32>]) -> Fixture {
+    let fixture = load_vectors(Metric::Cosine, rows);
+    calibrate_effort(&fixture, queries, build_query(&[], 10), |status| {
+        status.sampled_recall
+    });
+    fixture
+}
+
+#[test]
+fn an_isolated_hit_is_found_if_a_score_threshold_excludes_the_others() {
+    let [rows, queries] = generate_isolated_hits(30, 0.9);
+    let fixture = load_calibrated_fixture(&rows, &queries[..300]);
+    let view = fixture.open_view();
+    let recalls = queries[300..].iter().map(|vector| {
+        let mut query = build_query(vector, 10);
+        query.is_exact = true;
+        query.score_threshold = view.search(&query).unwrap().next().map(|hit| hit.score);
+        query.is_exact = false;
+        view.search(&query).unwrap().len() as f64
+    });
+    let recall = recalls.sum::<f64>() / 700.0;
+    assert!(recall >= 0.95, "recall {recall}");
+}
+
+#[test]
+fn an_isolated_best_hit_is_found_after_queries_near_stored_rows() {
+    let [rows, queries] = generate_isolated_hits(30, 0.9);
+    // The first 300 queries replace their isolated hits.
+    let fixture =
+        load_calibrated_fixture(&[&queries[..300], &rows[300..]].concat(), &queries[..300]);
+    fixture.assert_recall(&queries[300..], build_query(&[], 1));
+}
+
+#[test]
+fn an_isolated_second_hit_is_found_if_the_query_is_a_stored_row() {
+    let [rows, queries] = generate_isolated_hits(10, 1.0);
+    let fixture = load_calibrated_fixture(&[rows, queries.clone()].concat(), &queries[..300]);
+    fixture.assert_recall(&queries[300..], build_query(&[], 2));
 }
