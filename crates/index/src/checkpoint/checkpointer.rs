@@ -8,7 +8,7 @@ use tidegate_core::CollectionId;
 use tidegate_store::TableView;
 use tidegate_store::file::TEMPORARY_SUFFIX;
 
-use super::{MIN_CHANGE_COUNT, parse_collection_id, save};
+use super::{MIN_CHANGE_COUNT, open_file, parse_collection_id, save};
 use crate::collection::CollectionIndexes;
 use crate::engine_state::EngineState;
 use crate::pipeline::Pipeline;
@@ -34,17 +34,19 @@ fn visit_indexes(
 
 /// Saves the index and updates its schedule. Returns whether it succeeded.
 fn attempt_save(engine: &EngineState, indexes: &CollectionIndexes, table: TableView<'_>) -> bool {
-    // A file that is newer than a `rebuild` request counts as its result.
-    if indexes.replacement.is_some() {
-        return false;
-    }
     let managed = &indexes.vectors.structure;
     let (change_count, start_time) = (managed.get_change_count(), Instant::now());
     let class_count = managed.calibration.count_sampled_classes();
-    let result = save(managed, table).and_then(|()| {
-        (engine.context.pending_rebuilds)
-            .record_save(table.get_collection().id, table.get_timestamp())
-    });
+    let result = if indexes.replacement.is_some() {
+        // A file that is newer than a `rebuild` request would count as its result.
+        open_file(&managed.checkpoint_path)
+            .and_then(|(_, header)| save(managed, table, header.timestamp))
+    } else {
+        save(managed, table, table.get_timestamp()).and_then(|()| {
+            (engine.context.pending_rebuilds)
+                .record_save(table.get_collection().id, table.get_timestamp())
+        })
+    };
     let mut schedule = managed.checkpoint_schedule.lock();
     schedule.last_save = Some((Instant::now(), start_time.elapsed()));
     match &result {
@@ -97,6 +99,7 @@ pub(crate) fn run_checkpointer(engine: &EngineState) {
             let managed = &indexes.vectors.structure;
             let (change_count, row_count) = (managed.get_change_count(), table.get_row_count());
             if (is_final || pipeline.is_ready())
+                && indexes.replacement.is_none()
                 && (managed.checkpoint_schedule.lock()).is_save_due(
                     change_count,
                     row_count,

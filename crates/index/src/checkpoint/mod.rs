@@ -51,7 +51,7 @@ const PREFETCH_GROUP_SIZE: usize = 32;
 
 #[derive(Serialize, Deserialize)]
 struct Header {
-    /// The applied timestamp when the save began.
+    /// The applied timestamp when the save began. While a `rebuild` is pending, it does not advance.
     timestamp: Timestamp,
     kind: IndexKind,
     settings: CollectionSettings,
@@ -129,7 +129,11 @@ fn open_file(path: &Path) -> io::Result<(FileReader, Header)> {
         let (mut calibration, remainder) =
             postcard::take_from_bytes::<CalibrationResults>(remainder).unwrap_or_default();
         let stratum_efforts = postcard::from_bytes(remainder).unwrap_or_else(|_| {
-            // Such a result keeps a margin, and is sampled again at once.
+            // No margin makes a graph's effort suffice for off-topic queries.
+            if header.kind == IndexKind::Graph {
+                calibration = CalibrationResults::default();
+            }
+            // Any other result keeps a margin, and is sampled again at once.
             calibration
                 .iter_mut()
                 .for_each(|result| result.has_real_queries = false);
@@ -159,9 +163,13 @@ pub(crate) fn read_timestamps(directory: &Path) -> io::Result<FxHashMap<Collecti
 }
 
 /// Writes the index. `table` must stay pinned meanwhile, which keeps its slots from being reused.
-fn save(managed: &ManagedVectorIndex, table: TableView<'_>) -> io::Result<()> {
+fn save(
+    managed: &ManagedVectorIndex,
+    table: TableView<'_>,
+    timestamp: Timestamp,
+) -> io::Result<()> {
     let header = Header {
-        timestamp: table.get_timestamp(),
+        timestamp,
         kind: managed.kind,
         settings: table.get_collection().settings,
         unused_calibration: CalibrationResult::default(),
@@ -296,5 +304,34 @@ mod tests {
         assert!(is_due(OUTDATED_CHANGE_COUNT, OUTDATED_IDLE_RATIO));
         assert!(!is_due(OUTDATED_CHANGE_COUNT - 1, OUTDATED_IDLE_RATIO));
         assert!(!is_due(10 * OUTDATED_CHANGE_COUNT, 1));
+    }
+
+    #[test]
+    fn a_graph_file_without_stratum_efforts_is_uncalibrated() {
+        let directory = tempfile::tempdir().unwrap();
+        for (kind, expected) in [(IndexKind::Partitioned, 1_000), (IndexKind::Graph, 0)] {
+            let result = CalibrationResult {
+                effort: 1.0,
+                recall: 0.96,
+                row_count: 1_000,
+                has_real_queries: true,
+            };
+            let settings = CollectionSettings {
+                dimension: 8,
+                metric: tidegate_core::Metric::Dot,
+            };
+            // The header of release 0.2.0.
+            let header = (Timestamp::ZERO, kind, settings, result, 0_u32, [result; 3]);
+            let path = directory.path().join(kind.as_str());
+            let mut writer = FileWriter::create(&path, FORMAT).unwrap();
+            writer
+                .write_frame(&postcard::to_stdvec(&header).unwrap())
+                .unwrap();
+            writer.commit().unwrap();
+            assert_eq!(
+                open_file(&path).unwrap().1.calibration[0].row_count,
+                expected
+            );
+        }
     }
 }

@@ -202,3 +202,31 @@ fn a_restart_during_a_rebuild_to_another_kind_builds_only_the_replacement() {
     // A file that was saved during the load may lack up to 1,024 rows.
     assert!((3_000..4_100).contains(&status.inserted_rows), "{status:?}");
 }
+
+#[test]
+fn a_purge_during_a_rebuild_keeps_both_the_saved_index_and_the_request() {
+    let kind = IndexKind::default();
+    for is_request_replayed in [false, true] {
+        let mut fixture =
+            Fixture::open(create_loaded_fixture(kind, &generate_rows(0..3_000)).close());
+        fixture.wait_until_indexed();
+        fixture.engine.set_paused(true);
+        fixture.apply(Operation::SetIndexKind(Some(kind)));
+        fixture.engine.purge_files().unwrap();
+        let paths = fixture.list_index_files();
+        assert!(
+            paths
+                .iter()
+                .any(|path| path.extension() == Some("index".as_ref())),
+            "{paths:?}"
+        );
+        if is_request_replayed {
+            fixture = Fixture::open(fixture.close_without_row_checkpoint());
+            fixture.apply(Operation::SetIndexKind(Some(kind)));
+        } else {
+            fixture = Fixture::open(fixture.close());
+        }
+        fixture.wait_until_indexed();
+        assert!(fixture.engine.get_status().inserted_rows >= 3_000);
+    }
+}
