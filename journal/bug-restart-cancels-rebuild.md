@@ -5,7 +5,7 @@ Found by the independent testers of queries and of the operator's tools (models)
 **Cause.** The request was only in memory, and the old index was still saved, so its file looked like the result.
 
 **Fix.** The request creates a durable `<id>.rebuild` marker beside the index file, which is removed once the new index is saved. The old index
-is not saved meanwhile. A start or a state transfer that finds the marker begins the rebuild again. Both scripts pass. Earlier releases ignore the marker.
+is saved meanwhile only by a purge. A start or a state transfer that finds the marker begins the rebuild again. Both scripts pass. Earlier releases ignore the marker.
 
 **Cost.** One directory sync for each request.
 
