@@ -103,7 +103,8 @@ impl Consensus {
                         .wal
                         .get_vote()
                         .is_none_or(|own| term >= own.leader_id.term));
-            let epoch = get_epoch(get_term(&log_id));
+            // The leader of a later epoch also sends the entries that it recovered from earlier ones.
+            let epoch = get_epoch(term);
             let has_missed_epoch =
                 epoch > get_epoch(get_term(&last)) && !is_recovery_participant(context, epoch);
             if (is_committed && is_current_leader)

@@ -217,9 +217,8 @@ async fn a_rebooted_node_recovers_while_a_member_is_down() {
     (nodes[0].try_upsert("a").await).expect("the majority accepts no write");
 }
 
-#[tokio::test]
-async fn a_forced_recovery_replaces_the_uncommitted_writes_of_a_participant() {
-    let cluster = start_confirmed_cluster().await;
+/// Stops all nodes when only the leader has many writes. Returns the leader and then the others.
+async fn stop_with_uncommitted_writes(cluster: &Cluster) -> [&Node; 3] {
     let order = cluster.order_by_leadership().await;
     let [old_leader, survivor, lost] = [0, 1, 2].map(|rank| &cluster.nodes[order[rank]]);
     survivor.stop();
@@ -230,6 +229,35 @@ async fn a_forced_recovery_replaces_the_uncommitted_writes_of_a_participant() {
     });
     futures::future::join_all(writes).await;
     old_leader.stop();
+    [old_leader, survivor, lost]
+}
+
+#[tokio::test]
+async fn recovered_entries_do_not_replace_the_last_copy_of_a_write() {
+    let cluster = start_confirmed_cluster().await;
+    let [old_leader, mut followers @ ..] = stop_with_uncommitted_writes(&cluster).await;
+    for node in followers {
+        node.start();
+        // The write is then flushed before any commit position of the new term.
+        node.delay_log_delivery(Duration::from_millis(400));
+    }
+    let leader_url = cluster.nodes[cluster.order_by_leadership().await[0]].get_url();
+    followers.sort_by_key(|node| node.get_url() == leader_url);
+    let [emptied, holder] = followers;
+    holder.upsert("acknowledged").await;
+    cluster.nodes.iter().for_each(Node::stop);
+    emptied.erase_directory();
+    emptied.start();
+    old_leader.start();
+    proceed_without(emptied, holder).await;
+    holder.start();
+    holder.wait_for_cause_text(DIVERGED_TEXT).await;
+}
+
+#[tokio::test]
+async fn a_forced_recovery_replaces_the_uncommitted_writes_of_a_participant() {
+    let cluster = start_confirmed_cluster().await;
+    let [old_leader, survivor, lost] = stop_with_uncommitted_writes(&cluster).await;
     for node in [survivor, lost] {
         node.start();
     }
