@@ -5,9 +5,9 @@ quoted cell stopped the import. Release 0.2.0 accepted the file.
 
 **Cause.** The check for merged rows guessed whether the lines of a quoted cell were rows.
 
-**Fix.** The check is removed, so valid quoting is read as RFC 4180 defines it. Invalid quoting is still refused.
-The five cases of `stray_quote_is_refused_with_its_line` that are valid CSV were removed with it.
+**Fix.** Removing the check let two stray quotes merge valid rows again. It now counts only lines that have all cells and
+a vector of the row's own dimension. `complete_rows_between_two_stray_quotes_are_refused` failed without it.
 
-**Cost.** [Two stray quotes can merge rows again](bug-csv-stray-quote-merges-invalid-row.md).
+**Cost.** [Two stray quotes can merge an invalid row again](bug-csv-stray-quote-merges-invalid-row.md).
 
 **Test.** `multiline_text_with_delimiters_is_accepted` failed before the fix. The tester's script passes.

@@ -23,5 +23,5 @@ undecidable: an unquoted export of the value `"Save"` is valid CSV for `Save`.
 `database_null_among_text_is_refused_unless_declared_as_text` failed before the fix. The tester's script
 passes. It sees all three files refused. `correctly_quoted_cells_are_unchanged` guards against false refusals.
 
-**Later.** The check of the lines of a valid cell [was removed](bug-csv-citations-refused.md), so
-[that case is open](bug-csv-stray-quote-merges-invalid-row.md). The script still passes.
+**Later.** A wider check of the lines of a valid cell [refused valid files](bug-csv-citations-refused.md). It now counts only
+lines with a vector of the row's own dimension, so [the merge of an invalid row](bug-csv-stray-quote-merges-invalid-row.md) is open.

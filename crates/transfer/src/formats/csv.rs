@@ -13,7 +13,7 @@ use tidegate_core::validation::quote;
 use tidegate_proto::Upsert;
 
 use super::csv_columns::{ColumnProfile, is_absent};
-use super::csv_quoting::QuotingValidator;
+use super::csv_quoting::{QUOTING_HINT, QuotingValidator};
 use super::fields::Record;
 use super::json_lines::open_text;
 use super::text_values::TextType;
@@ -41,6 +41,7 @@ pub(super) struct CsvSource {
     table: Rc<CsvTable>,
     path: PathBuf,
     reader: Reader<QuotingValidator>,
+    delimiter: u8,
     file_bytes: Option<u64>,
     names: Vec<String>,
     /// The names with their padding.
@@ -91,6 +92,7 @@ impl CsvSource {
                     table: Rc::clone(table),
                     path: path.to_owned(),
                     reader,
+                    delimiter,
                     file_bytes,
                     names,
                     column_types: Vec::new(),
@@ -142,6 +144,23 @@ impl CsvSource {
         Ok(())
     }
 
+    /// Returns whether several lines of `record` have all cells and a vector of `dimension` if its
+    /// quotes are ignored. Two stray quotes are valid CSV for one long cell.
+    fn has_merged_rows(&self, record: &ByteRecord, dimension: usize) -> bool {
+        let field = &self.args.vector_field;
+        let is_vector =
+            |cell: &str| parse_vector(field, cell).is_ok_and(|vector| vector.len() == dimension);
+        let is_row = |line: &&str| {
+            let mut cells = line.split(char::from(self.delimiter));
+            cells.clone().count() >= self.names.len() && cells.any(&is_vector)
+        };
+        (record.as_slice().iter()).any(|byte| matches!(byte, b'\r' | b'\n')) && {
+            let bytes = Vec::from_iter(record).join(&self.delimiter);
+            let text = String::from_utf8_lossy(&bytes);
+            text.split(['\r', '\n']).filter(is_row).count() > 1
+        }
+    }
+
     /// Returns the next record that has a cell which is not blank.
     fn read_record(&mut self) -> Result<Option<ByteRecord>> {
         let mut record = ByteRecord::new();
@@ -180,6 +199,11 @@ impl CsvSource {
                 .collect();
             let mut valid_rows = Vec::new();
             for ((row_index, record), row) in records.iter().zip(rows) {
+                ensure!(
+                    !row.as_ref()
+                        .is_ok_and(|row| self.has_merged_rows(record, row.vector.len())),
+                    "row index {row_index}: a cell starts with a quote and spans lines that are complete rows; {QUOTING_HINT}, or use JSON Lines"
+                );
                 if row.and_then(|row| validator.validate_row(row)).is_ok() {
                     valid_rows.push((*row_index, split_cells(record, names)?));
                 }

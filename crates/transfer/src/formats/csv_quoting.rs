@@ -8,7 +8,7 @@ use super::json_lines::{BYTE_ORDER_MARK, MAX_LINE_BYTES};
 /// A longer line is checked in several parts.
 const MAX_PART_BYTES: u64 = 64 << 10;
 
-const QUOTING_HINT: &str =
+pub(super) const QUOTING_HINT: &str =
     "enclose such a cell in quotes and double each quote in it, as PostgreSQL's FORMAT csv does";
 
 #[derive(Clone, Copy, PartialEq, Eq)]

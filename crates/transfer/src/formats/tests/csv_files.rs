@@ -223,10 +223,21 @@ fn multiline_text_with_delimiters_is_accepted() {
         "see [1], [2], [3]\na, b",
         "see [1], [2], [3], and\nalso [4], [5], [6], too",
         "a, b = [], []\nc, d = [], []\n",
-        "open,[2 1]\n3,monitor 27",
     ] {
         let text = format!("id,note,vector\n2,\"{note}\",[1 3]");
         let expected = format!("2 {}", serde_json::json!({"note": note}));
         assert_eq!(describe_rows(read_bytes("rows.csv", text, &[])), [expected]);
+    }
+}
+
+#[test]
+fn complete_rows_between_two_stray_quotes_are_refused() {
+    for text in [
+        "id,note,vector\n2,\"open,[2 1]\n3,monitor 27\",[1 3]",
+        "id,note,vector\n2,\"open,now,[2 1]\r\n3,monitor 27\",[1 3]",
+        "id\tvector\tnote\n2\t[2,1]\t\"open\n3\t[1,3]\tmonitor 27\"",
+    ] {
+        let error = read_bytes("rows.csv", text, &[]).unwrap_err();
+        assert!(error.to_string().contains("complete rows"), "{error}");
     }
 }
