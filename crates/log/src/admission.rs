@@ -110,14 +110,15 @@ pub(crate) async fn run_admission(context: &Arc<Context>, consensus: &Consensus)
     if check_not_diverged(context).is_err() {
         return std::future::pending().await;
     }
-    if context.config.seed_urls.is_empty() && consensus.wal.get_last_log_id().is_none() {
+    // Read before the founding, whose entries would make a new directory look like an older copy.
+    let last_log = consensus.wal.get_last_log_id().map(to_position);
+    if context.config.seed_urls.is_empty() && last_log.is_none() {
         let members = vec![context.config.member.clone()];
         if let Err(error) = admin::initialize_cluster(context, consensus, members).await {
             tracing::error!(%error, "cannot found a one-replica cluster");
         }
     }
     let directory = &context.config.directory;
-    let last_log = consensus.wal.get_last_log_id().map(to_position);
     let mut admission = Admission {
         context,
         consensus,

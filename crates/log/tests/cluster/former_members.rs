@@ -201,3 +201,13 @@ async fn a_copy_from_before_a_regrowth_asks_its_removed_seeds() {
     cluster.wait_until_converged().await;
     assert!(restored.has_row("late") && peers[0].has_row("last"));
 }
+
+/// A founder may append its first entry as the leader before its admission begins.
+#[tokio::test]
+async fn a_single_founder_votes_in_the_first_term() {
+    for _ in 0..30 {
+        let cluster = Cluster::start_first_alone(1).await;
+        cluster.wait_until_converged().await;
+        assert_eq!(cluster.nodes[0].get_log().get_status().term, 1);
+    }
+}
