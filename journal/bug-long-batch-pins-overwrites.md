@@ -8,7 +8,7 @@ has this bug.
 
 **Fix.** The [shortened history](bug-history-raises-memory-alarm.md) also ignores the watermarks that searches hold.
 
-**Cost.** The batch then starts again, and can time out. Log nodes hold its watermark at any memory use.
+**Cost.** The batch then starts again, and can time out.
 
 **Test.** `a_copy_that_is_low_on_memory_drops_only_a_large_history` covers the shortened history. In the script, all 805
 writes succeeded; the batch timed out after 60 s, in a debug build on a loaded machine.

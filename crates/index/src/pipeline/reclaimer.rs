@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use rayon::ThreadPool;
 use rustc_hash::FxHashMap;
 use tidegate_core::{CollectionId, Timestamp};
-use tidegate_store::Snapshot;
+use tidegate_store::{Snapshot, has_external_vectors};
 
 use super::Pipeline;
 use super::feed::CollectionMap;
@@ -16,10 +16,12 @@ use super::tracked_index::Workload;
 use crate::collection::CollectionIndexes;
 use crate::context::EngineContext;
 
-/// A node that is low on memory keeps its whole history up to one expired row for this many live ones.
+/// A node that is low on memory keeps its whole history up to one expired row or byte for this many live ones.
 const LOW_MEMORY_ROW_DIVISOR: usize = 16;
 /// The history that it keeps beyond that, which suffices for single searches while no shard lags.
 const LOW_MEMORY_HISTORY_DURATION: Duration = Duration::from_secs(1);
+/// The number of slots from which the bytes of live and expired rows are estimated.
+const SAMPLE_SLOT_COUNT: usize = 1024;
 
 /// Works in rounds: each raises the floor, and ends when the rows below it are removed.
 pub(super) struct Reclaimer {
@@ -78,8 +80,7 @@ impl Reclaimer {
         let (now, requested) = (Instant::now(), pipeline.take_oldest_request());
         let oldest_request = self.history.record_request(now, requested, duration);
         let is_history_too_large = pipeline.is_memory_low.load(Ordering::Relaxed)
-            && pipeline.feed.get_expired_row_count()
-                > count_live_rows(snapshot) / LOW_MEMORY_ROW_DIVISOR;
+            && has_large_history(snapshot, pipeline.feed.get_expired_row_count());
         let history_start = if is_history_too_large {
             (self.history).advance(now, available, duration.min(LOW_MEMORY_HISTORY_DURATION))
         } else {
@@ -130,6 +131,36 @@ impl Reclaimer {
             .map(|index| index.backlog.get_indexed_timestamp())
             .fold(available, Timestamp::min)
     }
+}
+
+/// Returns whether the expired rows exceed their share of the live rows, by count or by bytes.
+fn has_large_history(snapshot: &Snapshot, expired_row_count: usize) -> bool {
+    let live_row_count = count_live_rows(snapshot);
+    if expired_row_count == 0 || expired_row_count > live_row_count / LOW_MEMORY_ROW_DIVISOR {
+        return expired_row_count > 0;
+    }
+    let stride = live_row_count.div_ceil(SAMPLE_SLOT_COUNT);
+    let (mut live_bytes, mut expired_bytes) = (0, 0);
+    for table in snapshot.list_tables() {
+        let dimension = table.get_collection().settings.dimension;
+        let vector_bytes = match has_external_vectors(dimension) {
+            true => 0,
+            false => dimension * size_of::<f32>(),
+        };
+        let slot_count = table.get_slot_count();
+        for (slot, row) in table.read_rows((0..slot_count).step_by(stride)) {
+            let weight = stride.min((slot_count - slot) as usize);
+            let bytes = weight * (row.id.len() + row.attributes.len() + vector_bytes);
+            match table
+                .get_lifetime(slot)
+                .map(|lifetime| lifetime.expiry_timestamp)
+            {
+                Some(Timestamp::MAX) => live_bytes += bytes,
+                _ => expired_bytes += bytes,
+            }
+        }
+    }
+    expired_bytes > live_bytes / LOW_MEMORY_ROW_DIVISOR
 }
 
 fn count_live_rows(snapshot: &Snapshot) -> usize {

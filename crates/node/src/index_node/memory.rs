@@ -6,11 +6,9 @@ use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 
 use crate::space::{
-    INTERVAL, MEMORY_ALARM_RATIO, MEMORY_EXHAUSTED_RATIO, MemoryUsage, measure_memory,
+    INTERVAL, MEMORY_ALARM_RATIO, MEMORY_EXHAUSTED_RATIO, MEMORY_LOW_RATIO, MemoryUsage,
+    measure_memory,
 };
-
-/// Copies shorten their history from this ratio, so that it does not raise the alarm.
-const MEMORY_LOW_RATIO: f64 = MEMORY_ALARM_RATIO - 0.1;
 
 #[derive(Default)]
 pub(super) struct MemoryMonitor {

@@ -4,6 +4,8 @@
 
 mod disk;
 mod memory;
+#[cfg(test)]
+mod tests;
 
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
@@ -24,6 +26,8 @@ const RELEASE_INTERVAL: Duration = Duration::from_secs(1);
 const RELEASE_DURATION: Duration = Duration::from_secs(30);
 /// The rest of the memory is for reads, deletes, writes in flight and a restart.
 pub(crate) const MEMORY_ALARM_RATIO: f64 = 0.8;
+/// Nodes shorten their history from this ratio, so that it does not raise the alarm.
+pub(crate) const MEMORY_LOW_RATIO: f64 = MEMORY_ALARM_RATIO - 0.1;
 /// The ratio while new rows can reuse the memory of rows that were deleted under the alarm.
 const MEMORY_REUSE_RATIO: f64 = 0.85;
 pub(crate) const MEMORY_EXHAUSTED_RATIO: f64 = 0.9;
@@ -164,6 +168,7 @@ impl Monitor {
         let memory = measure_memory(faults.memory_limit_bytes);
         let free_bytes = memory.get_usable_bytes().saturating_sub(memory.used_bytes);
         (node.replica.log).set_free_memory_bytes((memory.limit_bytes > 0).then_some(free_bytes));
+        (node.replica.engine).set_memory_low(memory.get_used_ratio() >= MEMORY_LOW_RATIO);
 
         let status = SpaceStatus {
             memory_used_ratio: memory.get_used_ratio(),

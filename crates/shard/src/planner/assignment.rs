@@ -294,12 +294,14 @@ impl Round<'_> {
                 .map(|&index| &self.map.nodes[index]);
             nodes.any(|node| list_shards(node, layout).next().is_some())
         };
-        let vacated_replicas = (replicas.iter())
+        let vacated_capacities: Vec<_> = (replicas.iter())
             .filter(|replica| has_layout(replica, next) && !has_layout(replica, active))
             // A replica that is too small for `active` had nothing to drop.
-            .filter(|replica| is_covered || self.compute_capacity(active, replica) > 0);
+            .filter(|replica| is_covered || self.compute_capacity(active, replica) > 0)
+            .map(|replica| self.compute_capacity(next, replica))
+            .collect();
         if is_covered && complete_count >= replicas.len() / 2
-            || vacated_replicas.count() >= replicas.len() / 2
+            || vacated_capacities.len() >= replicas.len() / 2
             || replicas.iter().any(|replica| replica.is_changing)
             || self.has_outgoing_copies(active)
         {
@@ -309,6 +311,14 @@ impl Round<'_> {
             has_layout(replica, active) && self.compute_capacity(next, replica) > 0
         });
         incomplete_replicas.sort_by_key(|replica| Reverse(self.compute_capacity(next, replica)));
+        // If the largest replica must keep serving, a smaller one must not use up the quota in vain.
+        let missing_count =
+            u64::from(next.shard_count).saturating_sub(vacated_capacities.iter().sum());
+        let remaining_quota = (replicas.len() / 2 - vacated_capacities.len()) as u64;
+        let min_capacity = (incomplete_replicas.first())
+            .map_or(0, |largest| self.compute_capacity(next, largest))
+            .min(missing_count.div_ceil(remaining_quota));
+        incomplete_replicas.retain(|replica| self.compute_capacity(next, replica) >= min_capacity);
         let ready_nodes: Vec<_> = self.list_live_nodes().collect();
         for replica in incomplete_replicas {
             let mut is_elsewhere = vec![false; active.shard_count as usize];
@@ -426,9 +436,9 @@ impl Round<'_> {
     }
 
     /// Returns the memory of all shards by which copies of `layout` are assigned. The attribute indexes
-    /// may be far smaller than estimated, so they must not block a repair of the active layout.
+    /// may be far smaller than estimated, so they must not block the first layout or a repair.
     fn select_total_bytes(&self, layout: &LayoutSummary) -> u64 {
-        match layout.id == self.map.get_active_layout_id() {
+        match (self.map.active.as_ref()).is_none_or(|active| active.id == layout.id) {
             true => self.observation.sum_memory_bytes(),
             false => self.total_bytes,
         }

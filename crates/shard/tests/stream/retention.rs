@@ -3,6 +3,8 @@
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
+use tidegate_core::Timestamp;
+use tidegate_core::command::{Operation, Upsert, Write};
 use tidegate_core::limits::DEFAULT_MAX_STALENESS_MS;
 use tidegate_shard::{EvictionPolicy, Layout, PublisherOptions, ShardKey};
 
@@ -68,6 +70,31 @@ async fn a_copy_that_is_low_on_memory_drops_only_a_large_history() {
     }
     assert!(cluster.check_copy(key, NOTES, timestamp));
     cluster.commit(encode_upserts(0..1000, DIMENSION, 2));
+    wait_until_released(&mut cluster, key, timestamp).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_copy_that_is_low_on_memory_drops_the_history_of_a_few_large_rows() {
+    let (mut cluster, key) = start_cluster_with_long_history(PublisherOptions::default()).await;
+    let timestamp = cluster.get_timestamp();
+    let attributes = format!(r#"{{"text":"{}"}}"#, "x".repeat(40_000));
+    for _ in 0..30 {
+        let write = Write {
+            upserts: vec![Upsert::new("large", &[0.5; DIMENSION], &attributes)].into(),
+            ..Write::default()
+        };
+        cluster.commit(encode(NOTES, Operation::Write(write)));
+    }
+    // The writes of `wait_until_released` stay below 1/16 of this row count.
+    cluster.commit(encode_upserts(1000..6000, DIMENSION, 1));
+    cluster.check_all_copies(NOTES).await;
+    assert!(cluster.check_copy(key, NOTES, timestamp));
+    (cluster.network.is_memory_low).store(true, Ordering::Relaxed);
+    wait_until_released(&mut cluster, key, timestamp).await;
+}
+
+/// Overwrites one row, at most 300 times, until the copy `key` no longer serves `timestamp`.
+async fn wait_until_released(cluster: &mut Cluster, key: ShardKey, timestamp: Timestamp) {
     let deadline = Instant::now() + Duration::from_secs(30);
     while cluster.check_copy(key, NOTES, timestamp) {
         assert!(Instant::now() < deadline, "the copy kept its history");

@@ -207,3 +207,29 @@ fn a_next_layout_needs_room_for_the_attribute_index_up_to_the_reported_memory() 
         assert_eq!(cluster.get_active().shard_count, expected_shard_count);
     }
 }
+
+#[test]
+fn an_overestimated_attribute_index_does_not_block_the_first_layout() {
+    let mut cluster = Cluster::new(1, Some(1), Some(1));
+    cluster.set_collection(10_000_000, GIB);
+    cluster.observation.collections[0].attribute_index_bytes = 4 * GIB;
+    cluster.add_nodes(1);
+    cluster.wait_until_settled();
+    assert_eq!(cluster.count_copies(0), [1]);
+}
+
+#[test]
+fn an_outage_does_not_vacate_a_replica_too_small_for_the_next_layout() {
+    let mut cluster = Cluster::new(3, Some(2), Some(1));
+    cluster.set_collection(10_000_000, 5 * GIB / 2);
+    cluster.add_nodes(3);
+    cluster.nodes.get_mut("i2").unwrap().memory_limit_bytes = 2 * GIB;
+    cluster.wait_until_settled();
+    let old_id = cluster.get_active().id;
+    cluster.set_running("i1", false);
+    cluster.run_for(10);
+    cluster.map.rebalance_count += 1;
+    cluster.run_for(10);
+    cluster.set_running("i1", true);
+    run_until(&mut cluster, |cluster| cluster.get_active().id != old_id);
+}

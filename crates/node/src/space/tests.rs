@@ -1,0 +1,67 @@
+use tidegate_core::command::{Operation, Upsert, Write};
+use tidegate_core::{CollectionSettings, Command, Metric};
+use tidegate_index::{ReadTarget, ViewRefusal};
+use tidegate_log::{LogConfig, Member};
+
+use super::*;
+use crate::{NodeConfig, NodeRole};
+
+#[tokio::test]
+async fn a_log_node_that_is_low_on_memory_drops_a_retained_history() {
+    let directory = tempfile::tempdir().unwrap();
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let config = NodeConfig {
+        role: NodeRole::Log,
+        data_directory: directory.path().to_owned(),
+        member: Member {
+            replica: 0,
+            url: format!("http://{}", listener.local_addr().unwrap()),
+            zone: "a".to_owned(),
+        },
+        seed_urls: Vec::new(),
+        thread_count: 1,
+        cluster_secret: None,
+        log_retention_bytes: LogConfig::DEFAULT_RETENTION_BYTES,
+        deleted_data_retention: NodeConfig::DEFAULT_DELETED_DATA_RETENTION,
+        forwarding: Default::default(),
+        shard_api_key: None,
+    };
+    let node = LogNode::start(config).await.unwrap();
+    let (log, engine) = (&node.replica.log, &node.replica.engine);
+    let deadline = Instant::now() + Duration::from_secs(30);
+    let commit_operation = async |operation| {
+        let command = Command {
+            request_id: None,
+            collection: "notes",
+            operation,
+        };
+        while let Err(error) = log.submit(command.encode().into(), deadline).await {
+            assert!(Instant::now() < deadline, "{error}");
+            tokio::time::sleep(INTERVAL).await;
+        }
+    };
+    commit_operation(Operation::CreateCollection(CollectionSettings {
+        dimension: 1,
+        metric: Metric::L2,
+    }))
+    .await;
+    engine.set_sharded(true);
+    let timestamp = node.replica.store.get_applied_timestamp();
+    for _ in 0..2 {
+        commit_operation(Operation::Write(Write {
+            upserts: vec![Upsert::new("row", &[1.0], "{}")].into(),
+            ..Write::default()
+        }))
+        .await;
+    }
+    node.space.faults.lock().memory_limit_bytes = Some(1 << 20);
+    let open_view = || engine.open_view_at(ReadTarget::Rows("notes"), timestamp);
+    // The loop blocks the runtime, so that `follow_map` cannot reset `set_sharded`.
+    while !matches!(open_view(), Err(ViewRefusal::Expired)) {
+        assert!(Instant::now() < deadline, "the node kept its history");
+        engine.retain_history(timestamp);
+        Monitor::default().run_step(&node);
+        std::thread::sleep(INTERVAL);
+    }
+    node.shutdown().await;
+}
