@@ -145,11 +145,14 @@ impl CsvSource {
     }
 
     /// Returns whether several lines of `record` have all cells and a vector of `dimension` if its
-    /// quotes are ignored. Two stray quotes are valid CSV for one long cell.
-    fn has_merged_rows(&self, record: &ByteRecord, dimension: usize) -> bool {
+    /// quotes are ignored. Two stray quotes are valid CSV for one long cell. An invalid record has
+    /// no `dimension`, and must not be skipped as one row.
+    fn has_merged_rows(&self, record: &ByteRecord, dimension: Option<usize>) -> bool {
         let field = &self.args.vector_field;
-        let is_vector =
-            |cell: &str| parse_vector(field, cell).is_ok_and(|vector| vector.len() == dimension);
+        let is_vector = |cell: &str| {
+            parse_vector(field, cell)
+                .is_ok_and(|vector| dimension.is_none_or(|expected| vector.len() == expected))
+        };
         let is_row = |line: &&str| {
             let mut cells = line.split(char::from(self.delimiter));
             cells.clone().count() >= self.names.len() && cells.any(&is_vector)
@@ -199,9 +202,9 @@ impl CsvSource {
                 .collect();
             let mut valid_rows = Vec::new();
             for ((row_index, record), row) in records.iter().zip(rows) {
+                let dimension = row.as_ref().ok().map(|row| row.vector.len());
                 ensure!(
-                    !row.as_ref()
-                        .is_ok_and(|row| self.has_merged_rows(record, row.vector.len())),
+                    !self.has_merged_rows(record, dimension),
                     "row index {row_index}: a cell starts with a quote and spans lines that are complete rows; {QUOTING_HINT}, or use JSON Lines"
                 );
                 if row.and_then(|row| validator.validate_row(row)).is_ok() {

@@ -12,6 +12,10 @@ fn stray_quote_is_refused_with_its_line() {
         ("2,\"Save\" fails,[2]\n", "quote in line 3"),
         ("2,\"a\" \"b\",[2]\n", "quote in line 3"),
         ("2,\"say \\\"no\\\"\",[2]\n", "quote in line 3"),
+        ("2,\"open,[2]\n3,monitor 27\",[3]\n", "complete rows"),
+        ("2,\"open,now,[2]\n3,monitor 27\",[3]\n", "complete rows"),
+        ("2,\"open,[2]\n3,a,monitor 27\",[3]\n", "complete rows"),
+        ("2,\"open,[2]\n3,a,[3]\n4,monitor 27\",\n", "complete rows"),
     ] {
         for delimiter in [",", ";", "\t", "|"] {
             for line_end in ["\n", "\r\n", "\r"] {
@@ -20,7 +24,8 @@ fn stray_quote_is_refused_with_its_line() {
                     .replace('\n', line_end);
                 let message = read_bytes("rows.csv", &text, &[]).unwrap_err().to_string();
                 assert!(
-                    message.starts_with("line 3: ") && message.contains(expected),
+                    (message.starts_with("line 3: ") || message.starts_with("row index 1: "))
+                        && message.contains(expected),
                     "{text:?}: {message}"
                 );
             }
