@@ -1,4 +1,4 @@
-# Bug: a forwarded or sharded search keeps running after its caller has left
+# Bug: a sharded search keeps running after its caller has left
 
 Status: open
 
@@ -9,3 +9,5 @@ an index node used about 4 CPU seconds, and the replicas behind a lagging node a
 
 No fix was tried, for lack of time. Searches with a long timeout could get a call of their own, as
 [row reads](bug-index-node-abandoned-reads.md) do. For small requests such a call took 2 to 7 times as long.
+
+**Expected failure.** `tests/known_bugs/timing_dependent/abandoned_search_runs_on_shards.py`.

@@ -8,3 +8,5 @@ for exceeding 1,024 conditions. Release 0.2.0 accepted it.
 **Cause.** The Python client sends one condition for each stored form. With one form, a delete [can remove rows
 that it excludes](bug-float32-array-operand-changes.md). Counting both as one needs a change of the server, which
 was not tried. The refusal changes nothing, and the manual states the count.
+
+**Expected failure.** `tests/known_bugs/deterministic/array_operands_exceed_condition_limit.py`.

@@ -9,3 +9,5 @@ in release 0.2.0.
 holds with or without quotes. The file is refused only if an id is padded.
 
 **Tried.** Trimming aligned rows [changed valid files](bug-csv-trimming-depends-on-id-length.md), and was removed.
+
+**Expected failure.** `tests/known_bugs/deterministic/csv_aligned_quoted_vectors.py`.

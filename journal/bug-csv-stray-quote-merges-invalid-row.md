@@ -12,3 +12,5 @@ apart. Only two valid rows are evidence enough to refuse the file.
 **Tried.** Counting cells refuses text like `Hi Ann,` followed by `thanks, Bob`. A check for lines with a vector or
 a numbered id passed the script, but [refused valid files](bug-csv-citations-refused.md) and was removed. Such data
 must be exported with quoting.
+
+**Expected failure.** `tests/known_bugs/deterministic/csv_stray_quote_merges_invalid_row.py`.

@@ -15,3 +15,5 @@ ends the outage; `checksum.problem` and docs/checksums.md now say so.
 
 **Tests:** `a_dispute_outlasts_silence_and_a_restart_and_ends_when_a_disk_is_emptied` shows both the refusal and the
 remedy.
+
+**Expected failure.** `tests/known_bugs/timing_dependent/dispute_with_dead_replica_stops_majority.py`.

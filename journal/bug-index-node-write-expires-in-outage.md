@@ -9,3 +9,5 @@ only log node was killed. When that returned 132 s later, the write got `REQUEST
 
 No fix was tried, for lack of time. One would end pending requests at the cutoff, or renew the id as
 [the clients do](bug-long-write-expires-in-outage.md).
+
+**Expected failure.** `tests/known_bugs/timing_dependent/index_node_write_expires_in_outage.py`.

@@ -10,3 +10,5 @@ The suggested comparison of partitions alone would let `import notes/*.parquet` 
 silently](bug-parquet-glob-repeats-range-index.md).
 
 The refusal therefore stays. It changes nothing, and names both remedies: `index=True`, or separate commands.
+
+**Expected failure.** `tests/known_bugs/deterministic/parquet_revisions_refused.py`.

@@ -39,7 +39,7 @@ one was not tried. In general, a rare kind whose two measures both look ordinary
 | With strata | 0.57, 0.82, 0.84 | 0.979 to 0.981 | 37, 50, 12 |
 
 That is 26% to 41% more CPU for the process, and the second run missed the 50 ms limit. The new builds also had that day's other fixes. A full replica share
-overloaded both builds on this machine, so its cost is not measured.
+overloaded both builds on this machine, and was [measured later](correctness-cost-0.3.md).
 
 **Tests.**
 

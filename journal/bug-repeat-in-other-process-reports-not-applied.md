@@ -17,3 +17,5 @@ unchanged.
 
 **Test.** `test_repeat_of_a_generated_id_is_recognized_without_process_state` failed before the fix. The tester's
 script passes.
+
+**Expected failure.** `tests/known_bugs/deterministic/repeat_in_other_process_reports_not_applied.py`.

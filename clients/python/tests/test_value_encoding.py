@@ -238,3 +238,10 @@ def test_arrow_date64_is_encoded_like_a_numpy_date() -> None:
     array = pa.array(days.tolist(), pa.date64())
     for encode in (encode_attributes, encode_filter):
         assert encode("value", {"due": {"$nin": array}}) == encode("value", {"due": {"$nin": days}})
+
+
+@pytest.mark.xfail(reason="only microseconds are kept", raises=AssertionError, strict=True)
+def test_polars_struct_keeps_its_nanoseconds() -> None:
+    text = "2026-03-01T10:00:00.123456789"
+    series = pl.Series("time", np.array([text], "datetime64[ns]")).to_frame().to_struct()
+    assert text.encode() in encode_attributes("value", {"events": series})

@@ -1,0 +1,86 @@
+"""A replica that knows that it loaded wrong rows sends them as a checkpoint, and two replicas
+serve them.
+
+r1 is down during a purge. r2 restarts with one changed vector (same CRC-32) and stores
+checksum-load-mismatch. r0 is down while r1 returns, and then starts. --control changes no
+vector.
+"""
+
+import glob
+import pathlib
+import signal
+import struct
+import sys
+import time
+import traceback
+
+from cluster_harness import Cluster, Node, wait_until
+
+IS_CONTROL = "--control" in sys.argv
+FIRST_PORT = 12000
+VECTOR = [1.25, 2.5, 3.75, 5.0]
+# XOR with the generator polynomial changes no CRC-32 that covers these bytes.
+CRC32_POLYNOMIAL = bytes([0x41, 0x06, 0x71, 0xDB, 0x01])
+
+
+def damage_vector(node: Node) -> None:
+    damaged_count = 0
+    for path in pathlib.Path(node.directory, "rows").glob("*.rows"):
+        content = bytearray(path.read_bytes())
+        offset = content.find(struct.pack("<4f", *VECTOR))
+        if offset >= 0:
+            for index, mask in enumerate(CRC32_POLYNOMIAL, offset + 2):
+                content[index] ^= mask
+            path.write_bytes(content)
+            damaged_count += 1
+    assert damaged_count, "no row file contains VECTOR"
+
+
+def read_vector(node: Node) -> list[float] | None:
+    status, body = node.call("notes", "get", {"ids": ["note"], "consistency": "strong"})
+    return body["rows"][0]["vector"] if status == 200 else None
+
+
+def check_bug() -> bool:
+    with Cluster(FIRST_PORT, 3, arguments=["--threads", "2"]) as cluster:
+        intact, receiver, damaged = cluster.nodes
+        intact.create_collection("notes", 4)
+        intact.write_rows(
+            "notes",
+            {"upserts": [{"id": "note", "vector": VECTOR}, {"id": "old", "vector": [1] * 4}]},
+        )
+        time.sleep(3)
+        receiver.stop(signal.SIGTERM)
+        intact.write_rows("notes", {"deletes": ["old"]})
+        intact.send_request("POST", "/v1/cluster/purge", {})
+        damaged.stop(signal.SIGTERM)
+        intact.stop(signal.SIGTERM)
+        if not IS_CONTROL:
+            damage_vector(damaged)
+        damaged.start()
+        receiver.start()
+        wait_until(lambda: "installed a checkpoint" in receiver.read_log_tail(1000), 15)
+        intact.start()
+        time.sleep(20)
+        vectors = [read_vector(node) for node in cluster.nodes]
+        for node, vector in zip(cluster.nodes, vectors):
+            markers = glob.glob("checksum-*", root_dir=f"{node.directory}/rows")
+            print(
+                f"{node.url}: ready {node.is_ready()}, {node.get_status()['checksum']['state']}, {vector}, {markers}"
+            )
+        return any(vector not in (VECTOR, None) for vector in vectors)
+
+
+def main() -> int:
+    try:
+        has_bug = check_bug()
+    except Exception:
+        traceback.print_exc()
+        print("SETUP FAILED")
+        return 2
+    print("BUG" if has_bug else "OK")
+    return int(has_bug)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
