@@ -1,0 +1,27 @@
+# What the correctness fixes of 0.3.0 cost
+
+Three replicas with 3M × 64 rows ran one share each for 30 s, after 20 s of warm-up, on an idle 32-core VM. Each build alternated
+three times with 43d0a14. Every run passed, with no failed request and no violation.
+
+| Commit | Cores a replica | 43d0a14 beside it | Recall@10 | Search p99 | Write p99 |
+|---|---|---|---|---|---|
+| f8beda2 | 3.41, 3.01, 3.07 | 1.59, 1.64, 1.61 | 0.977 to 0.984 | 21 to 22 ms | 20 to 21 ms |
+| 40433f3 | 3.00, 3.23, 2.85 | 1.84, 1.75, 1.74 | 0.978 to 0.980 | 20 to 21 ms | 20 ms |
+
+43d0a14 had a recall of 0.963 to 0.970, a search p99 of 11 to 12 ms and a write p99 of 15 to 16 ms. A row takes about 15 more bytes.
+The time of the bulk load is within the spread of the runs.
+
+The fixes were not timed one by one. The likeliest cause is [the effort for hard queries](bug-rare-unfiltered-query-recall.md), since
+the recall rose. [Sixteen own rows](bug-clock-jump-drops-own-rows.md) add to every search too. Filtered searches, shards and 768
+dimensions were not timed.
+
+## What the fixes broke
+
+Each group of fixes went to a new tester, and nearly every tester found regressions from 0.2.0 in it, also in the second and third
+round. Three kinds recurred:
+
+- A guess about a file, such as aligned CSV or the order of names, fixed its script and changed valid input. Removing the guess worked better than refining it.
+- A stricter estimate of memory blocked repairs that would have fitted.
+- A rule that stops a node as diverged stopped healthy ones. Numbering epochs by the clock caused most of these.
+
+The costs in availability are in the changelog.
