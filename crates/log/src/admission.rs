@@ -88,7 +88,7 @@ struct Admission<'a> {
     started_at: Instant,
     quorum_reported_at: Option<Instant>,
     record_reports: BTreeMap<ReplicaId, RecordReport>,
-    /// The replicas that have applied an epoch which this node has skipped.
+    /// The replicas that name a leader and have applied an epoch which this node has skipped.
     conflicting_replicas: BTreeSet<ReplicaId>,
 }
 
@@ -424,8 +424,14 @@ impl Admission<'_> {
             .details
             .iter()
             .flat_map(|details| &details.epoch_starts);
-        if starts.any(|start| self.context.identity.has_skipped_epoch(start.epoch)) {
-            self.conflicting_replicas.insert(peer.node.member.replica);
+        let replica = peer.node.member.replica;
+        // Old disks from an earlier recovery also have a skipped epoch, but elect no leader.
+        if peer.node.leader.is_some()
+            && starts.any(|start| self.context.identity.has_skipped_epoch(start.epoch))
+        {
+            self.conflicting_replicas.insert(replica);
+        } else {
+            self.conflicting_replicas.remove(&replica);
         }
     }
 

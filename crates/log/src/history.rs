@@ -107,6 +107,12 @@ impl Consensus {
             let epoch = get_epoch(term);
             let has_missed_epoch =
                 epoch > get_epoch(get_term(&last)) && !is_recovery_participant(context, epoch);
+            // A later leader of this node's epoch had every committed entry, and lacked this one.
+            let is_superseded = get_epoch(get_term(&log_id)) == get_epoch(get_term(&last))
+                && get_term(&log_id) > get_term(&last);
+            if is_superseded && !is_committed {
+                return Ok(());
+            }
             if (is_committed && is_current_leader)
                 || (has_missed_epoch && self.find_newest_write(log_id.index).await?.is_some())
             {

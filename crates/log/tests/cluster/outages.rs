@@ -300,3 +300,59 @@ async fn an_abandoned_epoch_with_a_higher_number_does_not_stop_the_majority() {
     cluster.wait_until_converged().await;
     assert!(nodes[1].has_row("kept"));
 }
+
+#[tokio::test]
+async fn old_disks_of_an_abandoned_epoch_do_not_stop_the_node_with_the_newest_epoch() {
+    let cluster = Cluster::start(3, |_| {}).await;
+    let nodes = &cluster.nodes;
+    for (intact, missing, id) in [(0, 2, "lost"), (2, 0, "kept")] {
+        nodes.iter().for_each(Node::stop);
+        if id == "kept" {
+            nodes[1].save_directory();
+        }
+        nodes[1].erase_directory();
+        [1, intact].iter().for_each(|&index| nodes[index].start());
+        proceed_without(&nodes[1], &nodes[missing]).await;
+        // Later writes flush the commit position of the first.
+        for _ in 0..3 {
+            nodes[intact].upsert(id).await;
+        }
+    }
+    nodes.iter().for_each(Node::stop);
+    nodes.iter().for_each(Node::erase_flush_record);
+    nodes[1].roll_back_directory();
+    nodes.iter().for_each(Node::start);
+    wait_until("a divergence", || nodes.iter().any(is_diverged)).await;
+    assert!(!is_diverged(&nodes[2]));
+    nodes[..2].iter().for_each(Node::stop);
+    nodes[..2].iter().for_each(Node::erase_directory);
+    nodes[..2].iter().for_each(Node::start);
+    cluster.wait_until_converged().await;
+    assert!(nodes[0].has_row("kept") && !nodes[0].has_row("lost"));
+}
+
+fn is_diverged(node: &Node) -> bool {
+    node.get_log().get_status().recovery_cause == Some(tidegate_log::RecoveryCause::Diverged)
+}
+
+#[tokio::test]
+async fn a_write_superseded_in_its_own_epoch_does_not_block_a_second_forced_recovery() {
+    let cluster = start_confirmed_cluster().await;
+    let [old_leader, survivor, lost] = stop_with_uncommitted_writes(&cluster).await;
+    survivor.start();
+    lost.start();
+    // The new term has an entry at the index of each uncommitted write.
+    for _ in 0..100 {
+        survivor.upsert("a").await;
+    }
+    for (participant, missing) in [(lost, old_leader), (old_leader, lost)] {
+        cluster.nodes.iter().for_each(Node::stop);
+        for node in [participant, survivor] {
+            node.erase_flush_record();
+            node.start();
+        }
+        proceed_without(survivor, missing).await;
+        cluster.wait_until_converged().await;
+    }
+    assert!(old_leader.has_row("a") && !old_leader.has_row("uncommitted"));
+}
