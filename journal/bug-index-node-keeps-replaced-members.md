@@ -9,3 +9,5 @@ Independent testers of the clients and of sharding (models) found it. Writes and
 **Cost.** The first forwarded request after a membership change opens new connections.
 
 **Test.** `writes_follow_the_replacement_of_every_log_node` (`contract`) failed without the fix. Both scripts pass.
+
+The second script reuses replica numbers, which the fix of bug 6 refuses. With new numbers it passes.

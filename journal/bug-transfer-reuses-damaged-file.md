@@ -12,3 +12,5 @@
 
 **Tests:** `an_own_file_replaces_a_download_only_if_it_is_intact` failed before the fix. The script passes, with one
 download.
+
+The script grows a node without seeds, which the fix of bug 5 refuses. It passes if that node first restarts with seeds.

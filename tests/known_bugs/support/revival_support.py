@@ -1,0 +1,1 @@
+"""Shared steps of the scripts that revive an earlier membership."""
