@@ -12,6 +12,7 @@ from cluster_harness import Cluster
 IS_CONTROL = "--control" in sys.argv
 FIRST_PORT = 12000
 REPLICA_COUNT = 5
+blocked_links: set[tuple[int, int]] = set()
 
 
 def relay_connection(client: socket.socket, target: int) -> None:

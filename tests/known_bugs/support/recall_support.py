@@ -1,11 +1,9 @@
 """Shared helpers of the recall scripts."""
 
-import subprocess
 import sys
 from typing import Any
 
 import numpy as np
-from cluster_harness import BINARY, Node
 from node_harness import Node
 from numpy.typing import NDArray
 
@@ -41,19 +39,4 @@ def measure_recall(node: Node, queries: Vectors, **options: Any) -> float:
                 for ids, expected in zip(results, expected_results)
             ]
         )
-    )
-
-
-FIRST_PORT = 12000
-
-
-def import_rows(node: Node, collection: str, row_count: int, dimension: int) -> None:
-    path = f"{node.directory}-{collection}.npy"
-    np.save(
-        path, np.random.default_rng(1).standard_normal((row_count, dimension), dtype=np.float32)
-    )
-    subprocess.run(
-        [BINARY, "import", path, "--collection", collection, "--url", node.url],
-        check=True,
-        capture_output=True,
     )

@@ -8,12 +8,23 @@ import sys
 import time
 import traceback
 
-from cluster_harness import BINARY, Cluster, wait_until
-from recall_support import (
-    FIRST_PORT,
-    IS_CONTROL,
-    import_rows,
-)
+import numpy as np
+from cluster_harness import BINARY, Cluster, Node, wait_until
+
+IS_CONTROL = "--control" in sys.argv
+FIRST_PORT = 12000
+
+
+def import_rows(node: Node, collection: str, row_count: int, dimension: int) -> None:
+    path = f"{node.directory}-{collection}.npy"
+    np.save(
+        path, np.random.default_rng(1).standard_normal((row_count, dimension), dtype=np.float32)
+    )
+    subprocess.run(
+        [BINARY, "import", path, "--collection", collection, "--url", node.url],
+        check=True,
+        capture_output=True,
+    )
 
 
 def create_backup(path: str) -> None:

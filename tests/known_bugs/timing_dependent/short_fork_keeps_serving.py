@@ -26,7 +26,6 @@ from membership_support import (
     upsert_row,
     wait_until_voting,
 )
-from revival_support import 
 
 
 def run_script(has_bug: Callable[[], bool]) -> None:

@@ -11,10 +11,9 @@ import time
 import traceback
 
 from cluster_harness import wait_until
-from proxy_support import IS_CONTROL, REPLICA_COUNT, create_proxied_cluster
+from proxy_support import IS_CONTROL, REPLICA_COUNT, blocked_links, create_proxied_cluster
 
 # Each entry has the replica that opened the connection, and the one that accepted it.
-blocked_links: set[tuple[int, int]] = set()
 
 
 def check_bug() -> bool:

@@ -1,1 +1,0 @@
-"""Shared steps of the scripts that revive an earlier membership."""
