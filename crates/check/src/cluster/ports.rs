@@ -7,6 +7,7 @@ use std::net::{Ipv4Addr, TcpListener};
 use std::ops::{Range, RangeInclusive};
 
 use anyhow::{Context, Result};
+use tokio::net::TcpSocket;
 
 const EPHEMERAL_RANGE_PATH: &str = "/proc/sys/net/ipv4/ip_local_port_range";
 /// Covers the defaults of Linux and of IANA.
@@ -39,13 +40,22 @@ impl PortReservation {
         let reserve = |candidate: Range<u16>| {
             let _listener = bind_port(candidate.start).ok()?;
             let ports = candidate.start + 1..candidate.end;
-            let is_free = ports.clone().all(|port| bind_port(port).is_ok());
+            let is_free = ports.clone().all(|port| probe_port(port).is_ok());
             is_free.then_some(Self { ports, _listener })
         };
         (list_candidates(port_count, &ephemeral_range).into_iter())
             .find_map(reserve)
             .with_context(|| format!("no {port_count} consecutive ports are free"))
     }
+}
+
+/// Fails if a process listens on `port`. The probe does not listen, because a child that another
+/// thread starts keeps a copy of it until `exec`, and would make a node's start fail.
+fn probe_port(port: u16) -> std::io::Result<TcpSocket> {
+    let socket = TcpSocket::new_v4()?;
+    socket.set_reuseaddr(true)?;
+    socket.bind((Ipv4Addr::LOCALHOST, port).into())?;
+    Ok(socket)
 }
 
 fn read_ephemeral_range() -> Option<RangeInclusive<u16>> {
@@ -81,6 +91,15 @@ mod tests {
         ] {
             assert_eq!(list_candidates(200, &ephemeral_range)[0], expected);
         }
+    }
+
+    #[test]
+    fn a_probe_detects_a_listener_and_keeps_none_out() {
+        let reservation = PortReservation::new(1).unwrap();
+        let port = reservation.ports.start;
+        let _probe = probe_port(port).unwrap();
+        let _listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).unwrap();
+        assert!(probe_port(port).is_err());
     }
 
     #[test]
