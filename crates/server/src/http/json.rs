@@ -19,6 +19,8 @@ use tidegate_core::validation::quote;
 use tidegate_core::{Error, Result};
 use utoipa::ToSchema;
 
+use super::reserved_keys::{escape_reserved_keys, restore_reserved_keys};
+
 /// Bytes on each side of a syntax error that its message repeats.
 const EXCERPT_RADIUS: usize = 16;
 const MAX_MESSAGE_BYTES: usize = 400;
@@ -34,6 +36,7 @@ pub(super) fn parse_body<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
             "request body is empty, expected a JSON object",
         ));
     }
+    let body = &*escape_reserved_keys(body);
     let (body, description) = match find_overlong_string(body) {
         // Parsing ends at the opening quote, which leaves the path of the string's field.
         Some(offset) => (
@@ -237,7 +240,9 @@ pub(super) struct RawJson(Box<RawValue>);
 impl RawJson {
     /// Returns empty text for `None`.
     pub(super) fn into_text(json: Option<Self>) -> String {
-        json.map_or_else(String::new, |json| Box::<str>::from(json.0).into())
+        json.map_or_else(String::new, |json| {
+            restore_reserved_keys(Box::<str>::from(json.0).into())
+        })
     }
 }
 
@@ -339,3 +344,31 @@ impl<'de, T: Deserialize<'de>, const LIMIT: usize> Deserialize<'de> for BoundedL
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct NoFields {}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[derive(Deserialize)]
+    struct Row {
+        id: String,
+        attributes: Option<RawJson>,
+    }
+
+    #[test]
+    fn key_that_serde_json_reserves_is_kept() {
+        for key in [
+            "$serde_json::private::RawValue",
+            "$serde_json::private::RawValue__",
+            r"\u0024serde_json\u003A:private::RawValu\u0065",
+            r#"\"$serde_json::private::RawValue_"#,
+        ] {
+            let attributes = format!(r#"{{"{key}" :{{"{key}":"{key}"}}}}"#);
+            let body = format!(r#"{{"id":"{key}","attributes":{attributes}}}"#);
+            let row: Row = parse_body(body.as_bytes()).unwrap();
+            let expected_id: String = serde_json::from_str(&format!("\"{key}\"")).unwrap();
+            assert_eq!(row.id, expected_id);
+            assert_eq!(RawJson::into_text(row.attributes), attributes);
+        }
+    }
+}

@@ -9,6 +9,7 @@ mod monitoring;
 mod openapi;
 mod options;
 mod purge;
+mod reserved_keys;
 mod rows;
 mod search;
 mod shards;
