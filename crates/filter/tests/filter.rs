@@ -3,7 +3,7 @@
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use serde_json::{Value, json};
-use tidegate_core::ErrorCode;
+use tidegate_core::{ClusterVersion, ErrorCode};
 use tidegate_filter::json::JsonText;
 use tidegate_filter::{Filter, MAX_FILTER_BYTES, MAX_FILTER_CONDITIONS};
 
@@ -253,4 +253,19 @@ fn a_difference_is_no_larger_than_both_filters() {
         Filter::parse(&json!({"$and": conditions}).to_string()).unwrap()
     });
     assert_eq!(first.subtract(&second).count_operands(), 4_000);
+}
+
+#[test]
+fn two_array_equalities_count_as_one_condition_from_version_3() {
+    let parse_equalities = |count, version| {
+        let text = format!(r#"{{"$or":[{}]}}"#, vec![r#"{"a":[1]}"#; count].join(","));
+        Filter::parse_at_version(&text, version)
+    };
+    for (limit, version) in [
+        (MAX_FILTER_CONDITIONS, ClusterVersion::V2),
+        (2 * MAX_FILTER_CONDITIONS, ClusterVersion::V3),
+    ] {
+        assert!(parse_equalities(limit, version).is_ok());
+        assert!(parse_equalities(limit + 1, version).is_err());
+    }
 }
