@@ -240,8 +240,19 @@ def test_arrow_date64_is_encoded_like_a_numpy_date() -> None:
         assert encode("value", {"due": {"$nin": array}}) == encode("value", {"due": {"$nin": days}})
 
 
-@pytest.mark.xfail(reason="only microseconds are kept", raises=AssertionError, strict=True)
 def test_polars_struct_keeps_its_nanoseconds() -> None:
     text = "2026-03-01T10:00:00.123456789"
-    series = pl.Series("time", np.array([text], "datetime64[ns]")).to_frame().to_struct()
-    assert text.encode() in encode_attributes("value", {"events": series})
+    instants = pl.Series(np.array([text, "NaT", text], "datetime64[ns]"))
+    scores = pl.Series([0.7, None, 0], dtype=pl.Float32)
+    frame = pl.DataFrame({"instant": instants, "time": instants.dt.time(), "score": scores})
+    series = frame.to_struct().gather(pl.Series([0, 1, None]))
+    first = {"instant": text, "time": "10:00:00.123456789", "score": 0.7}
+    rows = [first, dict.fromkeys(first), None]
+    cases: list[tuple[object, object]] = [
+        (series, rows),
+        (series.implode(), [rows]),
+        (series.to_frame("inner").to_struct(), [{"inner": row} for row in rows]),
+        (frame["time"].head(2).implode(), [[first["time"], None]]),
+    ]
+    for value, expected in cases:
+        assert decode_attributes(encode_attributes("value", {"x": value})) == {"x": expected}

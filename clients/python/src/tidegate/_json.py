@@ -7,7 +7,7 @@ import enum
 import json
 import math
 import sys
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from typing import Any
 
 import numpy as np
@@ -105,7 +105,32 @@ def _list_columns(table: Any) -> list[Any]:
     return [table[column] if isinstance(column, str) else column for column in table.columns]
 
 
+def _format_nanosecond_time(nanoseconds: int) -> str:
+    return _format_datetime64(np.datetime64(nanoseconds, "ns")).partition("T")[2]
+
+
+def _convert_polars_series(polars: Any, series: Any) -> list[object]:
+    """Convert a nested or `Time` series, whose NumPy array lacks the types of its values."""
+    values = series.drop_nulls()
+    elements: Iterator[object]
+    if series.dtype == polars.Time:
+        elements = map(_format_nanosecond_time, values.to_physical())
+    elif series.dtype != polars.Struct:
+        elements = map(_convert_array, values)
+    else:
+        fields = {field.name: _convert_array(field) for field in values.struct.unnest()}
+        elements = ({name: fields[name][index] for name in fields} for index in range(len(values)))
+    return [math.nan if is_null else next(elements) for is_null in series.is_null()]
+
+
 def _convert_array(value: Any) -> Any:
+    polars = sys.modules.get("polars")
+    if (
+        polars is not None
+        and isinstance(value, polars.Series)
+        and (value.dtype.is_nested() or value.dtype == polars.Time)
+    ):
+        return _convert_polars_series(polars, value)
     if hasattr(type(value), "columns"):
         # One array would give all columns the same type.
         return list(zip(*map(_convert_array, _list_columns(value)), strict=True))
