@@ -179,7 +179,7 @@ pub fn run_import(args: ImportArgs) -> Result<()> {
     for path in args.files.iter().filter(|path| !path.exists()) {
         clean_up_abandoned_directories(path);
     }
-    let files = list_input_files(&args.files, args.format, &args.input.id_field)?;
+    let files = list_input_files(&args.files, args.format)?;
     let open_file = |file: &InputFile, previous_row_count: u64| {
         let first_row_number = args.input.first_id.unwrap_or(0) + previous_row_count;
         open_source(file, &args.input, first_row_number)

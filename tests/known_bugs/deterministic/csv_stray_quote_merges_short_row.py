@@ -24,13 +24,11 @@ def import_path(cluster: Cluster, collection: str, path: Path) -> int:
 def find_violations(cluster: Cluster) -> list[str]:
     cases = {
         "short-row": ("2", "3", ""),
-        "ulid-empty-vector": ("01J9ZK3M7QW8XRT5VNB2HGYP4S", "01J9ZK3N2TX6YSV8WPC4JHZQ7M", "\t"),
+        "ulid-empty-vector": ("01J9ZK3M7QW8XRT5VNB2HGYP4S", "01J9ZK3N2TX6YSV8WPC4JHZQ7M", ","),
     }
     violations = []
     for collection, (first_id, second_id, suffix) in cases.items():
-        text = (
-            f'id\tnote\tvector\n{first_id}\t"Save fails{suffix}\n{second_id}\tmonitor 27"\t[1,3]\n'
-        )
+        text = f'id,note,vector\n{first_id},"Save fails{suffix}\n{second_id},monitor 27",[1 3]\n'
         path = Path(cluster.directory, f"{collection}.csv")
         path.write_text(text.replace('"', "") if IS_CONTROL else text)
         if import_path(cluster, collection, path) == 0:

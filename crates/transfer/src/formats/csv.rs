@@ -12,7 +12,7 @@ use tidegate_core::Error;
 use tidegate_core::validation::quote;
 use tidegate_proto::Upsert;
 
-use super::csv_columns::{ColumnProfile, is_absent};
+use super::csv_columns::{Alignment, ColumnProfile, is_absent};
 use super::csv_quoting::{QUOTING_HINT, QuotingValidator};
 use super::fields::Record;
 use super::json_lines::open_text;
@@ -157,11 +157,30 @@ impl CsvSource {
             let mut cells = line.split(char::from(self.delimiter));
             cells.clone().count() >= self.names.len() && cells.any(&is_vector)
         };
-        (record.as_slice().iter()).any(|byte| matches!(byte, b'\r' | b'\n')) && {
+        is_multiline(record) && {
             let bytes = Vec::from_iter(record).join(&self.delimiter);
             let text = String::from_utf8_lossy(&bytes);
             text.split(['\r', '\n']).filter(is_row).count() > 1
         }
+    }
+
+    /// Returns whether a line of the multiline `record` is a row with another id, if its quotes are
+    /// ignored. Ordinary text has such lines if the delimiter is a comma.
+    fn has_hidden_row(&self, record: &ByteRecord) -> bool {
+        let Self {
+            names,
+            args,
+            delimiter,
+            ..
+        } = self;
+        let convert = |record: &_| convert_untyped_record(record, names, args, TextType::String);
+        let id = convert(record).ok().map(|row| row.id);
+        let is_other_row = |line: &[u8]| {
+            let cells = line.split(|byte| byte == delimiter).collect();
+            convert(&cells).is_ok_and(|row| Some(row.id) != id)
+        };
+        *delimiter != b','
+            && (Vec::from_iter(record).join(delimiter).split(is_line_end)).any(is_other_row)
     }
 
     /// Returns the next record that has a cell which is not blank.
@@ -195,6 +214,9 @@ impl CsvSource {
         validator: &mut VectorValidator,
         id_type: TextType,
     ) -> Result<()> {
+        // One multiline record that hides no row shows that the file's writer uses quoting.
+        let (mut ambiguous_index, mut uses_quoting) = (None, false);
+        let mut alignments: Vec<_> = self.header.iter().map(Alignment::new).collect();
         while let Some(records) = self.read_chunk()? {
             let Self { names, args, .. } = &self;
             let rows: Vec<_> = (records.par_iter())
@@ -207,6 +229,10 @@ impl CsvSource {
                     !self.has_merged_rows(record, dimension),
                     "row index {row_index}: a cell starts with a quote and spans lines that are complete rows; {QUOTING_HINT}, or use JSON Lines"
                 );
+                if !uses_quoting && is_multiline(record) {
+                    uses_quoting = !self.has_hidden_row(record);
+                    ambiguous_index.get_or_insert(*row_index);
+                }
                 if row.and_then(|row| validator.validate_row(row)).is_ok() {
                     valid_rows.push((*row_index, split_cells(record, names)?));
                 }
@@ -216,9 +242,22 @@ impl CsvSource {
                     let profile = profiles.entry(name.clone()).or_default();
                     for (row_index, cells) in &valid_rows {
                         profile.add_cell(&self.path, *row_index, cells[index]);
+                        alignments[index].add_cell(cells[index]);
                     }
                 }
             }
+        }
+        if let Some(row_index) = ambiguous_index.filter(|_| !uses_quoting) {
+            bail!(
+                "row index {row_index}: a cell starts with a quote and spans a line that is a complete row; {QUOTING_HINT}, or use JSON Lines"
+            );
+        }
+        for (name, alignment) in self.names.iter().zip(alignments) {
+            ensure!(
+                !alignment.has_padded_text(),
+                "all cells of column {0} are as wide as its name, and some end with spaces that may be padding; remove them, or keep them with --text-field {0}",
+                quote(name)
+            );
         }
         Ok(())
     }
@@ -259,6 +298,14 @@ impl CsvSource {
         };
         profiles.into_iter().map(choose_type).collect()
     }
+}
+
+fn is_line_end(byte: &u8) -> bool {
+    matches!(byte, b'\r' | b'\n')
+}
+
+fn is_multiline(record: &ByteRecord) -> bool {
+    record.as_slice().iter().any(is_line_end)
 }
 
 /// Returns one cell for each of `names`.

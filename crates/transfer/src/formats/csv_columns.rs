@@ -117,3 +117,30 @@ impl ColumnProfile {
         Ok(TextType::String)
     }
 }
+
+/// Finds text that spaces extend to the width of its column's padded name.
+pub(super) struct Alignment {
+    /// In characters. Absent unless the name is padded and all cells are as wide.
+    width: Option<usize>,
+    has_trailing_space: bool,
+}
+
+impl Alignment {
+    pub fn new(padded_name: &str) -> Self {
+        Self {
+            width: (padded_name.ends_with(' ')).then(|| padded_name.chars().count()),
+            has_trailing_space: false,
+        }
+    }
+
+    pub fn add_cell(&mut self, cell: &str) {
+        self.width = self.width.filter(|&width| width == cell.chars().count());
+        self.has_trailing_space |= cell.ends_with(' ')
+            && !is_absent(cell, TextType::Float)
+            && TextType::from_value(cell) == TextType::String;
+    }
+
+    pub fn has_padded_text(&self) -> bool {
+        self.width.is_some() && self.has_trailing_space
+    }
+}

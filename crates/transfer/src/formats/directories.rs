@@ -3,13 +3,18 @@
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
 
 use anyhow::{Result, bail, ensure};
+use regex::bytes::Regex;
 use walkdir::{DirEntry, WalkDir};
 
 /// The digits of a date like `20260301`.
 const DATE_WIDTH: usize = 8;
-const UNIX_TIME_WIDTH: usize = 10;
+/// Matches a Unix time or a time of day, up to its decimal point.
+static SECONDS_PATTERN: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"(?-u)(:\d\d|\d{10}|\d{8}\D\d{6})\.$").expect("the pattern is valid")
+});
 
 /// Leaves out the markers and checksums that writers name with a leading `_` or `.`.
 pub(super) fn list_directory(directory: &Path) -> Result<Vec<PathBuf>> {
@@ -50,47 +55,45 @@ fn list_files_in_order(
     entries.into_iter().flat_map(list_files).collect()
 }
 
-/// Returns the positions of the integers in `name` that no letter follows.
+/// Returns the positions of the integers in `name`.
 fn find_integers(name: &[u8]) -> impl Iterator<Item = Range<usize>> {
     let mut end = 0;
     name.chunk_by(|left, right| left.is_ascii_digit() == right.is_ascii_digit())
         .filter_map(move |run| {
             let start = end;
             end += run.len();
-            let is_integer = run[0].is_ascii_digit()
-                && !name.get(end).is_some_and(u8::is_ascii_alphabetic)
-                && !precedes_fraction(&name[..start]);
-            is_integer.then_some(start..end)
+            (run[0].is_ascii_digit() && !SECONDS_PATTERN.is_match(&name[..start]))
+                .then_some(start..end)
         })
 }
 
-/// Maps each prefix that an integer shorter than a date follows to the width of its longest integer.
+/// Maps each prefix that counters follow to the width of its longest counter.
 fn find_counter_widths(entries: &[DirEntry]) -> HashMap<Vec<u8>, usize> {
-    let mut widths = HashMap::new();
+    // The width of each integer, and that of the word of letters and digits which it starts.
+    let mut widths = HashMap::<_, (Vec<_>, Vec<_>)>::new();
     for entry in entries {
         let name = entry.file_name().as_encoded_bytes();
         for range in find_integers(name) {
-            let (min_width, max_width) = widths
-                .entry(&name[..range.start])
-                .or_insert((usize::MAX, 0));
-            *min_width = range.len().min(*min_width);
-            *max_width = range.len().max(*max_width);
+            let (prefix, rest) = name.split_at(range.start);
+            let word = rest.iter().take_while(|byte| byte.is_ascii_alphanumeric());
+            let (integer_widths, word_widths) = widths.entry(prefix).or_default();
+            integer_widths.push(range.len());
+            word_widths.push(word.count());
         }
     }
     (widths.into_iter())
-        .filter(|&(_, (min_width, _))| min_width < DATE_WIDTH)
-        .map(|(prefix, (_, max_width))| (prefix.to_vec(), max_width))
+        .filter(|(_, (integer_widths, word_widths))| are_counters(integer_widths, word_widths))
+        .filter_map(|(prefix, (widths, _))| Some((prefix.to_vec(), widths.into_iter().max()?)))
         .collect()
 }
 
-/// Returns whether `prefix` ends with the decimal point of a Unix time or a time of day.
-fn precedes_fraction(prefix: &[u8]) -> bool {
-    match prefix {
-        [.., b':', _, _, b'.'] => true,
-        [seconds @ .., b'.'] => (seconds.last_chunk::<UNIX_TIME_WIDTH>())
-            .is_some_and(|digits| digits.iter().all(u8::is_ascii_digit)),
-        _ => false,
+/// Tells counters from dates and from identifiers with letters, which are long or have one width.
+fn are_counters(integer_widths: &[usize], word_widths: &[usize]) -> bool {
+    let is_short = |&width: &usize| width < DATE_WIDTH;
+    if integer_widths == word_widths {
+        return word_widths.iter().any(is_short);
     }
+    word_widths.iter().all(is_short) && word_widths.iter().any(|&width| width != word_widths[0])
 }
 
 /// Pads the counters in `name` with zeros, so that `part-2` sorts before `part-10`. Identifiers of a

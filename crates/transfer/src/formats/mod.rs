@@ -97,7 +97,7 @@ impl Format {
 pub(crate) struct InputArgs {
     /// The field or column with the id
     #[arg(long, value_name = "NAME", default_value = "id")]
-    pub id_field: String,
+    id_field: String,
     /// The field or column with the vector
     #[arg(long, value_name = "NAME", default_value = "vector")]
     vector_field: String,

@@ -97,12 +97,9 @@ fn find_range_index(schema: &Schema) -> Option<RangeIndex> {
     index.filter(|index| schema.column_with_name(&index.name).is_none())
 }
 
-/// Refuses two files with the same range index, if it is their id or both are partitions. Arrow gives
-/// concatenated frames the range of the first, whose length each file may have.
-pub(super) fn check_range_indexes<'a>(
-    files: impl Iterator<Item = &'a InputFile>,
-    id_field: &str,
-) -> Result<()> {
+/// Refuses two files with the same range index. Arrow gives concatenated frames the range of the
+/// first, whose length each file may have.
+pub(super) fn check_range_indexes<'a>(files: impl Iterator<Item = &'a InputFile>) -> Result<()> {
     // An unreadable file is reported when it is opened.
     let read_index = |path| {
         let builder = create_reader_builder(File::open(path).ok()?).ok()?;
@@ -113,7 +110,6 @@ pub(super) fn check_range_indexes<'a>(
     for file in files.filter(|file| file.path.is_file()) {
         let path = &file.path;
         if let Some(index) = read_index(path)
-            && (index.name == id_field || !file.partitions.is_empty())
             && let Some(other_path) = first_paths.insert(index.clone(), path)
             && other_path.canonicalize()? != path.canonicalize()?
         {

@@ -59,7 +59,6 @@ impl Partition {
 pub(crate) fn list_input_files(
     paths: &[PathBuf],
     format: Option<Format>,
-    id_field: &str,
 ) -> Result<Vec<InputFile>> {
     let mut files = Vec::new();
     for input_path in paths {
@@ -88,7 +87,7 @@ pub(crate) fn list_input_files(
     }
     let parquet_files = files.iter().filter(|file| file.format == Format::Parquet);
     check_table_formats(parquet_files.clone().map(|file| &*file.path))?;
-    check_range_indexes(parquet_files, id_field)?;
+    check_range_indexes(parquet_files)?;
     let csv_files = files.iter().filter(|file| file.format == Format::Csv);
     let csv_table = Rc::new(CsvTable::new(
         csv_files.map(|file| file.path.clone()).collect(),

@@ -42,7 +42,7 @@ fn read_file(path: &Path, flags: &[&str]) -> Result<Vec<Result<Upsert, String>>>
 fn read_files(paths: &[PathBuf], flags: &[&str]) -> Result<Vec<Result<Upsert, String>>> {
     let args = Flags::parse_from(["import"].iter().chain(flags)).input;
     let mut rows = Vec::new();
-    for file in list_input_files(paths, None, &args.id_field)? {
+    for file in list_input_files(paths, None)? {
         let mut source = open_source(&file, &args, 0)?;
         source.infer_column_types(VectorValidator {
             dimension: None,

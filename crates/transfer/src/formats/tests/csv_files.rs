@@ -174,7 +174,7 @@ fn cells_are_trimmed_only_if_a_space_follows_each_delimiter_of_the_header() {
     for (header, team) in [("id,team ,vector", "EMEA "), ("id, team, vector", "EMEA")] {
         let text = format!("{header}\n9,EMEA ,[1]\n10,EMEA ,[1]\n11,EMEA ,\"[1]\"");
         assert_eq!(
-            describe_rows(read_bytes("rows.csv", text, &[])),
+            describe_rows(read_bytes("rows.csv", text, &["--text-field", "team"])),
             [9, 10, 11].map(|id| format!(r#"{id} {{"team":"{team}"}}"#))
         );
     }
@@ -244,5 +244,45 @@ fn complete_rows_between_two_stray_quotes_are_refused() {
     ] {
         let error = read_bytes("rows.csv", text, &[]).unwrap_err();
         assert!(error.to_string().contains("complete rows"), "{error}");
+    }
+}
+
+#[test]
+fn valid_row_that_stray_quotes_merge_with_an_invalid_one_is_refused() {
+    for text in [
+        "id\tnote\tvector\n1\tok\t[1,1]\n2\t\"open\t\n3\tmonitor 27\"\t[1,3]",
+        "id\tnote\tvector\n2\t\"open\n3\tmonitor 27\"\t[1,3]",
+        "id|note|vector\n2|\"open | now|[1,2]\n3|monitor 27\"|[1,3]",
+        "id|vector|note\n2|[1,2]|\"open\r\n3|[1,3]|monitor 27\"",
+        "vector|note|id\n[1,2]|\"open|2\nmonitor 27\"|3",
+    ] {
+        let error = read_bytes("rows.csv", text, &[]).unwrap_err();
+        assert!(error.to_string().contains("complete row"), "{error}");
+    }
+}
+
+#[test]
+fn unambiguous_multiline_cell_shows_that_a_file_uses_quoting() {
+    let text = "id|note|vector\n2|\"a\nb|c\"|[1,2]\n3|\"a\nb\"|[1,3]";
+    assert_eq!(
+        describe_rows(read_bytes("rows.csv", text, &[])),
+        [r#"2 {"note":"a\nb|c"}"#, r#"3 {"note":"a\nb"}"#]
+    );
+}
+
+#[test]
+fn text_column_that_is_aligned_with_its_padded_name_is_refused() {
+    let text = "id,team   ,size ,vector\na,sales  ,1    ,\"[1, 2]\"\nb,réseaux,20   ,\"[1, 2]\"";
+    let error = read_bytes("rows.csv", text, &[]).unwrap_err();
+    assert!(
+        error.to_string().contains("--text-field \"team\""),
+        "{error}"
+    );
+    let unaligned_text = format!("{text}\nc,it,3,\"[1, 2]\"");
+    for rows in [
+        read_bytes("rows.csv", text, &["--text-field", "team"]),
+        read_bytes("rows.csv", unaligned_text, &[]),
+    ] {
+        assert_eq!(describe_rows(rows)[0], r#"a {"size":1,"team":"sales  "}"#);
     }
 }

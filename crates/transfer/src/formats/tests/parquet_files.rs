@@ -231,6 +231,10 @@ fn files_of_a_directory_are_read_in_numeric_order() {
         ["p-mm719zk0", "p-mm71azuo", "p-mm71c05c"],
         ["p-0", "p-5000000", "p-10000000"],
         ["v1.2", "v1.10", "v2.0"],
+        ["part-2b", "part-3", "part-10"],
+        ["part-2", "part-9b", "part-10a"],
+        ["20260301T100000.25", "20260301T100000.5", "other"],
+        ["20260301_100000.25", "20260301_100000.5", "other"],
     ] {
         let directory = TempDir::new().unwrap();
         for (id, name) in (0..).zip(names) {
@@ -347,27 +351,21 @@ fn range_index_that_several_files_of_a_directory_repeat_is_refused() {
 }
 
 #[test]
-fn range_index_may_repeat_if_it_is_not_the_id() {
-    let directory = TempDir::new().unwrap();
-    let pandas = json!({"index_columns": [{"name": "row", "start": 0, "stop": 2, "step": 1}]});
-    for (name, ids) in [("0.parquet", [1, 2]), ("1.parquet", [3, 4])] {
-        write_file(
-            &directory.path().join(name),
-            encode_data_frame(Some(ids), &pandas),
-        );
-    }
-    let rows = describe_rows(read_file(directory.path(), &[]));
-    assert_eq!(rows[1..3], [r#"2 {"row":1}"#, r#"3 {"row":0}"#]);
-}
-
-#[test]
-fn range_index_that_partitions_repeat_is_refused_under_any_name() {
-    let directory = TempDir::new().unwrap();
+fn range_index_that_files_repeat_is_refused_under_any_name() {
     let pandas = json!({"index_columns": [{"name": "ticket", "start": 0, "stop": 2, "step": 1}]});
-    for (name, ids) in [("day=1/0.parquet", [1, 2]), ("day=2/0.parquet", [3, 4])] {
-        let bytes = encode_data_frame(Some(ids), &pandas);
-        write_file(&directory.path().join(name), bytes);
+    for names in [
+        ["day=1/0.parquet", "day=2/0.parquet"],
+        ["1/0.parquet", "2/0.parquet"],
+        ["0.parquet", "1.parquet"],
+    ] {
+        let directory = TempDir::new().unwrap();
+        let paths = names.map(|name| directory.path().join(name));
+        for (path, ids) in paths.iter().zip([[1, 2], [3, 4]]) {
+            write_file(path, encode_data_frame(Some(ids), &pandas));
+        }
+        let error = read_file(directory.path(), &[]).unwrap_err();
+        assert!(error.to_string().contains("index \"ticket\""), "{error}");
+        let rows = describe_rows(read_file(&paths[1], &[]));
+        assert!(rows[1].ends_with(r#""ticket":1}"#), "{rows:?}");
     }
-    let error = read_file(directory.path(), &[]).unwrap_err();
-    assert!(error.to_string().contains("index \"ticket\""), "{error}");
 }
