@@ -27,4 +27,4 @@ A seeded test compares 20,000 generated objects with the text that `Value` gives
 are stored as before. A response copies the stored text through a `Formatter` hook and does not parse
 it. Import splits a line with the filter crate's reader.
 
-An HTTP request still refuses that key at the start of an object, with `INVALID_ARGUMENT`.
+An HTTP request refused that key at the start of an object, until [bug 139](bug-http-refuses-raw-value-key.md) was fixed.
