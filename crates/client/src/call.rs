@@ -75,7 +75,7 @@ pub(crate) struct CallSettings<'a, O> {
     /// Stores the remaining time in a copy of the request.
     pub set_timeout_ms: fn(&mut O, u32),
     /// Called before a retry if no earlier copy can apply.
-    pub renew_request_id: Option<fn(&mut O)>,
+    pub renew_request_id: Option<&'a (dyn Fn(&mut O) + Sync)>,
 }
 
 pub(crate) struct Call<'a, O> {
@@ -499,7 +499,9 @@ mod tests {
                 kind: RequestKind::Write,
                 timeout_ms: 600_000,
                 set_timeout_ms: |_, _| {},
-                renew_request_id: Some(renew_old_request_id),
+                renew_request_id: Some(&|request| {
+                    renew_old_request_id(request, uuid::Uuid::now_v7())
+                }),
             };
             let mut call = Call::new(&cluster, request, settings);
             call.has_uncertain_attempt = has_uncertain_attempt;

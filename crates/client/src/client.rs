@@ -337,21 +337,33 @@ impl Client {
     /// `request_id` may be a repeat, so its retryable errors become `OUTCOME_UNKNOWN`.
     pub async fn write<O: WriteOperation>(
         &self,
+        request: O,
+        route: &Route,
+    ) -> Result<WriteResponse> {
+        (self.write_with_id_generator(request, route, Uuid::now_v7)).await
+    }
+
+    /// Like [`write`](Self::write), but `create_request_id` generates the UUIDv7 for a request
+    /// without a `request_id`, and its replacement during a long outage.
+    pub async fn write_with_id_generator<O: WriteOperation>(
+        &self,
         mut request: O,
         route: &Route,
+        create_request_id: impl Fn() -> Uuid + Sync,
     ) -> Result<WriteResponse> {
         self.start_discovery_if_due();
         let options = request.get_options_mut();
         let is_id_generated = options.request_id.is_empty();
         if is_id_generated {
-            options.request_id = Uuid::now_v7().to_string();
+            options.request_id = create_request_id().to_string();
         }
+        let renew_request_id = |request: &mut O| renew_old_request_id(request, create_request_id());
         let settings = CallSettings::<O> {
             route,
             kind: RequestKind::Write,
             // It is stored in the first copy too, so that no retry is larger.
             timeout_ms: *options.timeout_ms.get_or_insert(DEFAULT_WRITE_TIMEOUT_MS),
-            renew_request_id: is_id_generated.then_some(renew_old_request_id),
+            renew_request_id: is_id_generated.then_some(&renew_request_id),
             set_timeout_ms: |request, value| request.get_options_mut().timeout_ms = Some(value),
         };
         // A proxy relays one copy, and its caller accounts for the others.
@@ -388,16 +400,14 @@ impl Client {
     }
 }
 
-/// Replaces the generated `request_id` of `request` if it could expire before the write commits.
-pub(crate) fn renew_old_request_id<O: WriteOperation>(request: &mut O) {
+/// Replaces the generated `request_id` of `request` by `new_id` if it could expire before the write
+/// commits.
+pub(crate) fn renew_old_request_id<O: WriteOperation>(request: &mut O, new_id: Uuid) {
     let request_id = &mut request.get_options_mut().request_id;
-    let timestamp = request_id
-        .parse()
-        .ok()
-        .and_then(|id: Uuid| id.get_timestamp());
-    let age = timestamp.and_then(|timestamp| SystemTime::from(timestamp).elapsed().ok());
-    if age >= Some(REQUEST_ID_RENEWAL_AGE) {
-        *request_id = Uuid::now_v7().to_string();
+    let get_time = |id: Uuid| id.get_timestamp().map(SystemTime::from);
+    let old_time = request_id.parse().ok().and_then(get_time);
+    if old_time.is_some_and(|time| get_time(new_id) >= Some(time + REQUEST_ID_RENEWAL_AGE)) {
+        *request_id = new_id.to_string();
     }
 }
 

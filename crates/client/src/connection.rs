@@ -7,7 +7,7 @@
 
 use std::collections::HashMap;
 use std::marker::PhantomData;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::{Context, Poll};
@@ -17,8 +17,8 @@ use parking_lot::Mutex;
 use tidegate_core::limits::MAX_REQUEST_BYTES;
 use tidegate_core::{Error, ErrorCode, Result};
 use tidegate_proto::{
-    MAX_PROXIED_REQUEST_BYTES, NodeState, Operation, Request, RequestFrame, ResponseFrame,
-    StatusRequest, convert_status_to_error, response,
+    CancelReadsRequest, MAX_PROXIED_REQUEST_BYTES, NodeState, Operation, Request, RequestFrame,
+    ResponseFrame, StatusRequest, convert_status_to_error, request, response,
 };
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio_stream::wrappers::ReceiverStream;
@@ -42,6 +42,8 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(20);
 /// A node that leaves a frame unanswered for this long is not working on its requests either.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
 const SILENCE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// How often the node is told which of its unanswered reads have lost their callers.
+const CANCELLATION_INTERVAL: Duration = Duration::from_millis(100);
 /// A node counts the id toward the size of a request, and a retry can have a longer one.
 const MAX_ID_FIELD_BYTES: usize = 11;
 
@@ -106,6 +108,7 @@ impl Connection {
             peer: Peer::default(),
             pacer: Pacer::new(options.linger, Instant::now()),
             in_flight: HashMap::new(),
+            awaiting_status: HashMap::new(),
             next_request_id: 0,
         };
         Ok(Self {
@@ -155,13 +158,13 @@ impl Connection {
 
     /// Enqueues `request` unchanged and returns the future of its response.
     ///
-    /// The future has no timeout. Dropping it cancels the request only if it is not yet sent,
-    /// except with [`ConnectionOptions::is_proxy`].
+    /// The future has no timeout. Dropping it cancels a read. It cancels another request only if
+    /// that is not yet sent, except with [`ConnectionOptions::is_proxy`].
     pub fn call<O: Operation>(&self, request: O) -> PendingResponse<O> {
         let (responder, receiver) = oneshot::channel();
         let body = request.into_body();
         let byte_count = body.encoded_len() + MAX_ID_FIELD_BYTES;
-        if matches!(body, tidegate_proto::request::Body::Write(_)) {
+        if matches!(body, request::Body::Write(_)) {
             self.shared
                 .write_bytes
                 .fetch_add(byte_count, Ordering::Relaxed);
@@ -222,6 +225,12 @@ struct Stream {
     inbound: Streaming<ResponseFrame>,
 }
 
+struct SentRequest {
+    responder: Responder,
+    is_search: bool,
+    is_read: bool,
+}
+
 /// The task that owns the stream.
 struct Driver {
     shared: Arc<Shared>,
@@ -232,8 +241,9 @@ struct Driver {
     /// The node of the current stream.
     peer: Peer,
     pacer: Pacer,
-    /// The responder of each sent request, and whether the request is a search.
-    in_flight: HashMap<u64, (Responder, bool)>,
+    in_flight: HashMap<u64, SentRequest>,
+    /// Requests that `peer` refuses, by the id of the status request that will update its version.
+    awaiting_status: HashMap<u64, QueuedRequest>,
     next_request_id: u64,
 }
 
@@ -337,44 +347,64 @@ impl Driver {
     async fn exchange_frames(&mut self, mut stream: Stream) -> String {
         let shared = Arc::clone(&self.shared);
         let mut earliest_send_time: Option<Instant> = None;
+        let mut cancellation_timer = pin!(tokio::time::sleep(CANCELLATION_INTERVAL));
+        let mut abandoned_ids = Vec::new();
         loop {
             let wait_for_send = async {
-                shared.wait_for_work().await;
+                if abandoned_ids.is_empty() {
+                    shared.wait_for_work().await;
+                }
                 if let Some(time) = earliest_send_time.filter(|&time| time > Instant::now()) {
                     tokio::time::sleep_until(time.into()).await;
                 }
                 stream.outbound.reserve().await
             };
             tokio::select! {
-                            received = stream.inbound.message() => match received {
-                                Ok(Some(frame)) => {
-            self.peer.record_frame(&frame);
-                                    if let Err(cause) = self.check_peer().await {
-                                        return cause;
-                                    }
-                                    self.dispatch_frame(frame);
-                                }
-                                Ok(None) => return "the node closed the stream".to_owned(),
-                                Err(status) => return describe_root_cause(&status),
-                            },
-                            permit = wait_for_send => {
-                                let Ok(permit) = permit else {
-                                    return "the node stopped reading the stream".to_owned();
-                                };
-                                // The binding may have changed since the last frame.
-                                if let Err(cause) = self.check_peer().await {
-                                    return cause;
-                                }
-                                let (frame, is_full) = self.take_frame(&stream.channels);
-                                let now = Instant::now();
-                                let next_time =
-                                    self.pacer.record_frame(frame.requests.len(), self.in_flight.len(), now);
-                                earliest_send_time = next_time.filter(|_| !is_full);
-                                shared.health.lock().unanswered_since.get_or_insert(now);
-                                permit.send(frame);
-                            }
+                received = stream.inbound.message() => match received {
+                    Ok(Some(frame)) => {
+                        self.peer.record_frame(&frame);
+                        if let Err(cause) = self.check_peer().await {
+                            return cause;
                         }
+                        self.dispatch_frame(frame);
+                    }
+                    Ok(None) => return "the node closed the stream".to_owned(),
+                    Err(status) => return describe_root_cause(&status),
+                },
+                () = &mut cancellation_timer, if !self.in_flight.is_empty() => {
+                    abandoned_ids = self.list_abandoned_reads();
+                    cancellation_timer.set(tokio::time::sleep(CANCELLATION_INTERVAL));
+                }
+                permit = wait_for_send => {
+                    let Ok(permit) = permit else {
+                        return "the node stopped reading the stream".to_owned();
+                    };
+                    // The binding may have changed since the last frame.
+                    if let Err(cause) = self.check_peer().await {
+                        return cause;
+                    }
+                    let (mut frame, is_full) = self.take_frame(&stream.channels);
+                    if !abandoned_ids.is_empty() {
+                        let ids = std::mem::take(&mut abandoned_ids);
+                        let body = Some(request::Body::CancelReads(CancelReadsRequest { ids }));
+                        frame.requests.push(Request { id: 0, body });
+                    }
+                    let now = Instant::now();
+                    let next_time =
+                        self.pacer.record_frame(frame.requests.len(), self.in_flight.len(), now);
+                    earliest_send_time = next_time.filter(|_| !is_full);
+                    shared.health.lock().unanswered_since.get_or_insert(now);
+                    permit.send(frame);
+                }
+            }
         }
+    }
+
+    fn list_abandoned_reads(&self) -> Vec<u64> {
+        let abandoned = (self.in_flight.iter()).filter(|(_, sent)| {
+            self.peer.can_cancel_reads() && sent.is_read && sent.responder.is_closed()
+        });
+        abandoned.map(|(&id, _)| id).collect()
     }
 
     /// Moves queued requests into a frame. Also returns whether some did not fit.
@@ -384,16 +414,24 @@ impl Driver {
         drop(queue);
         let mut requests = Vec::with_capacity(taken.len());
         for queued in taken {
-            if let Err(error) = self.peer.check_request(&queued.body) {
-                let _ = queued.responder.send(Err(error));
+            if self.peer.check_request(&queued.body).is_err() {
+                self.next_request_id += 1;
+                self.awaiting_status.insert(self.next_request_id, queued);
+                requests.push(Request {
+                    id: self.next_request_id,
+                    body: Some(StatusRequest {}.into_body()),
+                });
             } else if self.shared.is_proxy && is_cancellable(&queued.body) {
                 let (channels, metadata) = (Arc::clone(channels), self.metadata.clone());
                 tokio::spawn(send_cancellable_request(channels, metadata, queued));
             } else {
                 self.next_request_id += 1;
-                let is_search = queued.is_search();
-                self.in_flight
-                    .insert(self.next_request_id, (queued.responder, is_search));
+                let sent = SentRequest {
+                    is_search: queued.is_search(),
+                    is_read: queued.body.is_read(),
+                    responder: queued.responder,
+                };
+                self.in_flight.insert(self.next_request_id, sent);
                 requests.push(Request {
                     id: self.next_request_id,
                     body: Some(queued.body),
@@ -408,10 +446,20 @@ impl Driver {
         self.record_state(frame.state);
         let mut search_count = 0;
         for response in frame.responses {
-            if let Some((responder, is_search)) = self.in_flight.remove(&response.id) {
+            if let Some(SentRequest {
+                responder,
+                is_search,
+                ..
+            }) = self.in_flight.remove(&response.id)
+            {
                 search_count += usize::from(is_search);
                 let missing_body = || Error::outcome_unknown("the response has no known body");
                 let _ = responder.send(response.body.ok_or_else(missing_body));
+            } else if let Some(queued) = self.awaiting_status.remove(&response.id) {
+                match self.peer.check_request(&queued.body) {
+                    Ok(()) => self.shared.queue.lock().push_request(queued),
+                    Err(error) => _ = queued.responder.send(Err(error)),
+                }
             }
         }
         (self.shared.queue.lock()).record_responses(search_count, pending_reads as usize);
@@ -430,8 +478,11 @@ impl Driver {
         *self.shared.health.lock() = NodeHealth::default();
         let message = format!("lost the connection to {}: {cause}", self.shared.url);
         self.shared.queue.lock().reset_window();
-        for (responder, _) in std::mem::take(&mut self.in_flight).into_values() {
-            let _ = responder.send(Err(Error::outcome_unknown(message.clone())));
+        for sent in std::mem::take(&mut self.in_flight).into_values() {
+            let _ = (sent.responder).send(Err(Error::outcome_unknown(message.clone())));
+        }
+        for (_, queued) in self.awaiting_status.drain() {
+            let _ = queued.responder.send(Err(Error::unavailable(&message)));
         }
     }
 }

@@ -26,6 +26,10 @@ impl Peer {
         self.max_cluster_version.is_some()
     }
 
+    pub fn can_cancel_reads(&self) -> bool {
+        self.max_cluster_version >= Some(ClusterVersion::V3.to_number())
+    }
+
     pub fn record_frame(&mut self, frame: &ResponseFrame) {
         if let Some(state) = &frame.state
             && state.max_cluster_version != 0

@@ -12,6 +12,7 @@ use tidegate_client::{Client, ClientOptions, ClusterBinding, ConnectionOptions, 
 use tidegate_core::priority::is_bulk_thread;
 use tidegate_core::{Error, ErrorCode, Result};
 use tidegate_proto::{ReadOperation, WriteOperation, WriteResponse};
+use uuid::Uuid;
 
 use crate::NodeConfig;
 
@@ -85,12 +86,16 @@ impl Forwarder {
         answer.map_err(hide_credential_error)
     }
 
-    /// Has a log node commit `request`.
-    pub(crate) async fn proxy_write<W: WriteOperation>(&self, request: W) -> Result<WriteResponse> {
+    /// Has a log node commit `request`, with an id from `create_request_id` unless it has one.
+    pub(crate) async fn proxy_write<W: WriteOperation>(
+        &self,
+        request: W,
+        create_request_id: impl Fn() -> Uuid + Sync,
+    ) -> Result<WriteResponse> {
         let answer = self
             .get_client(Traffic::Writes)
             .await?
-            .write(request, &Route::Any)
+            .write_with_id_generator(request, &Route::Any, create_request_id)
             .await;
         answer.map_err(hide_credential_error)
     }

@@ -36,6 +36,24 @@ pub trait WriteOperation: Operation<Response = WriteResponse> {
     fn get_options_mut(&mut self) -> &mut WriteOptions;
 }
 
+impl request::Body {
+    /// Returns whether the request is a read or a subquery, which a `CancelReadsRequest` can stop.
+    pub fn is_read(&self) -> bool {
+        matches!(
+            self,
+            Self::Search(_)
+                | Self::BatchSearch(_)
+                | Self::Count(_)
+                | Self::Scan(_)
+                | Self::Get(_)
+                | Self::GetCollection(_)
+                | Self::ListCollections(_)
+                | Self::ShardSearch(_)
+                | Self::ScoreRows(_)
+        )
+    }
+}
+
 macro_rules! implement_operation {
     ($request:ident as $request_variant:ident => $response:ident as $response_variant:ident) => {
         impl Operation for crate::$request {

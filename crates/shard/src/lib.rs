@@ -24,7 +24,7 @@ pub use map::{
     ShardCopy, ShardMap, ShardSettings, TrainedCollection,
 };
 pub use placement::Placement;
-pub use planner::{NodeObservation, ShardUsage};
+pub use planner::{MEMORY_EXHAUSTED_RATIO, NodeObservation, ShardUsage};
 pub use probing::{Probe, ProbeQuery, Prober, ShardList};
 pub use publisher::{LogState, Publisher, PublisherOptions};
 pub use sketches::{RowBound, RowBounds, SketchQuery, SketchTable};

@@ -43,6 +43,8 @@ pub struct MockCluster {
     pub nodes: Vec<Mutex<NodeScript>>,
     /// If set, each status has these members and is not ready, as while a node catches up.
     pub old_members: Mutex<Option<Vec<MemberStatus>>>,
+    /// The version in each status.
+    pub cluster_version: Mutex<u32>,
     /// The nodes from this index on are listed as index nodes.
     member_count: usize,
 }
@@ -85,6 +87,7 @@ impl MockCluster {
             urls: listeners.iter().map(get_url).collect(),
             nodes: (0..node_count).map(create_script).map(Mutex::new).collect(),
             old_members: Mutex::default(),
+            cluster_version: Mutex::default(),
             member_count,
         });
         for (index, listener) in listeners.into_iter().enumerate() {
@@ -178,6 +181,7 @@ impl MockCluster {
         let old_members = self.old_members.lock().clone();
         StatusResponse {
             is_ready: old_members.is_none(),
+            cluster_version: *self.cluster_version.lock(),
             cluster_id: cluster_id.map(|id| format!("{id:016x}")),
             index_nodes: index_nodes.collect(),
             members: old_members.unwrap_or_else(|| members.take(self.member_count).collect()),

@@ -54,3 +54,45 @@ async fn a_read_without_a_timeout_runs_while_its_node_answers_pings() {
     cluster.set_behavior(&Behavior::Ignore);
     assert_eq!(read.await.unwrap_err().code, ErrorCode::Unavailable);
 }
+
+#[tokio::test]
+async fn a_connection_follows_the_cluster_version_of_an_older_release() {
+    let cluster = MockCluster::start(1).await;
+    let connection = Connection::new(&cluster.urls[0], &ConnectionOptions::default()).unwrap();
+    let write = WriteRequest {
+        delete_if: Some(Default::default()),
+        ..WriteRequest::default()
+    };
+    let error = connection.call(write.clone()).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::FailedPrecondition);
+    *cluster.cluster_version.lock() = 2;
+    connection.call(write).await.unwrap();
+    assert_eq!(cluster.count_received(), [1]);
+}
+
+#[tokio::test]
+async fn a_proxy_renews_only_its_own_request_id_by_the_clock_of_the_cluster() {
+    let create_id =
+        |unix_ms| uuid::Builder::from_unix_timestamp_millis(unix_ms, &[0; 10]).into_uuid();
+    for (caller_id, outage_ms, code, expected_ms) in [
+        (None, 130_000, ErrorCode::Unavailable, 130_000),
+        (None, 10_000, ErrorCode::Unavailable, 0),
+        (None, 130_000, ErrorCode::OutcomeUnknown, 0),
+        (Some(create_id(1)), 130_000, ErrorCode::Unavailable, 1),
+    ] {
+        let cluster = MockCluster::start(1).await;
+        let failure = Behavior::Fail(tidegate_core::Error::new(code, "scripted"));
+        cluster.nodes[0].lock().next_behaviors.push(failure);
+        let mut write = WriteRequest::default();
+        write.options.get_or_insert_default().request_id =
+            caller_id.map(|id| id.to_string()).unwrap_or_default();
+        let create_request_id = || create_id(outage_ms * cluster.count_received()[0] as u64);
+        let client = cluster.connect().await;
+        let response = client.write_with_id_generator(write, &Route::Any, create_request_id);
+        response.await.unwrap();
+        assert_eq!(
+            cluster.list_request_ids()[1],
+            create_id(expected_ms).to_string()
+        );
+    }
+}

@@ -46,6 +46,8 @@ pub(super) struct ClusterView {
     pub links: Arc<LinkSettings>,
     /// Whether the coordinator has routes.
     pub has_routes: AtomicBool,
+    /// Whether the other copies of the shards have the index backlog of this node too.
+    pub has_shared_backlog: AtomicBool,
     pub memory: Arc<MemoryMonitor>,
     /// Nearest first, and never empty. They are the seeds until a log node has answered.
     log_nodes: ArcSwap<Vec<Arc<RemoteLink>>>,
@@ -76,6 +78,7 @@ impl ClusterView {
             membership: watch::Sender::default(),
             leader_id: ArcSwap::default(),
             has_routes: AtomicBool::new(false),
+            has_shared_backlog: AtomicBool::new(false),
             memory: Arc::default(),
             log_nodes: ArcSwap::from_pointee(seed_urls.iter().map(create_link).collect()),
             log_node_index: AtomicUsize::new(0),
@@ -144,17 +147,16 @@ impl ClusterView {
     }
 
     /// Returns an id with the cluster's time, so that this node's clock cannot make a write expire.
-    /// Only a node that has no recent confirmation uses its own clock.
+    /// Only a node that has never had a confirmation uses its own clock.
     pub fn create_request_id(&self) -> Uuid {
-        const MAX_CONFIRMATION_AGE: Duration = Duration::from_secs(30);
         // Confirmations advance even if the log nodes that answer apply nothing.
-        let timestamp = (self.freshness.get_floor(MAX_CONFIRMATION_AGE))
-            .map_or(Timestamp::ZERO, |floor| floor.max(self.get_newest_commit()));
+        let (timestamp, age) = self.freshness.get_newest().unwrap_or_default();
         if timestamp == Timestamp::ZERO {
             return Uuid::now_v7();
         }
-        uuid::Builder::from_unix_timestamp_millis(timestamp.to_unix_millis(), &rand::random())
-            .into_uuid()
+        let unix_millis = (timestamp.to_unix_millis() + age.as_millis() as u64)
+            .max(self.get_newest_commit().to_unix_millis());
+        uuid::Builder::from_unix_timestamp_millis(unix_millis, &rand::random()).into_uuid()
     }
 
     /// Records the answer to a heartbeat that was sent at `sent_at` on the boot clock. Only one
@@ -192,6 +194,7 @@ impl ClusterView {
         {
             (self.freshness).record_proof(time, Timestamp(confirmation.timestamp));
         }
+        (self.has_shared_backlog).store(answer.has_shared_backlog, Ordering::Relaxed);
         let leader_id = answer.leader_replica.map(tidegate_log::format_node_id);
         self.leader_id.store(Arc::new(leader_id));
         self.update_membership(epoch, answer);

@@ -6,14 +6,15 @@ use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 
 use crate::space::{
-    INTERVAL, MEMORY_ALARM_RATIO, MEMORY_EXHAUSTED_RATIO, MEMORY_LOW_RATIO, MemoryUsage,
-    measure_memory,
+    INTERVAL, MEMORY_ALARM_RATIO, MEMORY_EXHAUSTED_RATIO, MEMORY_LOW_RATIO, MemoryAlarm,
+    MemoryUsage, measure_memory,
 };
 
 #[derive(Default)]
 pub(super) struct MemoryMonitor {
     pub injected_limit_bytes: Mutex<Option<u64>>,
     usage: Mutex<MemoryUsage>,
+    alarm: Mutex<MemoryAlarm>,
 }
 
 impl MemoryMonitor {
@@ -27,6 +28,14 @@ impl MemoryMonitor {
 
     pub fn is_exhausted(&self) -> bool {
         self.get_usage().get_used_ratio() >= MEMORY_EXHAUSTED_RATIO
+    }
+
+    /// Returns whether deletes have ended the alarm, although the memory stays in use. `row_count`
+    /// is that of all copies.
+    pub fn can_reuse_memory(&self, row_count: usize) -> bool {
+        let mut alarm = self.alarm.lock();
+        !alarm.record_usage(self.get_usage().get_used_ratio(), || row_count)
+            && alarm.is_ratio_exceeded()
     }
 
     pub fn measure_usage(&self) {
@@ -43,6 +52,43 @@ impl MemoryMonitor {
             let monitor = Arc::clone(&self);
             // An error means that the runtime is stopping.
             let _ = spawn_blocking(move || monitor.measure_usage()).await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidegate_proto::IndexNodeReport;
+
+    use super::*;
+    use crate::space::has_memory_alarm;
+
+    #[test]
+    fn deletes_end_the_alarm_until_their_memory_is_reused() {
+        let monitor = MemoryMonitor::default();
+        monitor.usage.lock().limit_bytes = 100;
+        for (used_bytes, row_count, expected) in [
+            (79, 900, false),
+            (83, 1000, true),
+            (83, 400, false),
+            (86, 400, true),
+            (83, 999, false),
+            (83, 1000, true),
+            (50, 300, false),
+            (83, 300, true),
+        ] {
+            monitor.usage.lock().used_bytes = used_bytes;
+            let report = IndexNodeReport {
+                memory_limit_bytes: 100,
+                memory_used_bytes: used_bytes,
+                can_reuse_memory: monitor.can_reuse_memory(row_count),
+                ..IndexNodeReport::default()
+            };
+            assert_eq!(
+                has_memory_alarm(&report),
+                expected,
+                "{used_bytes} bytes, {row_count} rows"
+            );
         }
     }
 }

@@ -56,9 +56,8 @@ impl IndexNode {
             let message = "an index node needs the URL of at least one log node as a seed";
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         }
-        let previous_id = cluster_file::load_cluster_id(&config.data_directory);
-        config.forwarding.cluster =
-            Some(ClusterBinding::from_seeds(&config.seed_urls, previous_id));
+        let previous = cluster_file::load_cluster(&config.data_directory);
+        config.forwarding.cluster = Some(ClusterBinding::from_seeds(&config.seed_urls, previous));
         config.forwarding.is_proxy = true;
         let links = Arc::new(LinkSettings::new(&config));
         let required_version = tidegate_log::RequiredVersion::open(&config.data_directory)?;
@@ -86,7 +85,7 @@ impl IndexNode {
             stop: CancellationToken::new(),
         });
         let tasks = futures::future::join4(
-            cluster_file::save_cluster_id(
+            cluster_file::save_cluster(
                 Arc::clone(&node.cluster),
                 node.config.data_directory.clone(),
             ),
@@ -226,15 +225,13 @@ impl IndexNode {
         }
     }
 
-    async fn proxy_write<W: WriteOperation>(&self, mut request: W) -> response::Body {
+    async fn proxy_write<W: WriteOperation>(&self, request: W) -> response::Body {
         if self.cluster.is_cut_off() {
             return wrap_result::<W>(Err(Error::unavailable(CUTOFF_MESSAGE)));
         }
-        let request_id = &mut request.get_options_mut().request_id;
-        if request_id.is_empty() {
-            *request_id = self.cluster.create_request_id().to_string();
-        }
-        wrap_result::<W>(self.reader.forwarder.proxy_write(request).await)
+        let create_request_id = || self.cluster.create_request_id();
+        let response = (self.reader.forwarder).proxy_write(request, create_request_id);
+        wrap_result::<W>(response.await)
     }
 
     async fn relay_changes(

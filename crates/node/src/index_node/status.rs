@@ -12,6 +12,7 @@ use tidegate_proto::{
 };
 
 use super::IndexNode;
+use super::hosting::HostedCopy;
 use crate::divergence::build_checksum_status;
 use crate::status::{build_index_status, describe_indexing, format_cluster_id};
 
@@ -24,16 +25,23 @@ const BUILDING_PENDING_READS: u32 = 256;
 
 impl IndexNode {
     /// Returns whether the node coordinates searches, and its copies in the active layout are
-    /// caught up and within the default staleness bound.
+    /// caught up and within the default staleness bound. Only the rows must be within that bound
+    /// during an index backlog that most copies have, because no other node could do better.
     pub(crate) fn is_ready(&self) -> bool {
         let Some(floor) = self.get_freshness_floor() else {
             return false;
         };
         let assignments = self.hosting.assignments.load();
-        let mut shards =
-            (assignments.iter().filter(|entry| entry.is_active)).map(|entry| &entry.copy.shard);
+        let mut copies =
+            (assignments.iter().filter(|entry| entry.is_active)).map(|entry| &entry.copy);
+        let is_fresh = |copy: &HostedCopy| {
+            copy.shard.get_watermark().covers(floor)
+                || self.cluster.has_shared_backlog.load(Ordering::Relaxed)
+                    && copy.lagging_collection.lock().is_some()
+                    && copy.shard.get_applied_timestamp() >= floor
+        };
         self.reader.coordinator.has_routes()
-            && shards.all(|shard| shard.is_ready() && shard.get_watermark().covers(floor))
+            && copies.all(|copy| copy.shard.is_ready() && is_fresh(copy))
     }
 
     /// Returns whether a log node that has a quorum has answered recently.
@@ -124,6 +132,8 @@ impl IndexNode {
                 epoch,
             }
         });
+        let copies = Vec::from_iter(copies);
+        let row_count = copies.iter().map(|copy| copy.row_count as usize).sum();
         let member = &self.config.member;
         let memory = self.cluster.memory.get_usage();
         IndexNodeReport {
@@ -132,11 +142,12 @@ impl IndexNode {
             zone: member.zone.clone(),
             replica: Some(member.replica).filter(|_| self.config.has_fixed_replica()),
             is_ready: self.is_ready(),
-            copies: copies.collect(),
+            copies,
             reads_per_second: self.reader.get_reads_per_second(),
             memory_limit_bytes: memory.limit_bytes,
             // Scaled, so that the memory of other processes counts too.
             memory_used_bytes: (memory.get_used_ratio() * memory.limit_bytes as f64) as u64,
+            can_reuse_memory: self.cluster.memory.can_reuse_memory(row_count),
             is_leaving: self.hosting.is_leaving.load(Ordering::Relaxed),
             core_count: self.config.thread_count as u32,
             build: Some(BuildVersion::get_current()),

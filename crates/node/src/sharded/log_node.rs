@@ -18,7 +18,7 @@ use tokio::sync::watch;
 
 use crate::replica::Replica;
 use crate::sharded::{LinkSettings, SubquerySource, build_refusal, create_route_builder};
-use crate::space::MEMORY_ALARM_RATIO;
+use crate::space::has_memory_alarm;
 use crate::{LogNode, Node};
 
 /// Changes of the log's membership reach the routes within this time.
@@ -118,13 +118,9 @@ impl Sharding {
         let overview = self.topology.get_overview();
         let map = &overview.state.map;
         let is_low = |node_id: &&String| {
-            overview.find_live_node(node_id).is_some_and(|node| {
-                let (used_bytes, limit_bytes) = (
-                    node.report.memory_used_bytes,
-                    node.report.memory_limit_bytes,
-                );
-                limit_bytes > 0 && used_bytes as f64 >= MEMORY_ALARM_RATIO * limit_bytes as f64
-            })
+            overview
+                .find_live_node(node_id)
+                .is_some_and(|node| has_memory_alarm(&node.report))
         };
         let mut shards = map.group_copies(map.active.as_ref()?).into_iter();
         shards.find_map(|copies| {

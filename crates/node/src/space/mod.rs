@@ -4,6 +4,7 @@
 
 mod disk;
 mod memory;
+mod memory_alarm;
 #[cfg(test)]
 mod tests;
 
@@ -14,10 +15,12 @@ use parking_lot::Mutex;
 use tidegate_core::{Error, Result};
 use tidegate_index::EngineOptions;
 use tidegate_log::{Resource, format_node_id, may_grow_data};
+pub(crate) use tidegate_shard::MEMORY_EXHAUSTED_RATIO;
 use tokio::task::{JoinHandle, spawn_blocking};
 
 pub(crate) use self::disk::DiskUsage;
 pub(crate) use self::memory::{MemoryUsage, measure_memory};
+pub(crate) use self::memory_alarm::{MemoryAlarm, has_memory_alarm};
 use crate::LogNode;
 
 pub(crate) const INTERVAL: Duration = Duration::from_millis(100);
@@ -28,9 +31,6 @@ const RELEASE_DURATION: Duration = Duration::from_secs(30);
 pub(crate) const MEMORY_ALARM_RATIO: f64 = 0.8;
 /// Nodes shorten their history from this ratio, so that it does not raise the alarm.
 pub(crate) const MEMORY_LOW_RATIO: f64 = MEMORY_ALARM_RATIO - 0.1;
-/// The ratio while new rows can reuse the memory of rows that were deleted under the alarm.
-const MEMORY_REUSE_RATIO: f64 = 0.85;
-pub(crate) const MEMORY_EXHAUSTED_RATIO: f64 = 0.9;
 /// The memory for each byte of an updated row: its new version, and its terms while they are merged.
 const UPDATE_MEMORY_FACTOR: u64 = 5;
 const RETRY_AFTER_MS: u32 = 1000;
@@ -126,8 +126,7 @@ struct Monitor {
     row_count: usize,
     /// The most rows since the last large delete.
     peak_row_count: usize,
-    /// The rows when the memory last rose above [`MEMORY_ALARM_RATIO`].
-    alarm_row_count: Option<usize>,
+    memory_alarm: MemoryAlarm,
     released_at: Option<Instant>,
     deleted_at: Option<Instant>,
     log_purge: Option<JoinHandle<std::io::Result<()>>>,
@@ -198,12 +197,7 @@ impl Monitor {
         disk: DiskUsage,
     ) -> Option<(Resource, String)> {
         let (ratio, node_id) = (memory.get_used_ratio(), &node.reader.node_id);
-        self.alarm_row_count.take_if(|_| ratio < MEMORY_ALARM_RATIO);
-        let is_memory_low = ratio >= MEMORY_ALARM_RATIO && {
-            let row_count = count_rows(node);
-            row_count >= *self.alarm_row_count.get_or_insert(row_count)
-                || ratio >= MEMORY_REUSE_RATIO
-        };
+        let is_memory_low = self.memory_alarm.record_usage(ratio, || count_rows(node));
         let (resource, usage) = if is_memory_low {
             let (used_mib, usable_mib) = (memory.used_bytes >> 20, memory.get_usable_bytes() >> 20);
             let name = memory.limit_name;
@@ -233,7 +227,7 @@ impl Monitor {
         if self.row_count < self.peak_row_count - self.peak_row_count / 8 {
             (self.peak_row_count, self.deleted_at) = (self.row_count, Some(Instant::now()));
         }
-        if self.alarm_row_count.is_some()
+        if self.memory_alarm.is_ratio_exceeded()
             || (self.deleted_at).is_some_and(|time| time.elapsed() < RELEASE_DURATION)
         {
             tidegate_kernels::release_free_memory();

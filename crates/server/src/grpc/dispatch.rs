@@ -1,6 +1,7 @@
 //! Splits a frame of a `Multiplex` stream into batches and single requests, and starts them.
 
 use std::collections::VecDeque;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -10,9 +11,10 @@ use futures::future::{BoxFuture, ready};
 use tidegate_core::{Error, Result};
 use tidegate_node::{BatchOutput, ResponseCharge};
 use tidegate_proto::wire::{self, BatchKind, EncodedRequest, ResponseWriter};
-use tidegate_proto::{Request, response};
+use tidegate_proto::{Request, request, response};
 use tokio::sync::OwnedSemaphorePermit;
 
+use super::cancellation::RunningReads;
 use super::decode::{MAX_ELEMENT_COUNT, check_element_count, decode_message};
 use super::pending::{Completion, PendingRequests};
 use crate::endpoint::OperationKind;
@@ -102,6 +104,7 @@ pub(super) fn split_frame(
 /// What the futures of one group share. Its memory is accounted for until the last one ends.
 pub(super) struct StartedGroup {
     service: Arc<Service>,
+    reads: Arc<RunningReads>,
     pub size_bytes: usize,
     started_at: Instant,
     _reservation: Option<Arc<OwnedSemaphorePermit>>,
@@ -118,6 +121,7 @@ impl RequestGroup {
     ) {
         let group = Arc::new(StartedGroup {
             service: Arc::clone(service),
+            reads: Arc::clone(&pending.reads),
             size_bytes: self.size_bytes,
             started_at: Instant::now(),
             _reservation: self.reservation,
@@ -150,7 +154,10 @@ impl StartedGroup {
         let finish_request = |(id, response): (u64, BoxFuture<'static, response::Body>)| {
             let group = Arc::clone(&self);
             let finish = async move {
-                let body = response.await;
+                let body = match kind {
+                    OperationKind::Write => response.await,
+                    _ => group.reads.run_read(id, response).await,
+                };
                 (group.service.metrics).record(kind, &body, group.started_at.elapsed());
                 group.encode_response(id, body).await
             };
@@ -173,7 +180,18 @@ impl StartedGroup {
         max_bytes: usize,
     ) -> Completion {
         let body = match decode_request(request.message, max_bytes) {
-            Ok(request) => self.service.execute(role, request.body).await,
+            Ok(Request {
+                body: Some(request::Body::CancelReads(cancellation)),
+                ..
+            }) => self.reads.cancel_reads(&cancellation.ids),
+            Ok(Request { id, body }) => {
+                let is_read = body.as_ref().is_some_and(request::Body::is_read);
+                let response = pin!(self.service.execute(role, body));
+                match is_read {
+                    true => self.reads.run_read(id, response).await,
+                    false => response.await,
+                }
+            }
             Err(error) => response::Body::Error(error.into()),
         };
         self.encode_response(request.id, body).await
@@ -217,7 +235,7 @@ fn decode_request(message: Bytes, max_bytes: usize) -> Result<Request> {
 #[cfg(test)]
 mod tests {
     use prost::Message;
-    use tidegate_proto::{RequestFrame, request};
+    use tidegate_proto::RequestFrame;
 
     use super::*;
 

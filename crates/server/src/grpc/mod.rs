@@ -1,5 +1,6 @@
 //! The gRPC interface: unary calls, the `Multiplex` and `Dump` streams, health and reflection.
 
+mod cancellation;
 mod decode;
 mod dispatch;
 mod dump;

@@ -19,6 +19,7 @@ use tokio::sync::Notify;
 use tokio::task::coop::unconstrained;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::cancellation::RunningReads;
 use super::dispatch::StartedGroup;
 
 /// The background task takes over within this time of a stream's last frame.
@@ -58,6 +59,7 @@ struct Shared {
 
 /// Requests that make progress even if their stream does not. Dropping it cancels them.
 pub(super) struct PendingRequests {
+    pub reads: Arc<RunningReads>,
     shared: Arc<Shared>,
     _task: AbortOnDropHandle<()>,
 }
@@ -67,6 +69,7 @@ impl PendingRequests {
         let shared = Arc::<Shared>::default();
         let task = tokio::spawn(drive_stalled_requests(shared.clone()));
         Self {
+            reads: Arc::default(),
             shared,
             _task: AbortOnDropHandle::new(task),
         }

@@ -208,6 +208,36 @@ async fn a_read_stops_on_the_log_node_when_its_caller_disconnects() {
 }
 
 #[tokio::test]
+async fn a_dropped_read_leaves_its_shared_stream() {
+    let (node, written) = TestNode::start_lagging().await;
+    let options = Some(ReadOptions {
+        token: written["token"].as_str().unwrap().to_owned(),
+        timeout_ms: Some(LONG_TIMEOUT_MS),
+        on_lag: OnLag::Wait.into(),
+        ..ReadOptions::default()
+    });
+    let connection = node.connect_stream();
+    // A large search runs alone, and a small one starts in a batch.
+    let mut searches = Vec::from([1, 1 << 20, 1].map(|space_count| {
+        connection.call(SearchRequest {
+            collection: "notes".into(),
+            vector: vec![1.0, 0.0],
+            k: 1,
+            filter: format!(r#"{{"a":{}1}}"#, " ".repeat(space_count)),
+            options: options.clone(),
+            ..SearchRequest::default()
+        })
+    }));
+    let count_waiting_reads = || node.server.get_node().get_metrics().wait_queue_length;
+    for expected in [3, 2, 1] {
+        searches.truncate(expected);
+        wait_until(async || count_waiting_reads() == expected).await;
+    }
+    node.set_faults(json!({})).await;
+    searches.remove(0).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_json_write_may_exceed_the_request_limit_as_protobuf() {
     const ROW_COUNT: usize = 2400;
     let log_node = TestNode::start().await;

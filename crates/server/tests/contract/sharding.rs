@@ -248,6 +248,31 @@ async fn only_the_writers_of_its_collection_are_delayed_while_a_shard_cannot_kee
 }
 
 #[tokio::test]
+async fn an_index_backlog_leaves_a_node_ready_only_while_the_other_copies_have_it() {
+    let cluster = ShardedCluster::start(1, 2).await;
+    for node in &cluster.index_nodes {
+        node.set_faults(json!({"index_delay_ms": 600_000})).await;
+    }
+    let upserts = (0..1500).map(|id| json!({"id": id.to_string(), "vector": [1, id]}));
+    let write = json!({"upserts": Vec::from_iter(upserts), "timeout_ms": 30_000});
+    cluster.log_node.post(WRITE, write).await.expect_success();
+    let node = &cluster.index_nodes[0];
+    let check_readiness = async {
+        // The search is refused once the watermark exceeds the default staleness bound.
+        let search = json!({"vector": [1, 0], "k": 1, "on_lag": "fail"});
+        while node.post(SEARCH, &search).await.status == 200 {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        node.wait_until_ready().await;
+        cluster.index_nodes[1].set_faults(json!({})).await;
+        while node.get("/readyz").await.status == 200 {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    (tokio::time::timeout(Duration::from_secs(120), check_readiness).await).unwrap();
+}
+
+#[tokio::test]
 async fn writes_continue_while_the_only_copy_of_a_shard_is_rebuilt() {
     let mut cluster = ShardedCluster::start(1, 2).await;
     let settings = json!({"copies": 1});

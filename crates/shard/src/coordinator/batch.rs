@@ -2,65 +2,25 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tidegate_core::limits::MAX_RESPONSE_BYTES;
 use tidegate_core::{Error, ErrorCode};
-use tidegate_proto::{Hit, PartialQuery};
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tidegate_proto::Hit;
+use tokio::time::{Instant, sleep};
 
 use super::SearchError;
 use super::attempt::Attempt;
-use super::peer::SubqueryTarget;
-use crate::ShardKey;
 
 /// The searches of a batch that run at once request at most about this many hits from each shard.
 const MAX_CONCURRENT_HITS: usize = 16_384;
-/// Each uses all cores of its copies, and continues there if its caller leaves.
+/// Each uses all cores of its copies.
 const MAX_CONCURRENT_EXACT_SEARCHES: usize = 8;
 /// A node gets one subquery of a search for each shard that it hosts.
 const MAX_SUBQUERIES_PER_NODE: usize = 256;
-/// A node keeps a requested watermark for several times as long.
-const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Attempt<'_> {
-    pub async fn run_batch(&self) -> Result<Vec<Vec<Hit>>, SearchError> {
-        let renewals = async {
-            sleep(RENEWAL_INTERVAL).await;
-            let layout = self.routes.prober.get_layout().get_id();
-            let targets = (0..self.routes.shards.len() as u32)
-                .map(|shard| SubqueryTarget::Shard(ShardKey { layout, shard }))
-                .chain([SubqueryTarget::OwnRows]);
-            join_all(targets.map(|target| self.renew_watermark(target))).await
-        };
-        tokio::select! {
-            biased;
-            result = self.run_searches() => result,
-            _ = renewals => unreachable!("renew_watermark does not return"),
-        }
-    }
-
-    /// Sends cheap subqueries, so that `target` keeps the watermark while the batch waits for others.
-    async fn renew_watermark(&self, target: SubqueryTarget) {
-        let query = PartialQuery {
-            k: 1,
-            exact: false,
-            filter: String::new(),
-            include_attributes: false,
-            own_rows: Vec::new(),
-            is_secondary: true,
-            ..self.build_query(&self.batch.searches[0])
-        };
-        loop {
-            let renewal_time = Instant::now() + RENEWAL_INTERVAL;
-            // A failure matters only if a search needs `target`, and that search reports it.
-            let _ = timeout_at(renewal_time, self.call(target, &query)).await;
-            sleep_until(renewal_time).await;
-        }
-    }
-
     /// The batch itself may be the load that a node sheds, so it continues with half the concurrency.
-    async fn run_searches(&self) -> Result<Vec<Vec<Hit>>, SearchError> {
+    pub async fn run_batch(&self) -> Result<Vec<Vec<Hit>>, SearchError> {
         let searches = self.batch.searches;
         let max_k = searches.iter().map(|search| search.query.k).max();
         let limit = if searches.iter().any(|search| search.query.is_exact) {

@@ -11,7 +11,8 @@
 //! | `plan.rs` | Decides which shards to ask, and whether a log node must score the own rows |
 //! | `local.rs` | Starts a search on this node's copy |
 //! | `attempt.rs` | Asks other nodes |
-//! | `batch.rs` | Limits the concurrent searches of a batch, and renews its watermark |
+//! | `batch.rs` | Limits the concurrent searches of a batch |
+//! | `renewal.rs` | Keeps the watermark of a long attempt available |
 //! | `call.rs` | Gets one subquery from some node, with hedges and failover |
 //! | `routes.rs`, `peer.rs` | The order in which copies are tried, and their health |
 //! | `balance.rs` | Leaves a saturated copy |
@@ -26,6 +27,7 @@ mod local;
 mod merge;
 mod peer;
 mod plan;
+mod renewal;
 mod routes;
 #[cfg(test)]
 mod tests;
@@ -50,6 +52,7 @@ use self::attempt::Attempt;
 pub use self::local::LocalSearch;
 pub use self::peer::{Link, Report, SubqueryTarget};
 use self::plan::Collection;
+use self::renewal::Renewal;
 pub use self::routes::{Location, RouteBuilder, Routes};
 use self::watermark::WatermarkChooser;
 use crate::{LayoutId, ProbeQuery, SketchTable};
@@ -156,6 +159,7 @@ pub struct CoordinatorMetrics {
 struct State {
     retry_policy: RetryPolicy,
     watermarks: WatermarkChooser,
+    last_renewal: Option<Renewal>,
     metrics: CoordinatorMetrics,
 }
 
@@ -175,6 +179,7 @@ impl Default for Coordinator {
             state: Mutex::new(State {
                 retry_policy: RetryPolicy::new(Instant::now().into_std()),
                 watermarks: WatermarkChooser::new(Instant::now()),
+                last_renewal: None,
                 metrics: CoordinatorMetrics::default(),
             }),
         }

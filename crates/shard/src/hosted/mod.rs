@@ -206,6 +206,16 @@ impl HostedShard {
             .map_or_else(Watermark::default, ShardReader::get_watermark)
     }
 
+    /// Returns the newest timestamp at which the copy has all rows, indexed or not, or zero.
+    pub fn get_applied_timestamp(&self) -> Timestamp {
+        let reader = self.shared.reader.load();
+        let timestamp = reader.as_ref().and_then(|reader| {
+            let applied = reader.store.get_applied_timestamp();
+            reader.provenance.load().find_complete_timestamp(applied)
+        });
+        timestamp.unwrap_or_default()
+    }
+
     /// Returns [`HostedShardStatus::is_ready`], in constant time.
     pub fn is_ready(&self) -> bool {
         self.shared
@@ -215,7 +225,8 @@ impl HostedShard {
             .is_some_and(ShardReader::is_ready)
     }
 
-    /// Returns whether the copy has been current since it started or last received a snapshot.
+    /// Returns whether the copy has been current since it started, or since the last snapshot that found
+    /// it stale.
     pub fn has_caught_up(&self) -> bool {
         let reader = self.shared.reader.load();
         (reader.as_ref()).is_some_and(|reader| reader.has_caught_up.load(Ordering::Relaxed))

@@ -26,6 +26,29 @@ pub(super) struct Provenance {
     pub identity: Option<ClusterIdentity>,
     /// The timestamp of the last snapshot. Below it, the store lacks versions and deletions.
     pub snapshot_timestamp: Timestamp,
+    /// The first and the last timestamp at which the store was complete before that snapshot. It still
+    /// is, because a snapshot adds only later versions and deletions.
+    #[serde(skip)]
+    pub previous_range: Option<(Timestamp, Timestamp)>,
+}
+
+impl Provenance {
+    /// Returns the newest timestamp through `timestamp` at which the store is complete.
+    pub fn find_complete_timestamp(&self, timestamp: Timestamp) -> Option<Timestamp> {
+        if timestamp >= self.snapshot_timestamp {
+            return Some(timestamp);
+        }
+        let (first, last) = self.previous_range?;
+        (timestamp >= first).then_some(timestamp.min(last))
+    }
+
+    /// Returns the watermark of a copy whose indexes are at `watermark`, or zero.
+    fn limit_watermark(&self, watermark: Watermark) -> Watermark {
+        Watermark(
+            self.find_complete_timestamp(watermark.0)
+                .unwrap_or_default(),
+        )
+    }
 }
 
 pub(super) struct ShardReader {
@@ -35,7 +58,8 @@ pub(super) struct ShardReader {
     pub sketches: Arc<SketchTable>,
     /// Changes before the store applies the batch that makes the change necessary.
     pub provenance: ArcSwap<Provenance>,
-    /// Whether the indexes have reached a current log node since the start or the last snapshot.
+    /// Whether the indexes have reached a current log node since the start, or since the last snapshot
+    /// that found the copy stale.
     pub has_caught_up: AtomicBool,
     /// Is notified when a read asks for a timestamp that the store has not reached.
     pub demand: Notify,
@@ -63,23 +87,22 @@ impl ShardReader {
             .filter(|own| own.cluster_id == identity.cluster_id && own.epoch >= identity.epoch)
             .ok_or(NOT_SERVING)?
             .epoch;
-        if own_epoch > identity.epoch || timestamp < provenance.snapshot_timestamp {
+        if own_epoch > identity.epoch
+            || provenance.find_complete_timestamp(timestamp) != Some(timestamp)
+        {
             return Err(ViewRefusal::Expired);
         }
         result.map_err(|refusal| match refusal {
-            ViewRefusal::Behind { watermark }
-                if !watermark.covers(provenance.snapshot_timestamp) =>
-            {
-                NOT_SERVING
-            }
+            ViewRefusal::Behind { watermark } => ViewRefusal::Behind {
+                watermark: provenance.limit_watermark(watermark),
+            },
             refusal => refusal,
         })
     }
 
     pub fn get_watermark(&self) -> Watermark {
-        Some(self.engine.get_watermark())
-            .filter(|watermark| watermark.covers(self.provenance.load().snapshot_timestamp))
-            .unwrap_or_default()
+        let watermark = self.engine.get_watermark();
+        self.provenance.load().limit_watermark(watermark)
     }
 
     pub fn is_ready(&self) -> bool {

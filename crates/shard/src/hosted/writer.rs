@@ -8,6 +8,7 @@ use std::{fs, io};
 
 use arc_swap::ArcSwap;
 use bytes::Bytes;
+use tidegate_core::limits::DEFAULT_MAX_STALENESS_MS;
 use tidegate_core::{ClusterIdentity, Result, Timestamp};
 use tidegate_index::IndexEngine;
 use tidegate_proto::{PullChangesRequest, PullChangesResponse};
@@ -73,6 +74,7 @@ impl ShardWriter {
                     key: config.key,
                     identity: None,
                     snapshot_timestamp: Timestamp::ZERO,
+                    previous_range: None,
                 };
                 (provenance, GuestChecksums::default())
             }
@@ -112,6 +114,7 @@ impl ShardWriter {
             key,
             identity,
             snapshot_timestamp,
+            ..
         } = **self.reader.provenance.load();
         let ClusterIdentity { cluster_id, epoch } = identity.unwrap_or_default();
         PullChangesRequest {
@@ -153,7 +156,11 @@ impl ShardWriter {
         if let Some(page) = response.snapshot {
             if std::mem::replace(&mut self.cursor, page.cursor) == 0 {
                 tracing::info!(request = ?self.create_request(), page.timestamp, "receiving a snapshot");
-                self.reader.has_caught_up.store(false, Ordering::Relaxed);
+                let watermark = self.reader.get_watermark().0;
+                let lag = Timestamp(page.timestamp).saturating_duration_since(watermark);
+                if lag.as_millis() > DEFAULT_MAX_STALENESS_MS.into() {
+                    self.reader.has_caught_up.store(false, Ordering::Relaxed);
+                }
                 self.snapshot_base = self.reader.store.get_applied_timestamp();
                 self.pending.collections = Some(page.collections);
             }
@@ -196,7 +203,13 @@ impl ShardWriter {
 
     fn update_provenance(&self, identity: ClusterIdentity, snapshot_timestamp: Option<Timestamp>) {
         let old = **self.reader.provenance.load();
+        let applied = self.reader.store.get_applied_timestamp();
+        let ends_range = snapshot_timestamp.is_some() && applied >= old.snapshot_timestamp;
         let new = Provenance {
+            previous_range: match old.identity {
+                Some(_) if ends_range => Some((old.snapshot_timestamp, applied)),
+                _ => old.previous_range,
+            },
             identity: Some(identity),
             snapshot_timestamp: snapshot_timestamp.unwrap_or(old.snapshot_timestamp),
             ..old

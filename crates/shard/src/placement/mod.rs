@@ -110,21 +110,19 @@ impl Placement {
         })
     }
 
-    /// Estimates the sizes of the shards from at most `row_limit` rows of `table`.
+    /// Estimates the sizes of the shards from at most `row_limit` rows of `table`. Small shards count
+    /// too, because the planner applies [`MIN_IMBALANCED_ROWS`] to the sum of all collections.
     fn has_uneven_shards(&self, table: TableView<'_>, shard_count: u32, row_limit: usize) -> bool {
         let row_limit = row_limit.min(IMBALANCE_SAMPLE_ROWS_PER_SHARD * shard_count as usize);
         let sample = read_sample(table, row_limit);
         let vectors = sample.chunks_exact(table.get_collection().settings.dimension);
-        let weight = table.get_row_count() as f64 / vectors.len() as f64;
         let mut sizes = vec![0.0; shard_count as usize];
         for (index, vector) in vectors.enumerate() {
             let shards = self.assign_row(shard_count, &index.to_string(), || vector);
-            shards
-                .iter()
-                .for_each(|shard| sizes[shard as usize] += weight);
+            shards.iter().for_each(|shard| sizes[shard as usize] += 1.0);
         }
         let mean_count = sizes.iter().sum::<f64>() / f64::from(shard_count);
-        is_imbalanced(sizes.into_iter().fold(0.0, f64::max), mean_count)
+        sizes.iter().any(|&size| size > MAX_IMBALANCE * mean_count)
     }
 
     /// Returns whether an overwrite can move a row to another shard.

@@ -492,9 +492,7 @@ fn tiny_vectors_are_divided_evenly() {
     }
 }
 
-/// Expected to fail; see `journal/bug-small-tiny-collections-never-settle.md`.
 #[test]
-#[should_panic(expected = "all rows are in one shard")]
 fn a_small_collection_of_tiny_vectors_is_divided() {
     let mut rows = generate_clusters(1, 4000, 0.0);
     rows.values.iter_mut().for_each(|value| *value *= 1e-30);

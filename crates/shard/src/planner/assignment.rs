@@ -25,6 +25,8 @@ const REPLICAS_PER_RELIEF: usize = 6;
 pub(super) const DRAIN_DELAY: Duration = Duration::from_secs(3);
 /// The share of a node's memory that its copies may take.
 pub(super) const MEMORY_FRACTION: f64 = 0.75;
+/// The share of its memory from which a node takes no more rows. An index node then discards copies.
+pub const MEMORY_EXHAUSTED_RATIO: f64 = 0.9;
 
 /// The nodes of one replica, as positions in the map.
 #[derive(Default)]
@@ -202,7 +204,10 @@ impl Round<'_> {
         if let Some(shard) = live_counts.iter().position(|&count| count == 0)
             && self.map.retired.is_none()
         {
-            let megabytes = self.estimate_copy_bytes(layout) >> 20;
+            let megabytes = match is_active {
+                true => self.confirmed_copy_bytes >> 20,
+                false => self.estimate_copy_bytes(layout) >> 20,
+            };
             self.set_activity(|| {
                 format!("waiting for an index node with {megabytes} MiB free for shard {shard}")
             });
@@ -457,10 +462,31 @@ impl Round<'_> {
         }
     }
 
+    /// Returns how many further copies of `layout` would not exhaust the memory of `node` at their
+    /// confirmed size, if that is known. It never refuses a node's first copy, which endangers no other.
+    fn count_fitting_copies(&self, node: &IndexNode, layout: &LayoutSummary) -> Option<u64> {
+        let limit_bytes = self
+            .observation
+            .nodes
+            .get(&node.id)?
+            .report
+            .memory_limit_bytes;
+        if limit_bytes == 0 || layout.id != self.map.get_active_layout_id() {
+            return None;
+        }
+        let max_bytes = (limit_bytes as f64 * MEMORY_EXHAUSTED_RATIO) as u64;
+        let max_count = max_bytes.checked_div(self.confirmed_copy_bytes)?.max(1);
+        let copies = node
+            .copies
+            .iter()
+            .filter(|copy| copy.key.layout == layout.id);
+        Some(max_count.saturating_sub(copies.count() as u64))
+    }
+
     /// Returns the memory of `node` for further copies of `layout`.
     ///
     /// The reported use counts only beside another layout, which can be dropped to make room. It
-    /// includes other processes and memory that is free for reuse, so it must not block a repair.
+    /// includes other processes and memory that is free for reuse, so it alone must not block a repair.
     fn estimate_free_bytes(&self, node: &IndexNode, layout: &LayoutSummary) -> u64 {
         let has_other_layout = node.copies.iter().any(|copy| copy.key.layout != layout.id);
         let observed = (self.observation.nodes.get(&node.id)).filter(|_| has_other_layout);
@@ -473,8 +499,11 @@ impl Round<'_> {
                 .filter(|copy| copy.key.layout == layout.id);
             copies.count() as u64 * (total_bytes / u64::from(layout.shard_count))
         });
-        self.get_usable_bytes(node)
-            .saturating_sub(reported_bytes.max(used_bytes.sum()))
+        let free_bytes =
+            (self.get_usable_bytes(node)).saturating_sub(reported_bytes.max(used_bytes.sum()));
+        (self.count_fitting_copies(node, layout)).map_or(free_bytes, |count| {
+            free_bytes.min(count * self.estimate_copy_bytes(layout))
+        })
     }
 
     fn create_pool(&mut self, layout: &LayoutSummary, replica: &Replica) -> Pool<'_> {

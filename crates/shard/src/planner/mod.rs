@@ -17,6 +17,7 @@ mod timers;
 
 use std::time::Duration;
 
+pub use assignment::MEMORY_EXHAUSTED_RATIO;
 pub(crate) use layouts::LayoutRequest;
 pub(crate) use observation::{CollectionObservation, Observation};
 pub use observation::{NodeObservation, ShardUsage};
@@ -55,6 +56,8 @@ struct Round<'a> {
     load: &'a LoadMeter,
     /// The estimated memory of one copy of every shard, with the attribute indexes.
     total_bytes: u64,
+    /// The memory of one copy of the active layout that all reports confirm.
+    confirmed_copy_bytes: u64,
     activity: Option<String>,
 }
 
@@ -74,6 +77,7 @@ impl Planner {
             timers: &mut self.timers,
             load: &self.load,
             total_bytes: observation.estimate_total_bytes(map),
+            confirmed_copy_bytes: observation.estimate_confirmed_copy_bytes(map),
             activity: None,
         };
         round.update_membership();

@@ -82,21 +82,42 @@ impl Observation {
     /// Adds the attribute indexes to [`Self::sum_memory_bytes`], as far as the memory that nodes report
     /// for their ready copies leaves room for them.
     pub(super) fn estimate_total_bytes(&self, map: &ShardMap) -> u64 {
-        let reported_totals = self.nodes.values().filter_map(|node| {
-            let ready_copies = node.report.copies.iter().filter(|copy| copy.is_ready);
-            let row_share: f64 = ready_copies
+        let totals = self.list_reported_totals(map, |copy| copy.is_ready);
+        self.clamp_total_bytes(totals.max().unwrap_or(u64::MAX))
+    }
+
+    /// Returns the memory of one copy of the active layout, with as much of the attribute indexes as
+    /// the report of every node confirms.
+    pub(super) fn estimate_confirmed_copy_bytes(&self, map: &ShardMap) -> u64 {
+        let Some(active) = &map.active else { return 0 };
+        let totals =
+            self.list_reported_totals(map, |copy| copy.is_ready || copy.layout != active.id);
+        self.clamp_total_bytes(totals.min().unwrap_or(0)) / u64::from(active.shard_count)
+    }
+
+    /// Extrapolates each node's memory from its copies that `is_counted` accepts to all shards.
+    fn list_reported_totals(
+        &self,
+        map: &ShardMap,
+        is_counted: impl Fn(&CopyReport) -> bool,
+    ) -> impl Iterator<Item = u64> {
+        self.nodes.values().filter_map(move |node| {
+            let copies = node.report.copies.iter().filter(|copy| is_counted(copy));
+            let row_share: f64 = copies
                 .filter_map(|copy| map.list_layouts().find(|layout| layout.id == copy.layout))
                 .map(|layout| f64::from(layout.shard_count).recip())
                 .sum();
             let used_bytes = node.report.memory_used_bytes;
             (row_share > 0.0 && used_bytes > 0).then(|| (used_bytes as f64 / row_share) as u64)
-        });
+        })
+    }
+
+    /// Limits `total_bytes` to the estimates without and with the attribute indexes.
+    fn clamp_total_bytes(&self, total_bytes: u64) -> u64 {
         let min_bytes = self.sum_memory_bytes();
         let max_bytes =
             min_bytes + self.sum_with_overlap(|collection| collection.attribute_index_bytes);
-        reported_totals
-            .max()
-            .map_or(max_bytes, |bytes| bytes.clamp(min_bytes, max_bytes))
+        total_bytes.clamp(min_bytes, max_bytes)
     }
 
     fn sum_with_overlap(&self, get_bytes: impl Fn(&CollectionObservation) -> u64) -> u64 {

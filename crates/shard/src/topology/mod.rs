@@ -128,14 +128,15 @@ impl Topology {
             return Err(Error::new(ErrorCode::NotReady, message));
         };
         let mut expected_checksums = Vec::new();
+        let mut has_shared_backlog = false;
         if let Some(report) = request.report {
             self.check_node_version(report.get_build().max_cluster_version)?;
             reports::validate_report(&report, &self.get_map().map)?;
             expected_checksums = self.shared.checksums.lock().list_expected(&report);
-            self.shared
-                .reports
-                .lock()
-                .record_own(report, Instant::now());
+            let layout = self.get_map().map.get_active_layout_id();
+            let mut reports = self.shared.reports.lock();
+            has_shared_backlog = reports.is_backlog_shared(&report, layout, Instant::now());
+            reports.record_own(report, Instant::now());
             self.shared.report_received.notify_waiters();
         }
         let confirmation = if request.needs_new_confirmation {
@@ -171,6 +172,7 @@ impl Topology {
             },
             log_nodes: self.shared.list_log_nodes(),
             expected_checksums,
+            has_shared_backlog,
             leader_replica: log.get_leader(),
             applied_timestamp: store.get_applied_timestamp().0,
             is_cut_off: log.is_cut_off(),

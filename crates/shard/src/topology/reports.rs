@@ -10,7 +10,7 @@ use tidegate_core::{Error, ErrorCode, Result};
 use tidegate_proto::{AgedReport, CopyReport, IndexNodeReport};
 
 use crate::planner::DOWN_TIMEOUT;
-use crate::{MAX_SHARD_COUNT, NodeObservation, ShardMap};
+use crate::{LayoutId, MAX_SHARD_COUNT, NodeObservation, ShardMap};
 
 const MAX_NODE_ID_BYTES: usize = 64;
 const MAX_ADDRESS_BYTES: usize = 1024;
@@ -106,6 +106,29 @@ impl Reports {
             age: now - entry.sent_at,
             search_rates: entry.search_rates.clone(),
         })
+    }
+
+    /// Returns [`HeartbeatResponse::has_shared_backlog`](tidegate_proto::HeartbeatResponse) for
+    /// `report`, or false if none of its copies of `layout` is behind.
+    pub(super) fn is_backlog_shared(
+        &self,
+        report: &IndexNodeReport,
+        layout: LayoutId,
+        now: Instant,
+    ) -> bool {
+        let is_shared = |copy: &CopyReport| {
+            let peers = (self.entries.values())
+                .filter(|entry| {
+                    now - entry.sent_at < DOWN_TIMEOUT && entry.report.node_id != report.node_id
+                })
+                .flat_map(|entry| &entry.report.copies)
+                .filter(|peer| (peer.layout, peer.shard) == (layout, copy.shard) && peer.is_ready);
+            2 * peers.clone().filter(|peer| peer.is_behind).count() >= peers.count()
+        };
+        let mut lagging = (report.copies.iter())
+            .filter(|copy| copy.layout == layout && copy.is_behind)
+            .peekable();
+        lagging.peek().is_some() && lagging.all(is_shared)
     }
 
     /// Forgets the silent nodes that `map` does not list.

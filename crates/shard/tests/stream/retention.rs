@@ -6,9 +6,10 @@ use std::time::{Duration, Instant};
 use tidegate_core::Timestamp;
 use tidegate_core::command::{Operation, Upsert, Write};
 use tidegate_core::limits::DEFAULT_MAX_STALENESS_MS;
+use tidegate_index::{ReadTarget, ViewRefusal};
 use tidegate_shard::{EvictionPolicy, Layout, PublisherOptions, ShardKey};
 
-use crate::cluster::{Cluster, History};
+use crate::cluster::{Cluster, History, wait_until};
 use crate::commands::*;
 
 const DIMENSION: usize = DIMENSIONS[0];
@@ -124,13 +125,48 @@ async fn a_copy_keeps_serving_through_a_write_that_exceeds_the_queue() {
     check_large_delete(options).await;
 }
 
-/// Expected to fail; see `journal/bug-large-delete-fails-sharded-searches.md`.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the copy lost its history")]
 async fn a_copy_keeps_serving_through_a_write_that_exceeds_the_ring() {
     let options = PublisherOptions {
         ring_bytes: 4 << 10,
         ..PublisherOptions::default()
     };
     check_large_delete(options).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_current_copy_serves_its_last_timestamp_during_a_snapshot() {
+    let options = PublisherOptions {
+        ring_bytes: 4 << 10,
+        response_bytes: 1 << 10,
+        ..PublisherOptions::default()
+    };
+    let (mut cluster, key) = start_cluster_with_long_history(options).await;
+    wait_until("the copy is ready", || {
+        cluster.copies[&key].is_ready().then_some(())
+    })
+    .await;
+    let base = cluster.get_timestamp();
+    // The transfer stops after its first batch.
+    *cluster.network.failure_timestamp.lock() = base.next();
+    let commands = [0..500, 0..250].map(|ids| encode_upserts(ids, DIMENSION, 2));
+    let incomplete = cluster.append(commands.into())[0].clone().unwrap();
+    cluster.append(vec![encode_upserts(1000..1001, DIMENSION, 2)]);
+    cluster.apply_log(0);
+    let copy = &cluster.copies[&key];
+    wait_until("the copy has applied a batch", || {
+        let view = copy.open_view_at(
+            ReadTarget::Rows(NOTES),
+            History::default().identity,
+            incomplete,
+        );
+        matches!(view, Err(ViewRefusal::Expired)).then_some(())
+    })
+    .await;
+    assert_eq!((copy.is_ready(), copy.get_watermark().0), (true, base));
+    assert!(cluster.check_copy(key, NOTES, base));
+
+    *cluster.network.failure_timestamp.lock() = Timestamp::MAX;
+    cluster.check_all_copies(NOTES).await;
+    assert!(!cluster.check_copy(key, NOTES, incomplete));
 }

@@ -40,9 +40,7 @@ async fn a_batch_renews_its_watermark_on_the_nodes_that_wait_for_a_slow_shard() 
     }
 }
 
-/// Expected to fail; see `journal/bug-long-search-loses-watermark.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the watermark was not renewed")]
 async fn a_single_search_renews_its_watermark_while_it_waits_for_a_slow_shard() {
     let cluster = Cluster::start_hashed(2);
     cluster.set_shard_behavior(0, Behavior::Slow(Duration::from_secs(10)));
@@ -58,4 +56,19 @@ async fn a_single_search_renews_its_watermark_while_it_waits_for_a_slow_shard() 
         !interval.is_zero() && interval < Duration::from_secs(2),
         "the watermark was not renewed"
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_searches_share_the_renewals_of_the_oldest_watermark() {
+    const SEARCH_COUNT: usize = 100;
+    let cluster = Cluster::start_hashed(2);
+    cluster.set_shard_behavior(0, Behavior::Slow(Duration::from_millis(10_500)));
+    let request = Request {
+        is_exact: true,
+        timeout: Duration::from_secs(60),
+        ..Request::default()
+    };
+    let searches = (0..SEARCH_COUNT).map(|_| search_and_check(&cluster, &request));
+    futures::future::join_all(searches).await;
+    assert_eq!(cluster.count_calls("replica0-shard1"), SEARCH_COUNT + 10);
 }

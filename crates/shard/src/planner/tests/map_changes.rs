@@ -233,3 +233,33 @@ fn an_outage_does_not_vacate_a_replica_too_small_for_the_next_layout() {
     cluster.set_running("i1", true);
     run_until(&mut cluster, |cluster| cluster.get_active().id != old_id);
 }
+
+#[test]
+fn a_repair_counts_the_attribute_index_that_the_reports_confirm() {
+    // The last value is the number of copies on the survivor, which has 4 GiB.
+    for (shard_count, attribute_index_gib, used_mib_per_copy, expected) in [
+        (2, 8, 2250, 1),
+        (4, 8, 1100, 3),
+        (2, 8, 1800, 2),
+        (2, 0, 2250, 2),
+    ] {
+        let mut cluster = start_cluster(1, 2, shard_count, GIB);
+        cluster.observation.collections[0].attribute_index_bytes = attribute_index_gib * GIB;
+        cluster.used_bytes_per_copy = used_mib_per_copy << 20;
+        cluster.run_for(1);
+        cluster.set_running("i0", false);
+        cluster.run_for(90);
+        assert_eq!(cluster.get_node("i1").copies.len(), expected);
+    }
+}
+
+#[test]
+fn a_spare_takes_a_lost_shard_whatever_memory_was_reported() {
+    let mut cluster = start_cluster(1, 3, 2, GIB);
+    cluster.observation.collections[0].attribute_index_bytes = 8 * GIB;
+    cluster.used_bytes_per_copy = 4 * GIB;
+    cluster.run_for(1);
+    cluster.set_running("i0", false);
+    cluster.run_for(15);
+    assert_eq!(cluster.count_copies(0), [1, 1]);
+}
