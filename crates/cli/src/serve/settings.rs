@@ -66,7 +66,7 @@ pub struct SharedSettings {
     /// Threads in each worker pool [default: the number of cores]
     #[arg(long, env = "TIDEGATE_THREADS", value_name = "N")]
     pub threads: Option<NonZeroUsize>,
-    /// Log to keep for replicas that are behind [default: 512]
+    /// Log to keep for replicas that are behind, for at most 40 minutes [default: 512]
     #[arg(long, env = "TIDEGATE_LOG_RETENTION_MIB", value_name = "MIB")]
     pub log_retention_mib: Option<u32>,
     /// Longest time for which deleted data stays on the node's disk [default: 3600]
