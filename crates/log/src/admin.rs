@@ -10,16 +10,17 @@ use tidegate_core::{Error, ErrorCode, Result, Timestamp};
 use tokio::time::sleep;
 
 use crate::admission::{add_leaving_voters, rank_description};
+use crate::branch::{Branch, has_branch_conflict};
 use crate::config::{Member, ReplicaId, format_node_id, parse_socket_address};
 use crate::consensus::Consensus;
 use crate::context::Context;
-use crate::history::{get_log_epoch, send_history_request};
+use crate::history::{RecoveredLog, get_log_epoch, send_history_request};
 use crate::leadership;
 use crate::raft_types::{StoredMembership, make_log_id};
 use crate::rejoin::{Waiver, get_epoch};
 use crate::seeds::check_seeds_for_recovery;
 use crate::status::{RecoveryCause, format_node_ids};
-use crate::transport::{NodeDescription, Peer, Request};
+use crate::transport::{NodeDescription, NodeDetails, Peer, Request};
 use crate::version::raise_version;
 use crate::view::is_quorum;
 
@@ -139,13 +140,14 @@ pub(crate) async fn proceed_without(
     context: Arc<Context>,
     replicas: BTreeSet<ReplicaId>,
 ) -> Result<u32> {
-    let nodes = describe_members(&context).await?;
+    let (nodes, details) = describe_members(&context).await?;
     if let Some(leader) = nodes.iter().find_map(|node| node.leader) {
         let leader = format_node_id(leader);
         return Err(make_precondition_error(format!(
             "the cluster has a leader, {leader}, and needs no recovery"
         )));
     }
+    check_single_branch(&nodes, &details)?;
     let Some(newest) = nodes.iter().max_by_key(|node| rank_description(node)) else {
         return Err(Error::unavailable("no member answers"));
     };
@@ -188,6 +190,24 @@ pub(crate) async fn proceed_without(
             "{node_id} did not accept the command ({error}); repeat it"
         ))
     };
+    if let Some(last_log) = newest.report.last_log {
+        // A later epoch commits what it recovers, which proves nothing about the entries that it lacks.
+        let is_in_log_epoch = |term| get_epoch(term) == get_epoch(last_log.term);
+        let committed = (nodes.iter().zip(&details))
+            .filter(|(node, _)| is_in_log_epoch(node.report.term))
+            .filter_map(|(_, details)| details.as_ref()?.committed)
+            .max();
+        let request = Request::StoreRecoveredLog(RecoveredLog {
+            epoch: waiver.epoch,
+            last_log,
+            committed,
+        });
+        for node in &participants {
+            send_history_request(&Peer::from_member(&context, &node.member), request.clone())
+                .await
+                .map_err(|error| make_error(node, error))?;
+        }
+    }
     // Within one epoch, the newest log has every entry that an older one has committed.
     for node in participants
         .iter()
@@ -210,8 +230,26 @@ pub(crate) async fn proceed_without(
     Ok(context.identity.get_applied_epoch())
 }
 
+/// Fails if `nodes` would be on different branches even with the term of a new epoch.
+fn check_single_branch(nodes: &[NodeDescription], details: &[Option<NodeDetails>]) -> Result<()> {
+    let (mut branches, mut epochs) = (Vec::new(), Vec::new());
+    for (node, details) in nodes.iter().zip(details) {
+        let mut branch = Branch::from_description(node, details.as_ref());
+        epochs.push((node.member.url.clone(), branch.term_epoch));
+        branch.term_epoch = u32::MAX;
+        branches.push(branch);
+    }
+    if has_branch_conflict(branches.iter()) {
+        let cause = RecoveryCause::BranchConflict(epochs);
+        return Err(make_precondition_error(cause.to_string()));
+    }
+    Ok(())
+}
+
 /// Returns the descriptions of the members that answer, this node included.
-async fn describe_members(context: &Arc<Context>) -> Result<Vec<NodeDescription>> {
+async fn describe_members(
+    context: &Arc<Context>,
+) -> Result<(Vec<NodeDescription>, Vec<Option<NodeDetails>>)> {
     let cluster_id = context.identity.get_cluster_id();
     if let Some(cause @ (RecoveryCause::AwaitingFounding | RecoveryCause::NotMember)) =
         context.get_recovery_cause()
@@ -236,10 +274,10 @@ async fn describe_members(context: &Arc<Context>) -> Result<Vec<NodeDescription>
             .describe_with_details()
             .await
             .ok()?;
-        if let Some(details) = details {
+        if let Some(details) = &details {
             add_leaving_voters(&mut node, &details.committed_membership);
         }
-        (node.cluster_id.or(cluster_id) == cluster_id).then_some(node)
+        (node.cluster_id.or(cluster_id) == cluster_id).then_some((node, details))
     };
     Ok(join_all(members.iter().map(describe))
         .await

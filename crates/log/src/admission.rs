@@ -17,6 +17,7 @@ use futures::{FutureExt, StreamExt};
 use tidegate_core::ClusterVersion;
 use tokio::time::Instant;
 
+use crate::branch::{Branch, ReportedBranches};
 use crate::config::{Member, ReplicaId};
 use crate::consensus::Consensus;
 use crate::context::Context;
@@ -88,8 +89,7 @@ struct Admission<'a> {
     started_at: Instant,
     quorum_reported_at: Option<Instant>,
     record_reports: BTreeMap<ReplicaId, RecordReport>,
-    /// The replicas that name a leader and have applied an epoch which this node has skipped.
-    conflicting_replicas: BTreeSet<ReplicaId>,
+    branches: ReportedBranches,
 }
 
 /// Adds the voters of `committed` to the report of `node`, because a voter leads, votes and counts
@@ -134,7 +134,7 @@ pub(crate) async fn run_admission(context: &Arc<Context>, consensus: &Consensus)
         has_seed_named_cluster: false,
         quorum_reported_at: None,
         record_reports: BTreeMap::new(),
-        conflicting_replicas: BTreeSet::new(),
+        branches: ReportedBranches::default(),
         has_peer_named_leader: false,
         missing: MissingEntries::read_marker(directory, last_log)?,
         was_sole_voter: Marker::SoleVoter.is_present(directory)?,
@@ -160,9 +160,10 @@ pub(crate) async fn run_admission(context: &Arc<Context>, consensus: &Consensus)
             _ = view.changed() => admission.send_requests().await,
             Some(answer) = admission.requests.next() => admission.record_answer(answer),
         }
-        if admission.has_abandoned_epoch() {
-            // The error reports the divergence, and the restart ends this task.
-            let _ = consensus.record_divergence(context).await;
+        if admission.branches.has_mixed_reports() && admission.branches.find_conflict().is_none() {
+            // One branch is gone. The restart discards the bounds and members that it reported.
+            context.view.send_replace(Default::default());
+            consensus.restart_requested.notify_one();
             return std::future::pending().await;
         }
         admission.restore_fence_when_due();
@@ -200,6 +201,7 @@ impl Admission<'_> {
         }
         if let Ok(own) = self.consensus.describe(context).await {
             let (node, details) = self.own.insert(own).clone();
+            self.record_branch(&context.config.member.url, &node, Some(&details));
             let state = PeerState {
                 node,
                 details: Some(details),
@@ -259,6 +261,8 @@ impl Admission<'_> {
                 };
                 if state.is_ok() {
                     self.answered_urls.insert(url.clone());
+                } else {
+                    self.branches.record_failure(&url);
                 }
                 let is_seed = self.context.config.seed_urls.contains(&url);
                 if is_seed && let Ok(seed) = &state {
@@ -278,6 +282,7 @@ impl Admission<'_> {
                         self.warn_once(url, "the node belongs to another cluster");
                     }
                     Ok(peer) if may_be_founding && !is_seed && peer.node.leader.is_none() => {}
+                    Ok(peer) if !self.record_branch(&url, &peer.node, peer.details.as_ref()) => {}
                     Ok(peer) => match &self.own {
                         Some(own) if has_forked(&peer.node, peer.details.as_ref(), own) => {
                             let report = report_fork(Peer::at_url(self.context, &url), own.clone());
@@ -288,7 +293,6 @@ impl Admission<'_> {
                         _ => {
                             if own_cluster_id.is_some() {
                                 self.learn_member_history(&url, &peer);
-                                self.compare_epochs(&peer);
                             }
                             self.record_description(round, *peer);
                         }
@@ -419,26 +423,15 @@ impl Admission<'_> {
         }
     }
 
-    fn compare_epochs(&mut self, peer: &PeerState) {
-        let mut starts = peer
-            .details
-            .iter()
-            .flat_map(|details| &details.epoch_starts);
-        let replica = peer.node.member.replica;
-        // Old disks from an earlier recovery also have a skipped epoch, but elect no leader.
-        if peer.node.leader.is_some()
-            && starts.any(|start| self.context.identity.has_skipped_epoch(start.epoch))
-        {
-            self.conflicting_replicas.insert(replica);
-        } else {
-            self.conflicting_replicas.remove(&replica);
-        }
-    }
-
-    /// Returns whether a quorum has recovered without this node's epoch, under a lower number.
-    fn has_abandoned_epoch(&self) -> bool {
-        (self.own.as_ref())
-            .is_some_and(|(own, _)| view::is_quorum(&own.membership, &self.conflicting_replicas))
+    /// Returns whether the branch of `node`, which has answered at `url`, allows using its report.
+    fn record_branch(
+        &mut self,
+        url: &str,
+        node: &NodeDescription,
+        details: Option<&NodeDetails>,
+    ) -> bool {
+        let branch = Branch::from_description(node, details);
+        (self.branches).record_answer(url, branch, &Branch::get_local(self.context))
     }
 
     /// Returns the seeds of this node and of the voters that have not answered, and may know of a
@@ -517,6 +510,7 @@ impl Admission<'_> {
             rejoin.set_conditions(RoundConditions {
                 // A removed seed is not awaited, but it may have been added again.
                 is_suspended: prefers_record
+                    || self.branches.has_mixed_reports()
                     || !self.untried_seeds.is_empty()
                     || self.is_awaiting_seeds()
                     || self.lacks_source(),
@@ -615,6 +609,9 @@ impl Admission<'_> {
                     false => RecoveryCause::AwaitingMembers(failed),
                 },
             );
+        }
+        if let Some(epochs) = self.branches.find_conflict() {
+            return Some(RecoveryCause::BranchConflict(epochs));
         }
         Some(match rejoin.get_missing_members() {
             _ if self.newest.is_some() && !self.is_listed() => RecoveryCause::NotMember,

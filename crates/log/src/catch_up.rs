@@ -32,7 +32,7 @@ pub(crate) struct CatchUpTarget {
 
 /// Tells the leader whether this node has reached `target`, and starts catching up if it has not.
 pub(crate) async fn handle_catch_up(
-    context: &Context,
+    context: &Arc<Context>,
     consensus: &Consensus,
     vote: Vote,
     target: Option<LogId>,
@@ -164,25 +164,16 @@ async fn install_checkpoint(
     source: &Member,
 ) -> io::Result<Option<LogId>> {
     let committed = consensus.get_committed();
-    let (offer_vote, snapshot) = transfer::download_checkpoint(context, source, committed).await?;
+    let (offer_vote, epoch_starts, snapshot) =
+        transfer::download_checkpoint(context, source, committed).await?;
     let log_id = snapshot.meta.last_log_id;
-    // The source has applied at least the epochs of its checkpoint.
-    let description = Peer::from_member(context, source)
-        .describe_with_details()
-        .await;
-    if let (_, Some(details)) = description.map_err(io::Error::other)? {
-        (consensus
-            .check_epoch_starts(context, &details.epoch_starts)
-            .await)
-            .map_err(io::Error::other)?;
-    }
     // The leader may have changed during the download.
     let vote = match *consensus.catch_up_target.borrow() {
         Some(target) if target.vote > offer_vote => target.vote,
         _ => offer_vote,
     };
     (consensus
-        .check_history(context, vote, log_id.into_iter())
+        .check_checkpoint(context, vote, log_id, &epoch_starts)
         .await)
         .map_err(io::Error::other)?;
     let response = consensus.raft.install_full_snapshot(vote, snapshot).await;

@@ -4,6 +4,7 @@
 //! itself, so Raft sees a recovering replica as one that is down.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
 use std::time::Duration;
 use std::{fs, io};
 
@@ -15,6 +16,7 @@ use parking_lot::Mutex;
 use tidegate_core::Timestamp;
 use tokio::sync::{Notify, watch};
 
+use crate::branch::list_log_epochs;
 use crate::catch_up::CatchUpTarget;
 use crate::context::Context;
 use crate::faults::check_disk_space;
@@ -24,7 +26,7 @@ use crate::raft_types::{
     AppendRequest, LogId, Raft, StoredMembership, Types, Vote, VoteRequest, VoteResponse, get_term,
     to_position,
 };
-use crate::rejoin::{MemberReport, Refusal, Rejoin, get_epoch};
+use crate::rejoin::{MemberReport, Refusal, Rejoin};
 use crate::state_machine::{Applier, StateMachine, get_checkpoint_state};
 use crate::transport::{NodeDescription, NodeDetails, RequestError, Response};
 use crate::wal::{Wal, WalGuard, WalOptions};
@@ -120,6 +122,8 @@ pub(crate) struct Consensus {
     pub(crate) has_stored_fence: watch::Sender<bool>,
     pub(crate) catch_up_target: watch::Sender<Option<CatchUpTarget>>,
     pub(crate) restart_requested: Notify,
+    /// The highest epoch in which a quorum has confirmed a leader of an earlier release.
+    pub(crate) serving_epoch: AtomicU32,
 }
 
 impl Consensus {
@@ -164,6 +168,7 @@ impl Consensus {
             has_stored_fence: watch::Sender::new(false),
             catch_up_target: watch::Sender::new(None),
             restart_requested: Notify::new(),
+            serving_epoch: AtomicU32::new(0),
         })
     }
 
@@ -181,6 +186,7 @@ impl Consensus {
         is_member
     }
 
+    /// A diverged node describes an empty log, because its own must bound no fence.
     pub(crate) async fn describe(
         &self,
         context: &Context,
@@ -201,8 +207,10 @@ impl Consensus {
                 committed_membership,
             )
         });
-        let (report, membership, committed_membership) =
-            state.await.map_err(|_| RequestError::Recovering)?;
+        let state = state.await.map_err(|_| RequestError::Recovering)?;
+        let (committed, (report, membership, committed_membership)) = check_not_diverged(context)
+            .map(|()| (committed, state))
+            .unwrap_or_default();
         let description = NodeDescription {
             member: context.config.member.clone(),
             cluster_id: context.identity.get_cluster_id(),
@@ -217,14 +225,14 @@ impl Consensus {
             applied_timestamp: context.store.get_applied_timestamp(),
             seed_urls: context.config.seed_urls.clone(),
             member_history: context.member_history.borrow().clone(),
-            epoch_starts: context.identity.list_epoch_starts().to_vec(),
+            log_epochs: list_log_epochs(context),
         };
         Ok((description, details))
     }
 
     pub(crate) async fn handle_append(
         &self,
-        context: &Context,
+        context: &Arc<Context>,
         request: AppendRequest,
     ) -> Result<Response, RequestError> {
         let entry_ids = request.entries.iter().map(|entry| entry.log_id);
@@ -243,11 +251,8 @@ impl Consensus {
             // The node acknowledges nothing, but learns the leader, which it asks to rejoin.
             Err(Refusal::Recovering) => {
                 let heartbeat = make_heartbeat(request.vote, None);
-                // Admission has yet to find out whether the cluster has abandoned a higher epoch.
-                let may_depose_leader =
-                    get_epoch(request.vote.leader_id.term) >= context.identity.get_applied_epoch();
                 match self.raft.append_entries(heartbeat).await {
-                    result @ Ok(Err(AppendError::HigherVote(_))) if may_depose_leader => result,
+                    result @ Ok(Err(AppendError::HigherVote(_))) => result,
                     _ => return Err(RequestError::Recovering),
                 }
             }

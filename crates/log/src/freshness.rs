@@ -67,7 +67,7 @@ impl Freshness {
         }
     }
 
-    fn find_proof_since(&self, earliest: Duration) -> Option<Timestamp> {
+    pub(crate) fn find_proof_since(&self, earliest: Duration) -> Option<Timestamp> {
         let proofs = self.proofs.load();
         let index = proofs.partition_point(|proof| proof.requested_at < earliest);
         proofs.get(index).map(|proof| proof.timestamp)

@@ -238,12 +238,13 @@ impl ReplicatedLog {
 
     /// Checks that a token with `identity` and `timestamp` belongs to this node's history.
     ///
-    /// Returns `INVALID_TOKEN` for another cluster's token, or one beyond the log that a later
-    /// epoch recovered, and `NOT_READY` if this node has not reached the token's epoch. A read
-    /// must call it again after waiting for a watermark, because an epoch may have begun.
+    /// Returns `INVALID_TOKEN` for the token of another cluster or an abandoned epoch, or one beyond
+    /// the log that a later epoch recovered, and `NOT_READY` if this node may have yet to reach the
+    /// token's epoch. A read must call it again after waiting for a watermark, because an epoch may
+    /// have begun.
     pub fn check_token(&self, identity: ClusterIdentity, timestamp: Timestamp) -> Result<()> {
         self.context.checksums.check_not_divergent()?;
-        self.context.identity.check_token(identity, timestamp)
+        (self.context.identity).check_token(identity, timestamp, &self.context.freshness)
     }
 
     /// Returns the leader, if this node has heard from it recently.

@@ -2,19 +2,24 @@
 //!
 //! That happens when an epoch began without the node, or when old disks revived an old membership.
 
+use std::sync::Arc;
+
 use openraft::LogIdOptionExt;
+use serde::{Deserialize, Serialize};
 use tidegate_core::{ClusterVersion, Error, Timestamp};
 use tidegate_store::file::FileFormat;
 
+use crate::branch::list_log_epochs;
 use crate::consensus::Consensus;
 use crate::context::Context;
 use crate::identity::EpochStart;
 use crate::markers::Marker;
 use crate::raft_types::{LogId, Proposal, Vote, get_term, to_position};
-use crate::rejoin::get_epoch;
+use crate::rejoin::{LogPosition, get_epoch};
 use crate::status::RecoveryCause;
 use crate::transport::{
     CONTROL_TIMEOUT, Lane, NodeDescription, NodeDetails, Peer, PeerError, Request, RequestError,
+    Response,
 };
 use crate::wal::MAX_READ_BYTES;
 
@@ -22,6 +27,81 @@ const RECOVERY_EPOCH_FORMAT: FileFormat = FileFormat {
     magic: *b"TGRCVEPC",
     version: 1,
 };
+
+const RECOVERED_LOGS_FORMAT: FileFormat = FileFormat {
+    magic: *b"TGRCVLOG",
+    version: 1,
+};
+
+/// The log that a forced recovery found. Each participant stores it for the missing members.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct RecoveredLog {
+    /// The epoch that the recovery starts.
+    pub(crate) epoch: u32,
+    pub(crate) last_log: LogPosition,
+    /// The last entry that a participant knew to be committed before the recovery.
+    pub(crate) committed: Option<LogPosition>,
+}
+
+impl RecoveredLog {
+    /// Returns whether it has every committed entry of a log of its epoch that ends at `last`.
+    fn covers_log(&self, last: LogId) -> bool {
+        self.committed >= Some(to_position(last))
+    }
+}
+
+/// An unreadable file counts as empty, which can only make a returning member keep its files.
+fn read_recovered_logs(context: &Context) -> Vec<RecoveredLog> {
+    let logs = Marker::RecoveredLogs.read_value(&context.config.directory, RECOVERED_LOGS_FORMAT);
+    logs.ok().flatten().unwrap_or_default()
+}
+
+pub(crate) async fn store_recovered_log(context: &Context, log: RecoveredLog) -> Result<(), Error> {
+    let mut logs = read_recovered_logs(context);
+    logs.push(log);
+    let written = context.change_marker(move |directory| {
+        Marker::RecoveredLogs.write_value(directory, RECOVERED_LOGS_FORMAT, &logs)
+    });
+    (written.await)
+        .map_err(|error| Error::unavailable(format!("cannot store epoch {}: {error}", log.epoch)))
+}
+
+/// Returns what the epoch that follows `epoch` in this node's log has recovered.
+pub(crate) fn find_recovered_log(context: &Context, epoch: u32) -> Option<RecoveredLog> {
+    let next_epoch = list_log_epochs(context)
+        .into_iter()
+        .find(|&next| next > epoch)?;
+    (read_recovered_logs(context).into_iter())
+        .rfind(|log| log.epoch == next_epoch && get_epoch(log.last_log.term) == epoch)
+}
+
+/// Asks the leader `vote` what was recovered of the epoch of `last`. Fails if it does not answer.
+async fn fetch_recovered_log(
+    context: &Arc<Context>,
+    vote: Vote,
+    last: LogId,
+) -> Result<Option<RecoveredLog>, RequestError> {
+    let Some(leader) = context.get_peer(vote.leader_id.voted_for) else {
+        return Ok(None);
+    };
+    let connection = (leader.connect(Lane::Control).await).map_err(|_| RequestError::Recovering)?;
+    if !connection.supports_version(ClusterVersion::V3) {
+        return Ok(None);
+    }
+    let epoch = get_epoch(get_term(&last));
+    match connection
+        .call(Request::FetchRecoveredLog { epoch }, CONTROL_TIMEOUT)
+        .await
+    {
+        Ok(Response::RecoveredLog(log)) => Ok(log),
+        _ => Err(RequestError::Recovering),
+    }
+}
+
+/// Returns whether `epoch` began without this node's log, which ends at `last`.
+fn has_missed_epoch(context: &Context, epoch: u32, last: LogId) -> bool {
+    epoch > get_epoch(get_term(&last)) && !is_recovery_participant(context, epoch)
+}
 
 /// Stores that `epoch` recovers every committed entry of this node, so that it may replace the others.
 pub(crate) async fn store_recovery_epoch(context: &Context, epoch: u32) -> Result<(), Error> {
@@ -77,7 +157,7 @@ impl Consensus {
     /// node has committed, or if a later epoch replaces a write that may have been acknowledged.
     pub(crate) async fn check_history(
         &self,
-        context: &Context,
+        context: &Arc<Context>,
         vote: Vote,
         log_ids: impl Iterator<Item = LogId>,
     ) -> Result<(), RequestError> {
@@ -103,50 +183,60 @@ impl Consensus {
                         .wal
                         .get_vote()
                         .is_none_or(|own| term >= own.leader_id.term));
-            // The leader of a later epoch also sends the entries that it recovered from earlier ones.
-            let epoch = get_epoch(term);
-            let has_missed_epoch =
-                epoch > get_epoch(get_term(&last)) && !is_recovery_participant(context, epoch);
-            // A later leader of this node's epoch had every committed entry, and lacked this one.
-            let is_superseded = get_epoch(get_term(&log_id)) == get_epoch(get_term(&last))
-                && get_term(&log_id) > get_term(&last);
-            if is_superseded && !is_committed {
-                return Ok(());
-            }
-            if (is_committed && is_current_leader)
-                || (has_missed_epoch && self.find_newest_write(log_id.index).await?.is_some())
-            {
+            if is_committed && is_current_leader {
                 return self.record_divergence(context).await;
+            }
+            // The leader of a later epoch also sends the entries that it recovered from earlier ones.
+            if has_missed_epoch(context, get_epoch(term), last)
+                && self.find_newest_write(log_id.index).await?.is_some()
+            {
+                return match Box::pin(fetch_recovered_log(context, vote, last)).await? {
+                    Some(recovered) if recovered.covers_log(last) => Ok(()),
+                    _ => self.record_divergence(context).await,
+                };
             }
         }
         Ok(())
     }
 
-    /// Fails, now and forever, if this node has a write that is newer than the log which the first
-    /// later epoch of `epoch_starts` recovered.
-    pub(crate) async fn check_epoch_starts(
+    /// Like [`Self::check_history`], for a checkpoint that ends at `log_id` and has `epoch_starts`.
+    pub(crate) async fn check_checkpoint(
         &self,
-        context: &Context,
+        context: &Arc<Context>,
+        vote: Vote,
+        log_id: Option<LogId>,
         epoch_starts: &[EpochStart],
     ) -> Result<(), RequestError> {
-        let own_epoch = get_epoch(self.wal.get_last_log_id().as_ref().map_or(0, get_term));
-        let Some(start) = epoch_starts.iter().find(|start| start.epoch > own_epoch) else {
+        self.check_history(context, vote, log_id.into_iter())
+            .await?;
+        let Some(last) = self.wal.get_last_log_id() else {
             return Ok(());
         };
+        let last_term = get_term(&last);
+        let start = (epoch_starts.iter()).find(|start| start.epoch > get_epoch(last_term));
+        let is_lost = |timestamp| start.is_some_and(|start| timestamp > start.recovered_timestamp);
         let applied = self
             .applier
             .run_blocking(|applier| Ok(applier.get_last_applied()))
             .await;
         let applied = applied.map_err(|_| RequestError::Recovering)?;
-        let logged = match is_recovery_participant(context, start.epoch) {
-            true => None,
-            false => self.find_newest_write(applied.next_index()).await?,
+        if is_lost(context.store.get_applied_timestamp()) {
+            return self.record_divergence(context).await;
+        }
+        let epoch = start.map_or(get_epoch(vote.leader_id.term), |start| start.epoch);
+        if !has_missed_epoch(context, epoch, last) || self.wal.contains(log_id) {
+            return Ok(());
+        }
+        let Some(logged) = self.find_newest_write(applied.next_index()).await? else {
+            return Ok(());
         };
-        let newest = context
-            .store
-            .get_applied_timestamp()
-            .max(logged.unwrap_or(Timestamp::ZERO));
-        if newest > start.recovered_timestamp {
+        // A timestamp shows what was recovered only if both logs end in entries of one leader.
+        let may_lose_write = match fetch_recovered_log(context, vote, last).await? {
+            Some(recovered) if recovered.covers_log(last) => false,
+            Some(recovered) => is_lost(logged) || recovered.last_log.term != last_term,
+            None => is_lost(logged) || log_id < Some(last),
+        };
+        if may_lose_write {
             return self.record_divergence(context).await;
         }
         Ok(())

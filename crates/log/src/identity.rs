@@ -1,11 +1,20 @@
 //! The cluster id and the history of epochs, which decide whether a token is valid.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use arc_swap::ArcSwap;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidegate_core::{ClusterIdentity, Error, ErrorCode, Result, Timestamp};
+
+use crate::freshness::Freshness;
+use crate::host::read_boot_time;
+
+/// Bounds the memory that forged tokens can use.
+const MAX_UNKNOWN_EPOCH_COUNT: usize = 64;
 
 /// The start of an epoch other than the first.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -24,6 +33,8 @@ pub struct Identity {
     epoch_starts: ArcSwap<Vec<EpochStart>>,
     /// The newest epoch of any write result, which a lagging node sees before it applies it.
     result_epoch: AtomicU32,
+    /// When a token first named each epoch above the applied one, on the boot clock.
+    unknown_epochs: Mutex<BTreeMap<u32, Duration>>,
 }
 
 impl Identity {
@@ -52,10 +63,15 @@ impl Identity {
             .map_or(0, |start| start.epoch)
     }
 
-    /// Returns whether the node has applied a higher epoch than `epoch`, but not `epoch` itself.
-    pub(crate) fn has_skipped_epoch(&self, epoch: u32) -> bool {
-        (1..self.get_applied_epoch()).contains(&epoch)
-            && (self.epoch_starts.load().iter()).all(|start| start.epoch != epoch)
+    /// Returns whether a quorum has confirmed the applied epoch since a token first named `epoch`.
+    /// That token was issued before, so the node has applied `epoch` unless it is of another branch.
+    fn is_confirmed_since_token(&self, epoch: u32, freshness: &Freshness) -> bool {
+        let mut unknown_epochs = self.unknown_epochs.lock();
+        if unknown_epochs.len() == MAX_UNKNOWN_EPOCH_COUNT {
+            unknown_epochs.clear();
+        }
+        let named_at = *unknown_epochs.entry(epoch).or_insert_with(read_boot_time);
+        freshness.find_proof_since(named_at).is_some()
     }
 
     pub(crate) fn list_epoch_starts(&self) -> Arc<Vec<EpochStart>> {
@@ -72,7 +88,12 @@ impl Identity {
     }
 
     /// See [`crate::ReplicatedLog::check_token`].
-    pub fn check_token(&self, token: ClusterIdentity, timestamp: Timestamp) -> Result<()> {
+    pub fn check_token(
+        &self,
+        token: ClusterIdentity,
+        timestamp: Timestamp,
+        freshness: &Freshness,
+    ) -> Result<()> {
         let Some(cluster_id) = self.get_cluster_id() else {
             let message = "the node has not joined a cluster yet";
             return Err(Error::new(ErrorCode::NotReady, message));
@@ -84,12 +105,14 @@ impl Identity {
             );
             return Err(Error::new(ErrorCode::InvalidToken, message));
         }
-        if token.epoch > self.get_applied_epoch() {
+        if token.epoch > self.get_applied_epoch()
+            && !self.is_confirmed_since_token(token.epoch, freshness)
+        {
             let message = format!("the node has not reached the token's epoch {}", token.epoch);
             return Err(Error::new(ErrorCode::NotReady, message));
         }
         let epoch_starts = self.epoch_starts.load();
-        if self.has_skipped_epoch(token.epoch) {
+        if token.epoch > 0 && epoch_starts.iter().all(|start| start.epoch != token.epoch) {
             let message = format!(
                 "token is from epoch {}, which the cluster has lost",
                 token.epoch
@@ -118,7 +141,7 @@ mod tests {
         let identity = Identity::default();
         let check = |cluster_id, epoch, timestamp| {
             let token = ClusterIdentity { cluster_id, epoch };
-            let result = identity.check_token(token, Timestamp(timestamp));
+            let result = identity.check_token(token, Timestamp(timestamp), &Freshness::default());
             result.err().map(|error| error.code)
         };
         assert_eq!(check(7, 0, 1), Some(ErrorCode::NotReady));

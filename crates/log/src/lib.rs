@@ -23,6 +23,7 @@ mod admin;
 mod admission;
 mod apply_policy;
 mod batch;
+mod branch;
 mod catch_up;
 mod checksums;
 mod clock;

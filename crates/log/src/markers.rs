@@ -25,6 +25,8 @@ pub(crate) enum Marker {
     MemberHistory,
     /// The epoch of the last forced recovery that took this node's log into account.
     RecoveryEpoch,
+    /// See [`crate::history::RecoveredLog`].
+    RecoveredLogs,
 }
 
 impl Marker {
@@ -35,6 +37,7 @@ impl Marker {
             Self::MissingEntries => "missing-entries",
             Self::MemberHistory => "member-history",
             Self::RecoveryEpoch => "recovery-epoch",
+            Self::RecoveredLogs => "recovered-logs",
         }
     }
 

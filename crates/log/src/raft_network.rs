@@ -15,9 +15,11 @@ use openraft::raft::{
     AppendError, AppendResult, SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse,
 };
 use parking_lot::Mutex;
+use tidegate_core::ClusterVersion;
 use tokio::time::{Instant, sleep_until};
 
 use crate::TIMING_TARGET;
+use crate::branch::Branch;
 use crate::config::{Member, ReplicaId};
 use crate::consensus::check_vote;
 use crate::context::Context;
@@ -85,6 +87,22 @@ impl RaftClient {
             .unwrap_or_else(|| Peer::from_member(context, &self.target))
     }
 
+    /// Connects, unless the target is of an earlier release and on another branch. Such a node
+    /// would adopt any higher term.
+    async fn connect_within_branch(&self, lane: Lane) -> Result<Connection, PeerError> {
+        let peer = self.get_peer();
+        let connection = peer.connect(lane).await?;
+        if !connection.supports_version(ClusterVersion::V3) {
+            let own = Branch::get_local(&self.factory.context);
+            if own.term_epoch > 0
+                && own.conflicts_with(&Branch::from_description(&peer.describe().await?, None))
+            {
+                return Err(RequestError::OtherCluster.into());
+            }
+        }
+        Ok(connection)
+    }
+
     /// A candidate counts its own vote, so it may campaign only if it could vote for itself.
     async fn request_vote(
         &self,
@@ -95,7 +113,8 @@ impl RaftClient {
         if let Some(rejection) = own_vote.map_err(PeerError::from)? {
             return Ok(rejection);
         }
-        match self.get_peer().call_control(wrap(request)).await? {
+        let connection = self.connect_within_branch(Lane::Control).await?;
+        match connection.call(wrap(request), CONTROL_TIMEOUT).await? {
             Response::Vote(response) => Ok(response),
             _ => Err(PeerError::NoResponse.into()),
         }
@@ -191,7 +210,7 @@ impl NetStreamAppend<Types> for RaftClient {
     {
         async move {
             let pipeline = Pipeline {
-                connection: self.get_peer().connect(self.append_lane).await?,
+                connection: self.connect_within_branch(self.append_lane).await?,
                 client: self,
                 deferred: None,
                 input,

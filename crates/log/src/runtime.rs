@@ -16,8 +16,8 @@ use crate::state_machine::Applier;
 use crate::status::RecoveryCause;
 use crate::transport::Runtimes;
 use crate::{
-    admission, catch_up, checksums, failover, freshness, health, leadership, member_history,
-    proposer, record_exchange, retention, seeds, view,
+    admission, branch, catch_up, checksums, failover, freshness, health, leadership,
+    member_history, proposer, record_exchange, retention, seeds, view,
 };
 
 const RESTART_DELAY: Duration = Duration::from_secs(1);
@@ -188,6 +188,7 @@ async fn run_consensus(
             },
             member_history::maintain_member_history(context),
             record_exchange::confirm_peer_records(context, &consensus),
+            branch::compare_branches(context, &consensus),
             catch_up::run_catch_up(context, &consensus),
             retention::run_retention(context, &consensus),
             leadership::resign_when_stalled(context, &consensus),

@@ -86,6 +86,13 @@ pub(crate) async fn handle_request(
             crate::history::store_recovery_epoch(context, epoch).await?;
             Response::Done
         }
+        Request::StoreRecoveredLog(log) => {
+            crate::history::store_recovered_log(context, log).await?;
+            Response::Done
+        }
+        Request::FetchRecoveredLog { epoch } => {
+            Response::RecoveredLog(crate::history::find_recovered_log(context, epoch))
+        }
         Request::Waive(waiver) => {
             tracing::warn!(?waiver, "an operator proceeds without some members");
             consensus.rejoin.lock().record_waiver(waiver);

@@ -36,7 +36,7 @@ pub(crate) struct AppliedState {
     cluster_id: Option<u64>,
     pub(crate) last_applied: Option<LogId>,
     membership: StoredMembership,
-    epoch_starts: Vec<EpochStart>,
+    pub(crate) epoch_starts: Vec<EpochStart>,
 }
 
 impl AppliedState {

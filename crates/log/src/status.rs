@@ -58,6 +58,8 @@ pub enum RecoveryCause {
     AwaitingMembers(Vec<ReplicaId>),
     /// There is no leader, and these seeds, which may know of other members, have not answered.
     AwaitingSeeds(Vec<String>),
+    /// The nodes at these URLs, each with its epoch, are on different branches of the epoch tree.
+    BranchConflict(Vec<(String, u32)>),
     /// The log lacks entries, and no other voter is known.
     MissingEntries,
     /// The node is receiving entries that it may have acknowledged before its restart.
@@ -88,6 +90,18 @@ impl fmt::Display for RecoveryCause {
                 "waiting for an answer from the seeds {}; start them, or if they are not members, \
                  remove them from --seeds of every node and restart it",
                 urls.join(", ")
+            ),
+            Self::BranchConflict(epochs) => write!(
+                formatter,
+                "the nodes have data from different forced recoveries ({}); stop those of the \
+                 abandoned epoch, then move their directories away and start them, or proceed \
+                 without them",
+                Vec::from_iter(
+                    epochs
+                        .iter()
+                        .map(|(url, epoch)| format!("{url}: epoch {epoch}"))
+                )
+                .join(", ")
             ),
             Self::MissingEntries => write!(
                 formatter,

@@ -27,6 +27,7 @@ use crate::config::{Member, format_node_id};
 use crate::consensus::Consensus;
 use crate::context::Context;
 use crate::host::spawn_blocking;
+use crate::identity::EpochStart;
 use crate::raft_types::{LogId, Vote};
 use crate::state_machine::{AppliedState, Snapshot};
 use crate::status::TransferProgress;
@@ -49,7 +50,7 @@ struct OfferedFile {
 /// A checkpoint that its source keeps available.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct CheckpointOffer {
-    vote: Vote,
+    pub(crate) vote: Vote,
     log_state: Vec<u8>,
     files: Vec<OfferedFile>,
 }
@@ -128,7 +129,7 @@ pub(crate) async fn download_checkpoint(
     context: &Arc<Context>,
     source: &Member,
     committed: Option<LogId>,
-) -> io::Result<(Vote, Snapshot)> {
+) -> io::Result<(Vote, Vec<EpochStart>, Snapshot)> {
     let peer = Peer::from_member(context, source);
     let response = peer.call(Lane::CatchUp, Request::FetchCheckpointOffer, FETCH_TIMEOUT);
     let Response::CheckpointOffer(offer) = response.await.map_err(io::Error::other)? else {
@@ -176,7 +177,11 @@ pub(crate) async fn download_checkpoint(
     }
     let synced_directory = directory.clone();
     spawn_blocking(move || sync_directory(&synced_directory)).await??;
-    Ok((offer.vote, state.into_snapshot(Some(directory))))
+    Ok((
+        offer.vote,
+        state.epoch_starts.clone(),
+        state.into_snapshot(Some(directory)),
+    ))
 }
 
 /// Leaves in `directory` only what is usable of `files`, and returns the bytes present of each.

@@ -1,6 +1,7 @@
 //! Compatibility with other releases. `.ci/test-upgrade` builds 0.1.0 and runs the tests that need it.
 
 mod deletes;
+mod forced_recovery;
 mod later_releases;
 mod rolling;
 mod stored_data;

@@ -254,6 +254,11 @@ impl Rejoin {
         self.start_round(None);
     }
 
+    /// Returns the epoch of the recorded waiver, or 0 without one.
+    pub fn get_waiver_epoch(&self) -> u32 {
+        self.waiver.as_ref().map_or(0, |waiver| waiver.epoch)
+    }
+
     /// Returns the members whose reports this round still needs, or `None` if no report so far
     /// names the voters.
     pub fn get_missing_members(&self) -> Option<BTreeSet<ReplicaId>> {

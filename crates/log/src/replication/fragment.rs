@@ -31,7 +31,7 @@ impl Layout {
 /// An append whose entries with a layout lack the bytes of their commands.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct StripedAppend {
-    pub(super) request: AppendRequest,
+    pub(crate) request: AppendRequest,
     /// One item for each entry.
     pub(super) layouts: Vec<Option<Layout>>,
 }

@@ -25,7 +25,7 @@ const FETCH_TIMEOUT: Duration = Duration::from_millis(500);
 /// An append whose entries, up to `last_log_id`, are to be fetched from `relay`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct RelayedAppend {
-    pub(super) request: AppendRequest,
+    pub(crate) request: AppendRequest,
     pub(super) last_log_id: LogId,
     pub(super) relay: ReplicaId,
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use parking_lot::Mutex;
-use tidegate_core::{BuildVersion, ClusterVersion};
+use tidegate_core::{BuildVersion, ClusterVersion, Error};
 use tokio::io::AsyncWriteExt;
 
 use tokio::sync::{Notify, mpsc, oneshot};
@@ -307,7 +307,12 @@ async fn run_connection(
     let (reader, writer) = tokio::io::split(socket);
     let dispatch = async {
         let mut replies = pin!(link.receive::<Reply>(reader));
-        while let Some(envelope) = replies.try_next().await? {
+        while let Some(mut envelope) = replies.try_next().await? {
+            if link.is_from_other_branch(&envelope) {
+                // The request may have had an effect.
+                let error = Error::outcome_unknown("the peer is in an epoch of another branch");
+                envelope.body = Err(error.into());
+            }
             let mut table = calls.table.lock();
             table.reply_count += 1;
             if let Some(sender) = table.waiting.remove(&envelope.id) {

@@ -17,6 +17,7 @@ use tokio::time::Instant;
 use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 
 use super::message::{Envelope, Greeting, GreetingTrailer, Lane, Message};
+use crate::branch::Branch;
 use crate::config::ReplicaId;
 use crate::context::Context;
 use crate::faults::LogFaults;
@@ -170,14 +171,17 @@ impl Link {
                     .map(std::mem::take)
                     .unwrap_or_default();
                 let version = check_peer_build(&self.context, &self.peer_build)?;
+                let branch = (body.get_payload_mut().is_none())
+                    .then(|| Branch::get_local(&self.context))
+                    .filter(|branch| branch.term_epoch > 0);
                 let envelope = self.wrap(id, body);
                 let alarms =
                     Vec::from_iter(envelope.gossip.iter().map(|item| item.report.space_alarm));
-                encode_frame(
-                    &mut buffer,
-                    &(envelope, version.to_number(), alarms),
-                    payload.len(),
-                )?;
+                let frame = (envelope, version.to_number(), alarms);
+                match branch {
+                    Some(branch) => encode_frame(&mut buffer, &(frame, branch), 0)?,
+                    None => encode_frame(&mut buffer, &frame, payload.len())?,
+                }
                 if payload.is_empty() && buffer.len() < WRITE_BUFFER_BYTES / 2 {
                     next = queue.try_recv().ok();
                 }
@@ -200,8 +204,16 @@ impl Link {
             && envelope.cluster_id == self.context.identity.get_cluster_id()
     }
 
+    /// Returns whether `envelope` must be refused because of its sender's branch.
+    pub(super) fn is_from_other_branch<T: Message>(&self, envelope: &Envelope<T>) -> bool {
+        !envelope.body.may_cross_branches()
+            && (envelope.branch.as_ref())
+                .is_some_and(|branch| branch.conflicts_with(&Branch::get_local(&self.context)))
+    }
+
     /// Decodes an envelope and adopts the sender's required version, which follows it with the space
     /// alarm of each gossip item. Release 0.1 sends neither, and ignores the bytes after an envelope.
+    /// The payload ends the frame, or else, after epoch 0, the sender's branch, which 0.2 ignores.
     fn decode_envelope<T: Message>(&self, frame: &Bytes) -> io::Result<Envelope<T>> {
         check_peer_build(&self.context, &self.peer_build)?;
         let (mut envelope, rest): (Envelope<T>, _) =
@@ -211,6 +223,8 @@ impl Link {
                 postcard::take_from_bytes(rest).map_err(io::Error::other)?;
             if let Some(payload) = envelope.body.get_payload_mut() {
                 *payload = frame.slice_ref(rest);
+            } else if !rest.is_empty() {
+                envelope.branch = Some(postcard::from_bytes(rest).map_err(io::Error::other)?);
             }
             for (item, alarm) in envelope.gossip.iter_mut().zip(alarms) {
                 item.report.space_alarm = alarm;
@@ -218,6 +232,9 @@ impl Link {
             let version = ClusterVersion::from_number(number)
                 .unwrap_or_else(|error| exit_on_uninterpretable_entry(error));
             self.context.required_version.raise(version)?;
+        }
+        if let (None, Some(epoch @ 1..)) = (&envelope.branch, envelope.body.get_term_epoch()) {
+            envelope.branch = Some(Branch::from_earlier_release(epoch));
         }
         Ok(envelope)
     }
@@ -232,6 +249,7 @@ impl Link {
                 _ => Vec::new(),
             },
             body,
+            branch: None,
         }
     }
 

@@ -3,6 +3,8 @@
 //! Released messages never change. A new variant goes last, and is sent only at a
 //! [`ClusterVersion`](ClusterVersion) that has it.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use openraft::raft::{
     AppendError, AppendResult, ConflictHint, TransferLeaderRequest, TransferLeaderResponse,
@@ -14,17 +16,18 @@ use tidegate_core::{BuildVersion, ClusterVersion, Error, Timestamp};
 
 use super::PeerError;
 use crate::batch::CommandBatch;
+use crate::branch::Branch;
 use crate::checksums::ChecksumReport;
 use crate::config::{Member, ReplicaId};
 use crate::gossip::GossipItem;
 use crate::health::NodeHealth;
-use crate::identity::EpochStart;
+use crate::history::RecoveredLog;
 use crate::member_history::MemberHistory;
 use crate::raft_types::{
     AppendRequest, CommandResults, Entry, LogId, StoredMembership, Types, Vote, VoteRequest,
     VoteResponse,
 };
-use crate::rejoin::{LogPosition, MemberReport, RecordId, RecordReport, Waiver};
+use crate::rejoin::{LogPosition, MemberReport, RecordId, RecordReport, Waiver, get_epoch};
 use crate::replication::{Fragment, FragmentRequest, RelayedAppend, StripedAppend};
 use crate::transfer::{CheckpointOffer, ChunkRequest};
 
@@ -74,6 +77,9 @@ pub(super) struct Envelope<T> {
     pub(super) clock_ms: u64,
     pub(super) gossip: Vec<GossipItem>,
     pub(super) body: T,
+    /// The branch of the sender of a received envelope, unless its term is in epoch 0.
+    #[serde(skip)]
+    pub(super) branch: Option<Branch>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -143,6 +149,12 @@ pub(crate) enum Request {
         collection: String,
         ids: Vec<String>,
     },
+    /// Precedes `Waive`. This and the next request need a build with cluster version 3.
+    StoreRecoveredLog(RecoveredLog),
+    /// Asks what the epoch that follows `epoch` in the node's log has recovered.
+    FetchRecoveredLog {
+        epoch: u32,
+    },
 }
 
 /// The body of an envelope.
@@ -151,11 +163,59 @@ pub(super) trait Message: Serialize + DeserializeOwned {
     fn get_payload_mut(&mut self) -> Option<&mut Bytes> {
         None
     }
+
+    /// Returns the epoch of the term in the message.
+    fn get_term_epoch(&self) -> Option<u32>;
+
+    /// Returns whether a node on another [`Branch`] may use the message.
+    fn may_cross_branches(&self) -> bool;
 }
 
-impl Message for Result<Response, RequestError> {}
+impl Message for Result<Response, RequestError> {
+    fn get_term_epoch(&self) -> Option<u32> {
+        let vote = match self {
+            Ok(Response::HigherVote(vote)) => vote,
+            Ok(Response::Vote(response)) => &response.vote,
+            Ok(Response::Entries(Some(request))) => &request.vote,
+            Ok(Response::CheckpointOffer(offer)) => &offer.vote,
+            _ => return None,
+        };
+        Some(get_epoch(vote.leader_id.term))
+    }
+
+    fn may_cross_branches(&self) -> bool {
+        matches!(
+            self,
+            Err(_)
+                | Ok(Response::Description(_)
+                    | Response::DescriptionWithDetails(_)
+                    | Response::Confirmed(_))
+        )
+    }
+}
 
 impl Message for Request {
+    fn get_term_epoch(&self) -> Option<u32> {
+        let vote = match self {
+            Self::Append(request) => &request.vote,
+            Self::RelayedAppend(append) => &append.request.vote,
+            Self::StripedAppend(append) => &append.request.vote,
+            Self::Vote(request) | Self::PreVote(request) => &request.vote,
+            Self::CatchUp { vote, .. } => vote,
+            _ => return None,
+        };
+        Some(get_epoch(vote.leader_id.term))
+    }
+
+    fn may_cross_branches(&self) -> bool {
+        matches!(
+            self,
+            Self::Describe | Self::DescribeWithDetails | Self::Confirm { .. }
+            // The coordinator of a forced recovery has compared the branches of its participants.
+            | Self::PrepareEpoch { .. } | Self::StoreRecoveredLog(_) | Self::Waive(_)
+        )
+    }
+
     fn get_payload_mut(&mut self) -> Option<&mut Bytes> {
         match self {
             Self::Fragment(fragment) => Some(&mut fragment.bytes),
@@ -202,6 +262,8 @@ pub(crate) enum Response {
     /// In bytes, or `None` without a known limit.
     FreeMemory(Option<u64>),
     RowBytes(usize),
+    /// `None` if the node took no part in that recovery.
+    RecoveredLog(Option<RecoveredLog>),
 }
 
 impl Response {
@@ -299,7 +361,8 @@ pub(crate) struct NodeDetails {
     pub(crate) applied_timestamp: Timestamp,
     pub(crate) seed_urls: Vec<String>,
     pub(crate) member_history: MemberHistory,
-    pub(crate) epoch_starts: Vec<EpochStart>,
+    /// The epochs above 0 that have entries in its log or checkpoint.
+    pub(crate) log_epochs: BTreeSet<u32>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -165,6 +165,9 @@ async fn handle_envelope(
         link.context.admission_wakeup.notify_one();
         return (envelope.id, Err(RequestError::OtherCluster));
     }
+    if link.is_from_other_branch(&envelope) {
+        return (envelope.id, Err(RequestError::OtherCluster));
+    }
     if let Some(request) = find_implied_request(&envelope.body, &link.peer_build)
         && let Err(error) = Box::pin(service::handle_request(&link.context, request)).await
     {

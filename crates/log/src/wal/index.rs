@@ -8,7 +8,8 @@ use openraft::LogIdOptionExt;
 
 use super::frame::{EntryRecord, Frame};
 use super::segment::Segment;
-use crate::raft_types::{Entry, LogId, estimate_entry_size};
+use crate::raft_types::{Entry, LogId, estimate_entry_size, get_term};
+use crate::rejoin::get_epoch;
 
 /// Unflushed entries are always cached. So are this many flushed ones, for applying and sending,
 /// as far as the cache's size stays in range. A small cache keeps reusing warm memory.
@@ -63,6 +64,16 @@ impl EntryIndex {
             Some(offset) => self.slots.get(offset as usize).map(|slot| slot.log_id),
             None => self.purged.filter(|purged| purged.index == index),
         }
+    }
+
+    /// Returns the epochs of the retained entries, in ascending order.
+    pub(super) fn list_epochs(&self) -> Vec<u32> {
+        let get_slot_epoch = |slot: &Slot| get_epoch(get_term(&slot.log_id));
+        let find_next_epoch = |&epoch: &u32| {
+            let offset = (self.slots).partition_point(|slot| get_slot_epoch(slot) <= epoch);
+            self.slots.get(offset).map(get_slot_epoch)
+        };
+        std::iter::successors(self.slots.front().map(get_slot_epoch), find_next_epoch).collect()
     }
 
     /// Returns whether the log can be continued from `log_id`; `None` is the start of the log.

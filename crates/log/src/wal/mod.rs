@@ -188,6 +188,11 @@ impl Wal {
         self.shared.state.lock().index.get_log_id(index)
     }
 
+    /// Returns the epochs of the retained entries, in ascending order.
+    pub(crate) fn list_epochs(&self) -> Vec<u32> {
+        self.shared.state.lock().index.list_epochs()
+    }
+
     /// Returns whether `log_id` and all entries after it are in the log.
     pub(crate) fn contains(&self, log_id: Option<LogId>) -> bool {
         self.shared.state.lock().index.contains(log_id)

@@ -2,6 +2,7 @@
 
 mod capacity;
 mod checksums;
+mod epochs;
 mod failover;
 mod former_members;
 mod growth;

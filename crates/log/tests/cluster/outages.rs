@@ -6,6 +6,7 @@ use std::time::Duration;
 use tidegate_core::ErrorCode;
 use tidegate_log::LogFaults;
 
+use crate::epochs::BRANCH_CONFLICT_TEXT;
 use crate::harness::*;
 use crate::membership::list_replicas;
 use crate::recovery::{commit_on_two_of_three_and_stop, limit_retention, write_past_retention};
@@ -110,7 +111,7 @@ async fn an_uncommitted_entry_of_a_stopped_member_does_not_fence_intact_nodes() 
 }
 
 /// Returns the epoch that `node` starts without `missing`.
-async fn proceed_without(node: &Node, missing: &Node) -> u32 {
+pub async fn proceed_without(node: &Node, missing: &Node) -> u32 {
     let replica = missing.config.member.replica;
     node.wait_for_cause_text(&format!("an answer from r{replica};"))
         .await;
@@ -218,7 +219,7 @@ async fn a_rebooted_node_recovers_while_a_member_is_down() {
 }
 
 /// Stops all nodes when only the leader has many writes. Returns the leader and then the others.
-async fn stop_with_uncommitted_writes(cluster: &Cluster) -> [&Node; 3] {
+pub async fn stop_with_uncommitted_writes(cluster: &Cluster) -> [&Node; 3] {
     let order = cluster.order_by_leadership().await;
     let [old_leader, survivor, lost] = [0, 1, 2].map(|rank| &cluster.nodes[order[rank]]);
     survivor.stop();
@@ -322,8 +323,11 @@ async fn old_disks_of_an_abandoned_epoch_do_not_stop_the_node_with_the_newest_ep
     nodes.iter().for_each(Node::erase_flush_record);
     nodes[1].roll_back_directory();
     nodes.iter().for_each(Node::start);
-    wait_until("a divergence", || nodes.iter().any(is_diverged)).await;
-    assert!(!is_diverged(&nodes[2]));
+    for node in nodes {
+        node.wait_for_cause_text(BRANCH_CONFLICT_TEXT).await;
+    }
+    assert!(nodes[0].try_upsert("a").await.is_err());
+    assert!(!nodes.iter().any(is_diverged));
     nodes[..2].iter().for_each(Node::stop);
     nodes[..2].iter().for_each(Node::erase_directory);
     nodes[..2].iter().for_each(Node::start);
@@ -331,7 +335,7 @@ async fn old_disks_of_an_abandoned_epoch_do_not_stop_the_node_with_the_newest_ep
     assert!(nodes[0].has_row("kept") && !nodes[0].has_row("lost"));
 }
 
-fn is_diverged(node: &Node) -> bool {
+pub fn is_diverged(node: &Node) -> bool {
     node.get_log().get_status().recovery_cause == Some(tidegate_log::RecoveryCause::Diverged)
 }
 

@@ -311,7 +311,11 @@ impl GateSource for SearchSource {
     }
 
     fn check_token(&self, token: &SessionToken) -> Result<()> {
-        (self.cluster.identity).check_token(token.get_identity(), token.get_timestamp())
+        (self.cluster.identity).check_token(
+            token.get_identity(),
+            token.get_timestamp(),
+            &self.cluster.freshness,
+        )
     }
 
     fn get_freshness_floor(&self, max_staleness: Duration) -> Option<Timestamp> {

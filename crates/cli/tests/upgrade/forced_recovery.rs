@@ -1,0 +1,226 @@
+//! `proceed-without` in a cluster of mixed releases.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use tidegate_check::cluster::{ClusterOptions, LocalCluster, Node};
+use tidegate_check::faults::disk::{copy_directory, empty_directory};
+use tidegate_check::transport::{Method, Reply};
+use tidegate_check::wait::{PROGRESS_TIMEOUT, wait_until};
+
+use crate::{expect_success, get_current_binary, get_released_binary};
+
+/// Returns three nodes with a collection, of which those at `upgraded_indexes` run the current build.
+async fn start_mixed_cluster(upgraded_indexes: &[usize]) -> Result<(TempDir, LocalCluster)> {
+    let directory = tempfile::tempdir()?;
+    let options = ClusterOptions::new(get_released_binary(), 3).with_small_log();
+    let mut cluster = LocalCluster::start(&options, directory.path()).await?;
+    let settings = json!({"dimension": 2, "metric": "l2"});
+    expect_success(&cluster.nodes[0], Method::PUT, "notes", settings).await?;
+    for &index in upgraded_indexes {
+        (cluster.restart_with_binary(index, get_current_binary())).await?;
+        cluster.wait_until_healthy().await?;
+    }
+    Ok((directory, cluster))
+}
+
+fn build_upsert(id: &str) -> Value {
+    json!({"upserts": [{"id": id, "vector": [1, 2]}]})
+}
+
+/// Writes the row `id` repeatedly, because a later write flushes the commit position of the first.
+async fn upsert_row(node: &Node, id: &str) -> Result<()> {
+    for _ in 0..3 {
+        expect_success(node, Method::POST, "notes/write", build_upsert(id)).await?;
+    }
+    Ok(())
+}
+
+async fn assert_only_kept_row(node: &Node) -> Result<()> {
+    let get = json!({"ids": ["lost", "kept"], "consistency": "strong"});
+    let response = expect_success(node, Method::POST, "notes/get", get).await?;
+    let rows = &response["rows"];
+    ensure!(rows[0]["id"] == "kept" && rows[1].is_null(), "{response}");
+    Ok(())
+}
+
+/// Starts the stopped `receiver` and `other`, and tells `receiver` to proceed without `missing`.
+async fn proceed_without(
+    cluster: &mut LocalCluster,
+    [receiver, other, missing]: [usize; 3],
+) -> Result<()> {
+    cluster.nodes[receiver].restart()?;
+    cluster.nodes[other].restart()?;
+    let missing_id = &cluster.nodes[missing].description.id;
+    for index in [receiver, other] {
+        wait_until("the status to name the missing member", async || {
+            let status = cluster.nodes[index].endpoint.get_status().await?;
+            let cause = status["recovery_cause"].to_string();
+            ensure!(cause.contains(&format!("from {missing_id};")), "{status}");
+            Ok(())
+        })
+        .await?;
+    }
+    let (path, body) = (
+        "/v1/cluster/proceed-without",
+        json!({"node_ids": [missing_id]}),
+    );
+    let endpoint = &cluster.nodes[receiver].endpoint;
+    let reply = (endpoint.send_json(Method::POST, path, body, PROGRESS_TIMEOUT)).await;
+    ensure!(matches!(reply, Ok(Reply::Success(_))), "{reply:?}");
+    Ok(())
+}
+
+/// Empties `emptied`, and lets `intact` recover without `missing` and write the row `id`.
+async fn recover_and_write(cluster: &mut LocalCluster, roles: [usize; 3], id: &str) -> Result<()> {
+    let [intact, emptied, _missing] = roles;
+    cluster.kill_nodes(&[intact, emptied]).await?;
+    empty_directory(&cluster.nodes[emptied].description.data_dir)?;
+    proceed_without(cluster, roles).await?;
+    upsert_row(&cluster.nodes[intact], id).await
+}
+
+async fn wait_until_diverged(node: &Node) -> Result<()> {
+    wait_until("the node to stop as diverged", async || {
+        let status = node.endpoint.get_status().await?;
+        let cause = status["recovery_cause"].to_string();
+        ensure!(cause.contains("move the directory away"), "{status}");
+        Ok(())
+    })
+    .await
+}
+
+#[tokio::test]
+#[ignore = "needs the released binary"]
+async fn an_abandoned_epoch_does_not_stop_a_majority_of_the_released_build() -> Result<()> {
+    for is_paused in [false, true] {
+        let (_directory, mut cluster) = start_mixed_cluster(&[0]).await?;
+        cluster.nodes[2].kill().await?;
+        recover_and_write(&mut cluster, [0, 1, 2], "lost").await?;
+        match is_paused {
+            true => cluster.nodes[0].pause(),
+            false => cluster.nodes[0].kill().await?,
+        }
+        recover_and_write(&mut cluster, [2, 1, 0], "kept").await?;
+        cluster.heal().await?;
+        wait_until_diverged(&cluster.nodes[0]).await?;
+        assert_only_kept_row(&cluster.nodes[2]).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs the released binary"]
+async fn an_abandoned_node_of_the_released_build_does_not_stop_the_majority() -> Result<()> {
+    let (_directory, mut cluster) = start_mixed_cluster(&[1]).await?;
+    cluster.nodes[2].kill().await?;
+    recover_and_write(&mut cluster, [1, 0, 2], "lost").await?;
+    cluster.nodes[0].pause();
+    recover_and_write(&mut cluster, [2, 1, 0], "kept").await?;
+    cluster.nodes[2].description.command[0] = get_current_binary().display().to_string();
+    cluster.nodes[2].kill().await?;
+    cluster.nodes[2].restart()?;
+    cluster.heal().await?;
+    // Several election timeouts.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    cluster.nodes[0].kill().await?;
+    empty_directory(&cluster.nodes[0].description.data_dir)?;
+    cluster.heal().await?;
+    cluster.wait_until_healthy().await?;
+    assert_only_kept_row(&cluster.nodes[0]).await
+}
+
+#[tokio::test]
+#[ignore = "needs the released binary"]
+async fn a_member_rejoins_after_a_second_recovery_by_the_released_build() -> Result<()> {
+    let (_directory, mut cluster) = start_mixed_cluster(&[0]).await?;
+    cluster.nodes[2].kill().await?;
+    recover_and_write(&mut cluster, [0, 1, 2], "common").await?;
+    cluster.nodes[0].kill().await?;
+    recover_and_write(&mut cluster, [1, 2, 0], "kept").await?;
+    cluster.heal().await?;
+    cluster.wait_until_healthy().await?;
+    assert_only_kept_row(&cluster.nodes[0]).await
+}
+
+#[tokio::test]
+#[ignore = "needs the released binary"]
+async fn a_checkpoint_of_the_released_build_does_not_replace_lost_writes() -> Result<()> {
+    let (_directory, mut cluster) = start_mixed_cluster(&[0]).await?;
+    cluster.nodes[2].kill().await?;
+    upsert_row(&cluster.nodes[0], "lost").await?;
+    cluster.nodes[0].kill().await?;
+    recover_and_write(&mut cluster, [2, 1, 0], "kept").await?;
+    // About 8 MiB, of which the log retains one.
+    let attributes = json!({"text": "x".repeat(1000)});
+    let build_row =
+        |index: u32| json!({"id": index.to_string(), "vector": [1, 2], "attributes": attributes});
+    let write = json!({"upserts": Value::from_iter((0..200).map(build_row))});
+    for _ in 0..40 {
+        expect_success(
+            &cluster.nodes[2],
+            Method::POST,
+            "notes/write",
+            write.clone(),
+        )
+        .await?;
+    }
+    for node in &cluster.nodes[1..] {
+        wait_until("the log to be truncated", async || {
+            let (_, metrics) = node.endpoint.get_text("/metrics").await?;
+            let log_bytes = (metrics.lines()).find_map(|line| {
+                line.strip_prefix("tidegate_log_size_bytes ")?
+                    .parse::<f64>()
+                    .ok()
+            });
+            ensure!(log_bytes.is_some_and(|size| size < 7e6), "{log_bytes:?}");
+            Ok(())
+        })
+        .await?;
+    }
+    cluster.heal().await?;
+    wait_until_diverged(&cluster.nodes[0]).await
+}
+
+#[tokio::test]
+#[ignore = "needs the released binary"]
+async fn a_recovery_by_the_released_build_replaces_the_uncommitted_write_of_a_participant()
+-> Result<()> {
+    let (directory, mut cluster) = start_mixed_cluster(&[0, 1]).await?;
+    let leader = loop {
+        match cluster.wait_for_leader().await? {
+            2 => {
+                cluster
+                    .restart_with_binary(2, &get_released_binary())
+                    .await?
+            }
+            leader => break leader,
+        }
+        cluster.wait_until_healthy().await?;
+    };
+    cluster.isolate_nodes(&[leader]).await?;
+    let mut write = build_upsert("lost");
+    write["timeout_ms"] = 200.into();
+    let (endpoint, path) = (
+        &cluster.nodes[leader].endpoint,
+        "/v1/collections/notes/write",
+    );
+    let reply = (endpoint.send_json(Method::POST, path, write, PROGRESS_TIMEOUT)).await;
+    ensure!(matches!(reply, Ok(Reply::Error(_))), "{reply:?}");
+    upsert_row(&cluster.nodes[2], "kept").await?;
+
+    // Node 2 returns with an older copy of its directory, so no flush record admits either node.
+    let data_directory = cluster.nodes[2].description.data_dir.clone();
+    let copy = directory.path().join("copy");
+    cluster.nodes[2].pause();
+    copy_directory(&data_directory, &copy)?;
+    cluster.nodes[2].resume();
+    upsert_row(&cluster.nodes[2], "kept").await?;
+    cluster.kill_nodes(&[0, 1, 2]).await?;
+    copy_directory(&copy, &data_directory)?;
+    proceed_without(&mut cluster, [2, leader, 1 - leader]).await?;
+    cluster.wait_until_healthy().await?;
+    assert_only_kept_row(&cluster.nodes[leader]).await
+}

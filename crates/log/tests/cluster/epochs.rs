@@ -1,0 +1,224 @@
+//! Forced recoveries that know nothing of each other, and members that miss a forced recovery.
+
+use std::collections::BTreeSet;
+use std::time::Instant;
+
+use tidegate_core::ErrorCode;
+use tidegate_log::LogFaults;
+
+use crate::harness::*;
+use crate::outages::{DIVERGED_TEXT, is_diverged, proceed_without, stop_with_uncommitted_writes};
+use crate::recovery::{limit_retention, write_past_retention};
+
+pub const BRANCH_CONFLICT_TEXT: &str = "different forced recoveries";
+
+/// Starts the stopped `intact` and `emptied`, recovers without `missing`, and writes the row `id`.
+async fn recover_and_write([intact, emptied, missing]: [&Node; 3], clock_offset_ms: i64, id: &str) {
+    emptied.erase_directory();
+    emptied.start();
+    intact.start();
+    emptied.get_log().set_faults(LogFaults {
+        clock_offset_ms,
+        ..LogFaults::default()
+    });
+    proceed_without(emptied, missing).await;
+    // Later writes flush the commit position of the first.
+    for _ in 0..3 {
+        intact.upsert(id).await;
+    }
+}
+
+/// Returns a cluster in which only node 0 runs, with the row "lost" in an epoch from a fast clock.
+async fn start_epoch_under_fast_clock() -> Cluster {
+    let cluster = Cluster::start(3, |_| {}).await;
+    let nodes = &cluster.nodes;
+    nodes.iter().for_each(Node::stop);
+    recover_and_write([&nodes[0], &nodes[1], &nodes[2]], 3_600_000, "lost").await;
+    nodes[1].stop();
+    cluster
+}
+
+/// Recovers nodes 1 and 2 without node 0 and its epoch, and writes the row "kept".
+async fn abandon_first_node(nodes: &[Node]) {
+    recover_and_write([&nodes[2], &nodes[1], &nodes[0]], 0, "kept").await;
+}
+
+async fn assert_kept_branch_serves(cluster: &Cluster) {
+    cluster.nodes[1].upsert("last").await;
+    cluster.wait_until_converged().await;
+    assert!(cluster.nodes[1].has_row("kept") && !cluster.nodes[1].has_row("lost"));
+}
+
+#[tokio::test]
+async fn a_running_node_of_an_abandoned_epoch_does_not_stop_the_majority() {
+    let cluster = start_epoch_under_fast_clock().await;
+    let nodes = &cluster.nodes;
+    nodes[0].block_peers([1, 2]);
+    abandon_first_node(nodes).await;
+    nodes[0].block_peers([]);
+    wait_until("a divergence", || nodes.iter().any(is_diverged)).await;
+    assert!(is_diverged(&nodes[0]) && nodes[0].has_row("lost"));
+    nodes[0].stop();
+    assert_kept_branch_serves(&cluster).await;
+}
+
+#[tokio::test]
+async fn the_report_of_a_diverged_node_fences_no_member() {
+    let cluster = start_epoch_under_fast_clock().await;
+    let nodes = &cluster.nodes;
+    nodes[0].stop();
+    abandon_first_node(nodes).await;
+    let identity = nodes[2].get_log().get_cluster_identity();
+    nodes[0].start();
+    nodes[0].wait_for_cause_text(DIVERGED_TEXT).await;
+    nodes[1].stop();
+    nodes[1].erase_flush_record();
+    nodes[1].start();
+    nodes[1].upsert("a").await;
+    assert_eq!(nodes[1].get_log().get_cluster_identity(), identity);
+}
+
+#[tokio::test]
+async fn a_token_of_an_abandoned_epoch_with_a_higher_number_is_invalid() {
+    let cluster = start_epoch_under_fast_clock().await;
+    let nodes = &cluster.nodes;
+    let identity = nodes[0].get_log().get_cluster_identity().unwrap();
+    let timestamp = nodes[0]
+        .get_running()
+        .unwrap()
+        .store
+        .get_applied_timestamp();
+    nodes[0].stop();
+    abandon_first_node(nodes).await;
+    let log = nodes[1].get_log();
+    let get_error_code = || log.check_token(identity, timestamp).unwrap_err().code;
+    // The epoch may have begun after the node's newest confirmation.
+    assert_eq!(get_error_code(), ErrorCode::NotReady);
+    let deadline = Instant::now() + TIMEOUT;
+    log.confirm_commit_timestamp(deadline).await.unwrap();
+    assert_eq!(get_error_code(), ErrorCode::InvalidToken);
+}
+
+#[tokio::test]
+async fn an_operator_chooses_between_branches_that_have_no_leader() {
+    for is_emptying in [false, true] {
+        let cluster = start_epoch_under_fast_clock().await;
+        let nodes = &cluster.nodes;
+        nodes[0].stop();
+        abandon_first_node(nodes).await;
+        nodes.iter().for_each(Node::stop);
+        nodes.iter().for_each(Node::erase_flush_record);
+        // An empty log is on both branches.
+        nodes[1].erase_directory();
+        nodes[..2].iter().for_each(Node::start);
+        nodes[1].wait_for_cause_text("an answer from r2;").await;
+        nodes[2].start();
+        for node in nodes {
+            node.wait_for_cause_text(BRANCH_CONFLICT_TEXT).await;
+        }
+        assert!(nodes[1].try_upsert("a").await.is_err());
+        assert!(!nodes.iter().any(is_diverged));
+        let refusal = nodes[1].get_log().proceed_without([0].into()).await;
+        assert!(refusal.unwrap_err().message.contains(BRANCH_CONFLICT_TEXT));
+
+        nodes[0].stop();
+        if is_emptying {
+            nodes[0].erase_directory();
+            nodes[0].start();
+        } else {
+            proceed_without(&nodes[2], &nodes[0]).await;
+        }
+        assert_kept_branch_serves(&cluster).await;
+    }
+}
+
+#[tokio::test]
+async fn a_running_survivor_takes_part_in_consecutive_forced_recoveries() {
+    let cluster = Cluster::start(3, |_| {}).await;
+    let nodes = &cluster.nodes;
+    nodes[2].stop();
+    for id in ["a", "b", "c"] {
+        nodes[1].stop();
+        wait_until("no leader", || nodes[0].get_log().get_leader().is_none()).await;
+        nodes[1].erase_directory();
+        nodes[1].start();
+        let (log, deadline) = (nodes[0].get_log(), Instant::now() + TIMEOUT);
+        // The emptied node names a former leader for as long as that sends heartbeats.
+        while let Err(error) = log.proceed_without([2].into()).await {
+            assert!(
+                error.code == ErrorCode::FailedPrecondition && Instant::now() < deadline,
+                "{error}"
+            );
+        }
+        nodes[0].upsert(id).await;
+        cluster.wait_until_converged().await;
+    }
+    assert_eq!(nodes[0].get_log().list_epoch_starts().len(), 3);
+    assert!(nodes[1].has_row("a"));
+}
+
+#[tokio::test]
+async fn a_member_whose_writes_a_committed_term_superseded_rejoins() {
+    for needs_checkpoint in [false, true] {
+        let cluster = Cluster::start(3, limit_retention).await;
+        tokio::time::sleep(OBSERVATION_PERIOD).await;
+        let [old_leader, survivors @ ..] = stop_with_uncommitted_writes(&cluster).await;
+        survivors.into_iter().for_each(Node::start);
+        // The new term ends before the last uncommitted write.
+        for _ in 0..2 {
+            survivors[0].upsert("a").await;
+        }
+        survivors.into_iter().for_each(Node::stop);
+        recover_and_write([survivors[0], survivors[1], old_leader], 0, "b").await;
+        if needs_checkpoint {
+            write_past_retention(&cluster, survivors[0]).await;
+        }
+        old_leader.start();
+        let has_result = || is_diverged(old_leader) || old_leader.has_row("b");
+        wait_until("the rejoin", has_result).await;
+        assert!(!is_diverged(old_leader) && !old_leader.has_row("uncommitted"));
+    }
+}
+
+#[tokio::test]
+async fn an_uncommitted_term_does_not_supersede_the_last_copy_of_a_committed_write() {
+    let cluster = Cluster::start(5, |_| {}).await;
+    tokio::time::sleep(OBSERVATION_PERIOD).await;
+    let order = cluster.order_by_leadership().await;
+    let [leader, holder, mut others @ ..] = [0, 1, 2, 3, 4].map(|rank| &cluster.nodes[order[rank]]);
+    for node in others {
+        node.delay_log_delivery(TIMEOUT);
+    }
+    assert!(leader.try_upsert("a").await.is_err());
+    cluster.nodes.iter().for_each(Node::stop);
+
+    // The leader of the next term appends other entries at these indexes, and commits none.
+    for node in others {
+        node.start();
+        node.delay_log_delivery(TIMEOUT);
+    }
+    let second_url = cluster.nodes[cluster.order_by_leadership().await[0]].get_url();
+    others.sort_by_key(|node| node.get_url() != second_url);
+    let [second_leader, followers @ ..] = others;
+    for _ in 0..3 {
+        assert!(second_leader.try_upsert("uncommitted").await.is_err());
+    }
+    cluster.nodes.iter().for_each(Node::stop);
+
+    leader.start();
+    followers.into_iter().for_each(Node::start);
+    leader.upsert("b").await;
+    cluster.nodes.iter().for_each(Node::stop);
+
+    followers.into_iter().for_each(Node::erase_directory);
+    others.into_iter().for_each(Node::start);
+    for node in others {
+        node.wait_for_cause_text("an answer from").await;
+    }
+    let missing = BTreeSet::from([leader, holder].map(|node| node.config.member.replica));
+    (second_leader.get_log().proceed_without(missing).await).unwrap();
+    holder.start();
+    let has_result = || is_diverged(holder) || holder.get_log().get_status().is_voter;
+    wait_until("the rejoin", has_result).await;
+    assert!(is_diverged(holder));
+}
