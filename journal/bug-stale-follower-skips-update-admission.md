@@ -1,13 +1,16 @@
 # Bug: a follower with older versions of rows skips the memory check of an update
 
-Status: open
-
 Found by an independent tester of the store fixes (a model). A just resumed follower committed an update that took the
 other replicas to 1.6 to 1.9 times an injected memory limit.
 
 **Cause.** Only staged writes are checked, and the choice to stage trusts the sizes in the local snapshot. This is a
 remaining case of bug 21.
 
-**State.** No fix was tried. A node that is not known to be current could count each updated row as the largest.
+**Fix.** The node asks the leader for the rows' size before it decides, and adds the difference to the cost. It skips that
+only if it is at most 1 s behind and the write has at most 7 updates, which fit one command at any size. Freshness alone
+would not do, because a second of writes can widen thousands of rows.
 
-**Test.** `tests/known_bugs/timing_dependent/stale_follower_skips_update_admission.py`, as an expected failure.
+**Cost.** A round trip to the leader and its quorum for each write with 8 or more updates, and for every update on a
+lagging node. Below cluster version 3 the leader cannot be asked.
+
+**Test.** `a_follower_with_smaller_versions_refuses_an_update_that_does_not_fit`.

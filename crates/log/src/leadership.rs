@@ -2,6 +2,7 @@
 //!
 //! See `journal/slow-leader.md`.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use openraft::Instant;
@@ -14,6 +15,7 @@ use crate::context::Context;
 use crate::health::{NodeHealth, get_sustained_health};
 use crate::proposer::MAX_BATCHES_IN_FLIGHT;
 use crate::status::PeerReport;
+use crate::view::is_quorum;
 
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
 /// A successor has been heard from this recently.
@@ -21,7 +23,8 @@ const MAX_SUCCESSOR_SILENCE: Duration = Duration::from_secs(1);
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// The excess of failed over passed checks at which a leader resigns.
 const MAX_LAPSE_COUNT: u32 = 6;
-/// The consecutive checks without a ping at which a leader resigns. A follower pings twice a second.
+/// The consecutive checks without pings from a quorum at which a leader resigns. A follower pings
+/// twice a second.
 const MAX_UNREACHABLE_CHECK_COUNT: u32 = 12;
 /// How long a handover waits for the batches in flight.
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(300);
@@ -99,7 +102,7 @@ async fn hand_over_among(
 }
 
 /// Resigns when acknowledgements keep arriving later than the lease, or when this leader keeps
-/// applying entries much later than a follower does. It also resigns when no peer's pings arrive.
+/// applying entries much later than a follower does. It also resigns when no quorum's pings arrive.
 ///
 /// Raft refuses writes without a lease, and answers a write only after the leader has applied it.
 /// In all cases the heartbeats keep the followers from electing another leader, so one slow node
@@ -107,6 +110,7 @@ async fn hand_over_among(
 pub(crate) async fn resign_when_stalled(context: &Context, consensus: &Consensus) {
     let mut lapse_count: u32 = 0;
     let mut unreachable_check_count: u32 = 0;
+    let mut ping_senders = BTreeSet::new();
     loop {
         let watermarks = iter_candidates(context).map(|peer| peer.report.watermark.0);
         let applied_elsewhere = watermarks.max().unwrap_or(Timestamp::ZERO);
@@ -124,20 +128,31 @@ pub(crate) async fn resign_when_stalled(context: &Context, consensus: &Consensus
             hand_over(context, consensus).await;
         }
         unreachable_check_count += 1;
-        if context.health.take_ping_flag() {
-            unreachable_check_count = 0;
-        } else if unreachable_check_count >= MAX_UNREACHABLE_CHECK_COUNT {
-            unreachable_check_count = 0;
-            hand_over_to_connected_voter(context, consensus).await;
+        ping_senders.append(&mut context.health.take_ping_senders());
+        ping_senders.insert(context.get_replica());
+        if !is_quorum(&context.view.borrow().membership, &ping_senders) {
+            if unreachable_check_count < MAX_UNREACHABLE_CHECK_COUNT {
+                continue;
+            }
+            hand_over_to_connected_voter(context, consensus, &ping_senders).await;
         }
+        unreachable_check_count = 0;
+        ping_senders.clear();
     }
 }
 
-/// Transfers leadership, if this node leads, to a voter whose own connections reach a quorum.
+/// Transfers leadership, if this node leads, to a voter whose own connections reach a quorum. It
+/// excludes `ping_senders`, which may be behind the same firewall as this node.
 /// Followers forward writes only on the connections that they open, which also carry their pings.
-async fn hand_over_to_connected_voter(context: &Context, consensus: &Consensus) {
+async fn hand_over_to_connected_voter(
+    context: &Context,
+    consensus: &Consensus,
+    ping_senders: &BTreeSet<ReplicaId>,
+) {
     let mut peers = context.health.list_peer_healths();
-    peers.retain(|_, peer| peer.quorum_round_trip.is_some());
+    peers.retain(|replica, peer| {
+        peer.quorum_round_trip.is_some() && !ping_senders.contains(replica)
+    });
     // Version 1 has no pings.
     if !peers.is_empty() && context.required_version.get() > ClusterVersion::V1 {
         hand_over_among(context, consensus, |peer| peers.contains_key(&peer)).await;

@@ -6,7 +6,7 @@ use std::{fs, io};
 
 use openraft::LogIdOptionExt;
 use tidegate_store::Store;
-use tidegate_store::file::sync_directory;
+use tidegate_store::file::{measure_disk, sync_directory};
 
 use crate::context::Context;
 use crate::host::spawn_blocking;
@@ -44,10 +44,21 @@ async fn purge_segments(context: &Context, min_age: Duration) -> io::Result<()> 
         .rposition(|(path, _)| is_older_than(path, min_age))
         .map_or(0, |index| index + 1);
     segments.truncate(old_count);
-    let end_index = (segments.iter().map(|&(_, end_index)| end_index).max()).unwrap_or(0);
+    let mut end_index = (segments.iter().map(|&(_, end_index)| end_index).max()).unwrap_or(0);
     let deadline = Instant::now() + Store::PURGE_WAIT_TIMEOUT;
+    let mut previous_committed = None;
     while segments.iter().any(|(path, _)| path.exists()) {
         let checkpoint = get_checkpoint_state(&context.store)?.last_applied;
+        let committed = consensus.get_committed().max(checkpoint);
+        // Without a quorum, no checkpoint will cover the uncommitted entries.
+        if previous_committed.replace(committed) == Some(committed)
+            && committed.next_index() < end_index
+            && measure_disk(&context.config.directory).available_bytes
+                > 2 * consensus.wal.count_bytes_after(committed)
+        {
+            end_index = committed.next_index();
+            consensus.wal.rewrite_entries(end_index).await?;
+        }
         let cause = if checkpoint.next_index() < end_index {
             context.store.request_checkpoint();
             "no row checkpoint covers the log"

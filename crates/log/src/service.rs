@@ -7,7 +7,7 @@ use openraft::LinearizerOption;
 use tidegate_core::Error;
 
 use crate::batch::{BatchPart, CommandBatch};
-use crate::checksums::{ChecksumState, report_checksums};
+use crate::checksums::report_checksums;
 use crate::consensus::Consensus;
 use crate::context::Context;
 use crate::proposer::FORWARD_TIMEOUT;
@@ -32,10 +32,7 @@ pub(crate) async fn handle_request(
         Request::FetchFragment(request) => {
             Response::Chunk(replication::read_fragment(context, &consensus, request).await?)
         }
-        Request::Ping => {
-            context.health.record_ping();
-            Response::Health(health::get_local_health(context))
-        }
+        Request::Ping => Response::Health(health::get_local_health(context)),
         Request::FetchRelayed {
             first_index,
             last_log_id,
@@ -109,17 +106,12 @@ pub(crate) async fn handle_request(
         Request::FetchEntries { after } => {
             Response::Entries(catch_up::read_committed_entries(&consensus, after).await?)
         }
-        // Rows that may be wrong must not spread.
-        Request::FetchCheckpointOffer
-            if context.checksums.get_state() != ChecksumState::Consistent =>
-        {
-            return Err(Error::unavailable("the node's rows differ from another replica's").into());
-        }
-        Request::FetchCheckpointOffer => {
-            Response::CheckpointOffer(transfer::offer_checkpoint(context, &consensus)?)
-        }
+        Request::FetchCheckpointOffer => transfer::offer_checkpoint(context, &consensus)?,
         Request::FetchChecksums => report_checksums(context)?,
         Request::FetchFreeMemory => Response::FreeMemory(context.health.get_free_memory_bytes()),
+        Request::FindMemoryShortage { needed_bytes } => {
+            Response::MemoryShortage(health::find_memory_shortage(context, needed_bytes).await)
+        }
         Request::MeasureRows { collection, ids } => {
             confirm_commit(context, &consensus, true).await?;
             let ids = Vec::from_iter(ids.iter().map(String::as_str));

@@ -11,7 +11,8 @@ use openraft::{EntryPayload, LogIdOptionExt, RaftSnapshotBuilder, alias};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidegate_core::ClusterVersion;
-use tidegate_store::{Checkpoint, Checksum, Store, StoreWriter};
+use tidegate_store::file::create_corruption_error;
+use tidegate_store::{Checksum, Store, StoreWriter};
 
 use crate::TIMING_TARGET;
 use crate::apply_policy::ApplyPolicy;
@@ -276,12 +277,21 @@ impl Applier {
         let mut inner = self.inner.lock();
         self.check_generation(generation)?;
         (self.context.checksums).mark_unverified(&self.context.store)?;
-        let installed: Result<Arc<Checkpoint>, _> = inner.writer.install_checkpoint(directory);
+        let verify_rows =
+            |log_state: &[u8], loaded| match AppliedState::decode_with_checksum(log_state)? {
+                (_, Some(saved)) if saved != loaded => Err(create_corruption_error(
+                    directory,
+                    format!("its rows have checksum {loaded}, but were saved with {saved}"),
+                )),
+                _ => Ok(()),
+            };
+        let installed = (inner.writer).install_verified_checkpoint(directory, verify_rows);
         if let Err(error) = fs::remove_dir_all(directory) {
             tracing::debug!(%error, ?directory, "cannot remove the download directory");
         }
         inner.state = AppliedState::decode(&installed.map_err(io::Error::other)?.log_state)?;
         (self.context.identity).set_epoch_starts(&inner.state.epoch_starts);
+        (self.context.checksums).clear_load_mismatch(&self.context.store);
         Ok(())
     }
 }
@@ -417,6 +427,42 @@ mod tests {
             apply_tick(&mut machine, term, index).await.unwrap_err();
         }
         assert_eq!(applier.get_last_applied(), Some(make_log_id(2, 0)));
+    }
+
+    #[tokio::test]
+    async fn a_checkpoint_whose_rows_lack_its_checksum_is_not_installed() {
+        let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let [source, applier] = (directories.each_ref()).map(|root| create_applier(root.path()));
+        let other_checksum = Checksum {
+            rows: 1,
+            ..Checksum::default()
+        };
+        let log_state = (
+            STATE_FORMAT_VERSION,
+            AppliedState::default(),
+            other_checksum,
+        );
+        let log_state = postcard::to_stdvec(&log_state).unwrap();
+        source
+            .inner
+            .lock()
+            .writer
+            .write_checkpoint(log_state)
+            .unwrap();
+        let Context {
+            checksums, store, ..
+        } = &*applier.context;
+        checksums.load_markers(store, true).unwrap();
+
+        let result = applier.install_checkpoint(0, &directories[0].path().join("rows"));
+        assert!(result.unwrap_err().to_string().contains("were saved with"));
+        assert!(store.get_checkpoint().is_none());
+        assert!(
+            directories[1]
+                .path()
+                .join("rows/checksum-load-mismatch")
+                .exists()
+        );
     }
 
     #[tokio::test]

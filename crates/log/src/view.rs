@@ -105,6 +105,12 @@ pub(crate) async fn maintain_view(context: &Context, consensus: &Consensus) -> S
         let has_diverged = context.get_recovery_cause() == Some(RecoveryCause::Diverged);
         let next_index = metrics.last_log_index.map_or(0, |index| index + 1);
         (context.gossip).set_next_index((!has_diverged).then_some(next_index));
+        let voter_sets = metrics.membership_config.membership().get_joint_config();
+        wal.set_is_sole_voter(
+            voter_sets
+                .iter()
+                .any(|voters| voters.iter().eq([&metrics.id])),
+        );
         let leader = find_leader(&metrics);
         context.view.send_if_modified(|view| {
             let is_leader_changed = std::mem::replace(&mut view.leader, leader) != leader;

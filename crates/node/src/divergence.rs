@@ -73,6 +73,11 @@ impl LogNode {
                 "the node's rows differ from those of the majority; {}",
                 self.rebuild_policy.describe_next_step()
             )),
+            (ChecksumState::Disputed, _) if log.has_load_mismatch() => Some(
+                "the node loaded other rows than it had saved; start the other replicas, or restore \
+                 a backup if there are none"
+                    .into(),
+            ),
             (ChecksumState::Disputed, _) => {
                 Some("the replicas' rows differ, and no majority agrees; overwrite those rows, or start \
                  the wrong or lost replica with an empty disk".into())

@@ -12,6 +12,7 @@ use tidegate_core::command::Upsert;
 use tidegate_core::{CollectionId, Timestamp};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use crate::catalog::Catalog;
 use crate::{Row, StoreWriter};
 
 /// The distance between agreed timestamps.
@@ -108,8 +109,14 @@ impl StoreWriter {
     /// Returns the checksum at the applied timestamp. It visits each collection, but no row.
     pub fn compute_checksum(&self) -> Checksum {
         let snapshot = self.get_store().pin_latest();
+        snapshot.0.get_catalog().compute_checksum()
+    }
+}
+
+impl Catalog {
+    pub(crate) fn compute_checksum(&self) -> Checksum {
         let (mut checksum, mut definition) = (Checksum::default(), Vec::new());
-        for entry in snapshot.0.get_catalog().iter() {
+        for entry in self.iter() {
             let rows = weight_by_collection(entry.table.get_checksum_sum(), entry.collection.id);
             checksum.rows = checksum.rows.wrapping_add(rows);
             definition.clear();
@@ -117,7 +124,7 @@ impl StoreWriter {
                 .expect("a collection is serializable");
             checksum.collections = checksum.collections.wrapping_add(xxh3_64(&definition));
         }
-        for (key, metadata) in snapshot.list_metadata() {
+        for (key, metadata) in &self.metadata {
             let seed = xxh3_64_with_seed(key.as_bytes(), metadata.timestamp.0);
             let hash = xxh3_64_with_seed(&(metadata.value.len() as u64).to_le_bytes(), seed);
             checksum.metadata = checksum.metadata.wrapping_add(hash);

@@ -3,15 +3,14 @@
 //! Each marker is an empty file beside the row checkpoint. It needs no free block, cannot be torn,
 //! and goes wherever the rows are moved.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::{fs, io};
 
 use tidegate_core::Timestamp;
 use tidegate_store::file::{create_corruption_error, sync_directory};
 
-use super::ChecksumState;
-use crate::config::ReplicaId;
+use super::{ChecksumState, Disputes};
 
 const FILE_NAME_PREFIX: &str = "checksum-";
 
@@ -20,7 +19,7 @@ const FILE_NAME_PREFIX: &str = "checksum-";
 pub(super) struct Markers {
     pub(super) divergent_since: Option<Timestamp>,
     /// The voters whose rows differ from this node's, with no majority for either.
-    pub(super) disputes: BTreeMap<ReplicaId, Timestamp>,
+    pub(super) disputes: Disputes,
     /// The rows are a copy of a peer's, and would repeat its faults in a comparison.
     pub(super) is_unverified: bool,
     /// A start loaded other rows than its checkpoint was written from.
@@ -31,7 +30,7 @@ impl Markers {
     pub(super) fn get_state(&self) -> ChecksumState {
         if self.divergent_since.is_some() {
             ChecksumState::Divergent
-        } else if self.disputes.is_empty() {
+        } else if self.disputes.is_empty() && !self.has_load_mismatch {
             ChecksumState::Consistent
         } else {
             ChecksumState::Disputed

@@ -85,7 +85,7 @@ impl Votes<'_> {
                     let checksums = self.iter_checksums(timestamp);
                     let is_shared = checksums.filter(|&(_, other)| other == majority).count() > 1;
                     (markers.divergent_since).take_if(|since| is_shared && *since <= timestamp);
-                    markers.has_load_mismatch = false;
+                    markers.has_load_mismatch &= !is_shared;
                     markers.disputes.retain(|_, since| *since > timestamp);
                     markers.is_unverified = false;
                     differences = Differences::default();
@@ -206,12 +206,22 @@ mod tests {
     }
 
     #[test]
+    fn a_sole_voter_does_not_end_its_own_load_mismatch() {
+        let mut markers = Markers {
+            has_load_mismatch: true,
+            ..Markers::default()
+        };
+        assert_eq!(update_state(&mut markers, &[&[0]], &["x"]), Disputed);
+    }
+
+    #[test]
     fn a_load_mismatch_proves_divergence_only_with_an_opposing_majority() {
         for (replicas, expected) in [
             (["x", "a", "A"], Divergent),
             (["x", "a", "-"], Disputed),
             (["x", "X", "a"], Disputed),
-            (["a", "A", "-"], Consistent),
+            (["a", "A", "-"], Disputed),
+            (["a", "a", "-"], Consistent),
             (["ax", "ab", "-B"], Disputed),
         ] {
             let mut markers = Markers {

@@ -33,29 +33,33 @@ impl ReplicatedLog {
                 .pin_latest()
                 .measure_rows(collection, ids));
         }
-        let context = self.context.clone();
         let request = Request::MeasureRows {
             collection: collection.to_owned(),
             ids: ids.iter().map(|&id| id.to_owned()).collect(),
         };
+        match self.query_leader(request, deadline).await {
+            Some(Response::RowBytes(size_bytes)) => Ok(size_bytes),
+            _ => Err(make_no_leader_error()),
+        }
+    }
+
+    /// Repeats `request` until a leader answers, `deadline` passes or this node is cut off.
+    async fn query_leader(&self, request: Request, deadline: Instant) -> Option<Response> {
+        let context = self.context.clone();
         let call = async move {
-            loop {
+            while !super::is_cut_off(&context) {
                 match context
                     .call_leader(Lane::Forwarding, request.clone(), FORWARD_TIMEOUT)
                     .await
                 {
-                    Ok(Response::RowBytes(size_bytes)) => return size_bytes,
-                    _ => tokio::time::sleep(RETRY_INTERVAL).await,
+                    Ok(response) => return Some(response),
+                    Err(_) => tokio::time::sleep(RETRY_INTERVAL).await,
                 }
             }
+            None
         };
         let task = async move { Ok(tokio::time::timeout_at(deadline.into(), call).await) };
-        match self.thread.run(task).await {
-            Ok(Ok(size_bytes)) => Ok(size_bytes),
-            _ => Err(Error::unavailable(
-                "the write was not applied: no leader answered within timeout_ms",
-            )),
-        }
+        self.thread.run(task).await.ok()?.ok()?
     }
 
     /// Sets the free memory that this node reports. `None` means that it has no limit.
@@ -68,27 +72,50 @@ impl ReplicatedLog {
     pub async fn find_memory_shortage(
         &self,
         needed_bytes: u64,
+        deadline: Instant,
     ) -> Result<Option<(ReplicaId, u64)>> {
-        let context = self.context.clone();
-        let search = async move {
-            let membership = context.view.borrow().membership.clone();
-            let mut responses = FuturesUnordered::from_iter(
-                (membership.voter_ids()).map(|replica| fetch_free_memory(&context, replica)),
-            );
-            let (mut sufficient_voters, mut shortage) = (BTreeSet::new(), None);
-            while let Some(response) = responses.next().await {
-                match response {
-                    Some((_, free_bytes)) if free_bytes < needed_bytes => shortage = response,
-                    _ => sufficient_voters.extend(response.map(|(replica, _)| replica)),
-                }
-                if is_quorum(&membership, &sufficient_voters) {
-                    return Ok(None);
-                }
-            }
-            Ok(shortage)
-        };
-        self.thread.run(search).await
+        if self.get_cluster_version() < ClusterVersion::V3 {
+            let free_bytes = self.context.health.get_free_memory_bytes();
+            let shortage = free_bytes.filter(|&free_bytes| free_bytes < needed_bytes);
+            return Ok(shortage.map(|free_bytes| (self.context.get_replica(), free_bytes)));
+        }
+        // Only the leader is certain to reach a quorum.
+        match self
+            .query_leader(Request::FindMemoryShortage { needed_bytes }, deadline)
+            .await
+        {
+            Some(Response::MemoryShortage(shortage)) => Ok(shortage),
+            _ => Err(make_no_leader_error()),
+        }
     }
+}
+
+fn make_no_leader_error() -> Error {
+    Error::unavailable(
+        "the write was not applied: no leader with a quorum answered within timeout_ms",
+    )
+}
+
+/// Does the leader's part of [`ReplicatedLog::find_memory_shortage`].
+pub(crate) async fn find_memory_shortage(
+    context: &Arc<Context>,
+    needed_bytes: u64,
+) -> Option<(ReplicaId, u64)> {
+    let membership = context.view.borrow().membership.clone();
+    let mut responses = FuturesUnordered::from_iter(
+        (membership.voter_ids()).map(|replica| fetch_free_memory(context, replica)),
+    );
+    let (mut sufficient_voters, mut shortage) = (BTreeSet::new(), None);
+    while let Some(response) = responses.next().await {
+        match response {
+            Some((_, free_bytes)) if free_bytes < needed_bytes => shortage = response,
+            _ => sufficient_voters.extend(response.map(|(replica, _)| replica)),
+        }
+        if is_quorum(&membership, &sufficient_voters) {
+            return None;
+        }
+    }
+    shortage
 }
 
 async fn fetch_free_memory(context: &Arc<Context>, replica: ReplicaId) -> Option<(ReplicaId, u64)> {

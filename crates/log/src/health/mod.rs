@@ -6,7 +6,7 @@
 mod cpu;
 mod memory;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -18,6 +18,7 @@ use tidegate_core::ClusterVersion;
 use tokio::time::{Instant, sleep, sleep_until};
 
 pub(crate) use self::cpu::{CpuUse, measure_cpu_use};
+pub(crate) use self::memory::find_memory_shortage;
 use crate::config::ReplicaId;
 use crate::context::Context;
 use crate::transport::{Lane, Request, Response};
@@ -74,7 +75,7 @@ pub(crate) struct HealthMonitor {
     free_memory_bytes: Mutex<Option<u64>>,
     resigned_at: Mutex<Option<Instant>>,
     is_cut_off: AtomicBool,
-    was_pinged: AtomicBool,
+    ping_senders: Mutex<BTreeSet<ReplicaId>>,
 }
 
 impl HealthMonitor {
@@ -96,13 +97,13 @@ impl HealthMonitor {
         *self.free_memory_bytes.lock()
     }
 
-    pub(crate) fn record_ping(&self) {
-        self.was_pinged.store(true, Ordering::Relaxed);
+    pub(crate) fn record_ping(&self, sender: ReplicaId) {
+        self.ping_senders.lock().insert(sender);
     }
 
-    /// Returns whether a ping has arrived since the last call.
-    pub(crate) fn take_ping_flag(&self) -> bool {
-        self.was_pinged.swap(false, Ordering::Relaxed)
+    /// Returns the peers whose pings have arrived since the last call.
+    pub(crate) fn take_ping_senders(&self) -> BTreeSet<ReplicaId> {
+        std::mem::take(&mut self.ping_senders.lock())
     }
 
     pub(crate) fn record_resignation(&self) {

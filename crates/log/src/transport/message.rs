@@ -17,7 +17,7 @@ use tidegate_core::{BuildVersion, ClusterVersion, Error, Timestamp};
 use super::PeerError;
 use crate::batch::CommandBatch;
 use crate::branch::Branch;
-use crate::checksums::ChecksumReport;
+use crate::checksums::{ChecksumReport, Disputes};
 use crate::config::{Member, ReplicaId};
 use crate::gossip::GossipItem;
 use crate::health::NodeHealth;
@@ -155,6 +155,10 @@ pub(crate) enum Request {
     FetchRecoveredLog {
         epoch: u32,
     },
+    /// Asks the leader whether a quorum has `needed_bytes` of free memory. It needs cluster version 3.
+    FindMemoryShortage {
+        needed_bytes: u64,
+    },
 }
 
 /// The body of an envelope.
@@ -264,6 +268,15 @@ pub(crate) enum Response {
     RowBytes(usize),
     /// `None` if the node took no part in that recovery.
     RecoveredLog(Option<RecoveredLog>),
+    /// Stands for `Checksums` if the rows differ from the saved ones. Needs cluster version 3.
+    ChecksumsWithLoadMismatch {
+        report: ChecksumReport,
+        is_unverified: bool,
+    },
+    /// Stands for `CheckpointOffer` if the source is in a dispute. Needs cluster version 3.
+    DisputedCheckpointOffer(CheckpointOffer, Disputes),
+    /// A voter and its free bytes, or `None` if a quorum has enough.
+    MemoryShortage(Option<(ReplicaId, u64)>),
 }
 
 impl Response {

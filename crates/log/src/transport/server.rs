@@ -125,6 +125,7 @@ fn intercept_request(link: &Link, envelope: Envelope<Request>) -> Option<Envelop
         Request::Append(_) | Request::RelayedAppend(_) | Request::StripedAppend(_) => {
             link.context.detector.record_contact(link.peer);
         }
+        Request::Ping => link.context.health.record_ping(link.peer),
         _ => {}
     }
     Some(envelope)

@@ -1,8 +1,9 @@
 //! Stores the end of the flushed log outside the segments, so that a lost tail differs from a torn
 //! write.
 //!
-//! The file is overwritten after each flush and never flushed itself. After a power loss it may be
-//! behind the log or invalid, but it is never ahead.
+//! The file is overwritten after each flush, so it is never ahead of the log. Only a sole voter
+//! flushes it. On other nodes a power loss can leave it behind the log or invalid, which the rejoin
+//! rule makes safe.
 
 use std::fs::{self, File};
 use std::io;
@@ -38,6 +39,10 @@ impl EndFile {
         let content = fs::read(directory.join(END_FILE_NAME)).ok()?;
         let (checksum, bytes): (u32, &[u8]) = postcard::from_bytes(&content).ok()?;
         (postcard::from_bytes(bytes).ok()).filter(|_| crc32fast::hash(bytes) == checksum)
+    }
+
+    pub(super) fn sync(&self) -> io::Result<()> {
+        tidegate_store::file::sync_file(&self.0)
     }
 
     pub(super) fn write_end(&self, end: FlushedEnd) -> io::Result<()> {

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use crate::raft_types::{Entry, LogId, Vote};
 
 pub(super) const BLOCK_BYTES: usize = 4096;
-const MAGIC: [u8; 4] = *b"TGWL";
+pub(super) const MAGIC: [u8; 4] = *b"TGWL";
 const FORMAT_VERSION: u32 = 1;
 const HEADER_BYTES: usize = 24;
 /// Upper bounds on the header with an empty table, and on one encoded [`EntryRecord`].

@@ -1,6 +1,7 @@
 //! The in-memory list of retained entries: where each is on disk, and a cache of the newest.
 
 use std::collections::VecDeque;
+use std::io;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
@@ -22,6 +23,14 @@ pub(super) struct Location {
     pub(super) segment: Arc<Segment>,
     pub(super) offset: u64,
     pub(super) record: EntryRecord,
+}
+
+impl Location {
+    /// It blocks on the disk, and overwrites `buffer`.
+    pub(super) fn read_entry(&self, buffer: &mut Vec<u8>) -> io::Result<Entry> {
+        (self.segment).read(buffer, self.offset, self.record.length as usize)?;
+        self.record.decode(buffer)
+    }
 }
 
 /// Where to get an entry from.
@@ -122,6 +131,21 @@ impl EntryIndex {
         };
         let unflushed = self.slots.range(flushed_count..);
         (previous, unflushed.flat_map(|s| s.cached.clone()).collect())
+    }
+
+    /// Makes the next frame repeat the entries from `first_index` on. It reads those that are not
+    /// cached from the disk.
+    pub(super) fn mark_unflushed(&mut self, first_index: u64) -> io::Result<()> {
+        let kept_count = self.count_slots_before(first_index);
+        let mut buffer = Vec::new();
+        for slot in self.slots.range_mut(kept_count..).rev() {
+            if let (None, Some(location)) = (&slot.cached, &slot.location) {
+                let entry = slot.cached.insert(location.read_entry(&mut buffer)?);
+                self.cached_bytes += estimate_entry_size(entry);
+            }
+            slot.location = None;
+        }
+        Ok(())
     }
 
     /// Adds the entries of a frame that was read at `offset` of `segment`.

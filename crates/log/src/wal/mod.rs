@@ -68,6 +68,10 @@ struct State {
     index: EntryIndex,
     callbacks: Vec<FlushCallback>,
     seal_requests: Vec<oneshot::Sender<SealedPaths>>,
+    /// The next frame repeats the entries from this index on.
+    first_rewritten_index: Option<u64>,
+    /// True until the membership is known.
+    is_sole_voter: bool,
     is_closed: bool,
 }
 
@@ -125,6 +129,8 @@ impl Wal {
                 index: log.index,
                 callbacks: Vec::new(),
                 seal_requests: Vec::new(),
+                first_rewritten_index: None,
+                is_sole_voter: true,
                 is_closed: false,
             }),
             flush_requested: Condvar::new(),
@@ -177,6 +183,12 @@ impl Wal {
         let mut state = self.shared.state.lock();
         state.fence = Some(fence);
         state.hard_state.fence_term = state.hard_state.fence_term.max(fence.term);
+    }
+
+    /// Sets whether this node commits by itself. No peer could then show that entries were lost, so
+    /// each flush also makes the log's end durable outside the segments.
+    pub(crate) fn set_is_sole_voter(&self, is_sole_voter: bool) {
+        self.shared.state.lock().is_sole_voter = is_sole_voter;
     }
 
     pub(crate) fn get_last_log_id(&self) -> Option<LogId> {
@@ -261,6 +273,12 @@ impl Wal {
         receiver.await.map_err(io::Error::other)
     }
 
+    /// Copies the entries from `first_index` on to the active segment, so that they keep no sealed one.
+    pub(crate) async fn rewrite_entries(&self, first_index: u64) -> io::Result<()> {
+        self.shared.state.lock().first_rewritten_index = Some(first_index);
+        self.flush().await
+    }
+
     fn request_flush(&self, callback: FlushCallback) {
         let mut state = self.shared.state.lock();
         if state.is_closed {
@@ -296,11 +314,7 @@ fn load_entries(sources: Vec<EntrySource>) -> io::Result<Vec<Entry>> {
     let mut buffer = Vec::new();
     let load_entry = |source| match source {
         EntrySource::Cache(entry) => Ok(entry),
-        EntrySource::Disk(location) => {
-            let length = location.record.length as usize;
-            (location.segment).read(&mut buffer, location.offset, length)?;
-            location.record.decode(&buffer)
-        }
+        EntrySource::Disk(location) => location.read_entry(&mut buffer),
     };
     sources.into_iter().map(load_entry).collect()
 }

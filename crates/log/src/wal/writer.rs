@@ -9,7 +9,7 @@ use std::{fs, io, mem};
 use openraft::LogIdOptionExt;
 
 use super::end_file::{EndFile, FlushedEnd};
-use super::frame::Frame;
+use super::frame::{Frame, MAGIC};
 use super::segment::Segment;
 use super::{FlushCallback, Shared, WalOptions, summarize_state};
 use crate::TIMING_TARGET;
@@ -63,10 +63,12 @@ impl Writer {
         let reusable = sealed
             .pop_if(|last| last.segment.file.metadata().is_ok_and(|m| m.len() == 0))
             .and_then(|last| Arc::into_inner(last.segment));
+        // Creating the segment also makes this file's directory entry durable.
+        let end_file = EndFile::open(&options.directory)?;
         let active = Arc::new(Segment::create(&options.directory, sequence, reusable)?);
         let mut writer = Self {
             shared,
-            end_file: EndFile::open(&options.directory)?,
+            end_file,
             options,
             sealed: sealed.into(),
             allocated_length: active.file.metadata()?.len(),
@@ -136,16 +138,32 @@ impl Writer {
         if self.active_length >= self.options.segment_bytes {
             self.start_segment()?;
         }
-        let (hard_state, fence, (previous, entries)) = {
-            let state = self.shared.state.lock();
-            (state.hard_state, state.fence, state.index.get_unflushed())
-        };
+        let mut state = self.shared.state.lock();
+        let rewritten_index = state.first_rewritten_index.take();
+        if let Some(index) = rewritten_index {
+            state.index.mark_unflushed(index)?;
+        }
+        let (hard_state, fence, is_sole_voter) =
+            (state.hard_state, state.fence, state.is_sole_voter);
+        let (previous, entries) = state.index.get_unflushed();
+        drop(state);
         let salt = self.active.salt;
         let (frame, start) = Frame::encode(&mut self.buffer, salt, hard_state, previous, &entries)?;
         let offset = self.active_length;
         let started_at = Instant::now();
-        let written = (self.active.file.write_all_at(&self.buffer[start..], offset))
-            .and_then(|()| self.active.sync());
+        let write_durably = |bytes, offset| {
+            self.active.file.write_all_at(bytes, offset)?;
+            self.active.sync()
+        };
+        let written = if rewritten_index.is_some() {
+            // A torn frame would truncate the flushed entries that it repeats. Recovery ignores this
+            // one until it has its magic.
+            let (magic, rest) = self.buffer[start..].split_at(MAGIC.len());
+            write_durably(rest, offset + MAGIC.len() as u64)
+                .and_then(|()| write_durably(magic, offset))
+        } else {
+            write_durably(&self.buffer[start..], offset)
+        };
         if written.is_err() && offset == 0 {
             // The next attempt reuses an empty segment instead of adding one.
             let _ = self.active.file.set_len(0);
@@ -156,6 +174,9 @@ impl Writer {
             frame_location: (self.active.sequence, offset),
             last_log: last_log_id.map(to_position),
         })?;
+        if is_sole_voter {
+            self.end_file.sync()?;
+        }
         if let Some(record_file) = &self.options.record_file {
             record_file.record_flush(summarize_state(hard_state, last_log_id), fence)?;
         }
@@ -163,6 +184,9 @@ impl Writer {
         tracing::trace!(target: TIMING_TARGET, bytes, flush_us);
         (self.shared.state.lock().index).mark_flushed(&frame, &self.active, offset);
 
+        if rewritten_index.is_some() {
+            self.release_sealed_entries(previous.next_index());
+        }
         self.active_length += frame.get_length();
         let end_index = previous.next_index() + entries.len() as u64;
         self.active_end_index = self.active_end_index.max(end_index);
@@ -200,15 +224,20 @@ impl Writer {
         (self.reusable.drain(..)).try_for_each(|segment| fs::remove_file(segment.path))?;
         self.start_segment()?;
         self.first_reusable_sequence = self.active.sequence;
-        for sealed in &mut self.sealed {
-            // Entries that were truncated must not keep their segment.
-            sealed.end_index = sealed.end_index.min(last.next_index());
-        }
+        // Entries that were truncated must not keep their segment.
+        self.release_sealed_entries(last.next_index());
         for request in requests {
             let describe = |sealed: &SealedSegment| (sealed.segment.path.clone(), sealed.end_index);
             drop(request.send(self.sealed.iter().map(describe).collect()));
         }
         Ok(())
+    }
+
+    /// Records that the sealed segments are not needed for the entries from `first_index` on.
+    fn release_sealed_entries(&mut self, first_index: u64) {
+        for sealed in &mut self.sealed {
+            sealed.end_index = sealed.end_index.min(first_index);
+        }
     }
 
     fn start_segment(&mut self) -> io::Result<()> {

@@ -51,9 +51,7 @@ async fn a_replica_without_space_removes_its_partial_download() {
     cluster.wait_until_converged().await;
 }
 
-/// An open bug; see `journal/bug-uncommitted-tail-blocks-retention.md`.
 #[tokio::test]
-#[should_panic(expected = "the purge waits for the uncommitted entry")]
 async fn a_leader_without_a_quorum_purges_its_committed_entries() {
     let cluster = Cluster::start(3, |_| {}).await;
     let leader = loop {
@@ -69,4 +67,39 @@ async fn a_leader_without_a_quorum_purges_its_committed_entries() {
         .await
         .expect("the purge waits for the uncommitted entry")
         .unwrap();
+}
+
+#[tokio::test]
+async fn a_follower_that_reaches_only_the_leader_learns_the_free_memory_of_all_voters() {
+    let cluster = Cluster::start(5, |_| {}).await;
+    let order = cluster.order_by_leadership().await;
+    let follower = &cluster.nodes[order[1]];
+    let log = follower.get_log();
+    wait_until("cluster version 3", || {
+        log.get_cluster_version() >= tidegate_core::ClusterVersion::V3
+    })
+    .await;
+    log.set_free_memory_bytes(Some(0));
+    for (free_bytes, has_shortage) in [(100, false), (99, true)] {
+        for &index in &order[2..] {
+            cluster.nodes[index]
+                .get_log()
+                .set_free_memory_bytes(Some(free_bytes));
+        }
+        // The follower must keep its link to the leader if that changes.
+        let deadline = std::time::Instant::now() + TIMEOUT;
+        let shortage = loop {
+            let leader = cluster.nodes[order[0]].get_log().get_leader();
+            follower.block_peers((0..5).filter(|&index| Some(index as u32) != leader));
+            let now = std::time::Instant::now();
+            match log
+                .find_memory_shortage(100, now + 2 * OBSERVATION_PERIOD)
+                .await
+            {
+                Ok(shortage) => break shortage,
+                Err(error) => assert!(now < deadline, "{error}"),
+            }
+        };
+        assert_eq!(shortage.is_some(), has_shortage);
+    }
 }

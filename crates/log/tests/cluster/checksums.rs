@@ -17,6 +17,15 @@ async fn shut_down(node: &Node) {
 
 /// Removes [`ROW_ID`] from the checkpoint of the stopped `node`.
 fn delete_stored_row(node: &Node) {
+    rewrite_checkpoint_without_row(node, |_| {});
+}
+
+/// Like [`delete_stored_row`], but invalidates the saved checksum, so the start finds no mismatch.
+fn delete_stored_row_and_checksum(node: &Node) {
+    rewrite_checkpoint_without_row(node, |log_state| log_state.truncate(log_state.len() - 1));
+}
+
+fn rewrite_checkpoint_without_row(node: &Node, change_log_state: fn(&mut Vec<u8>)) {
     let rows_directory = node.directory.join("rows");
     let (store, mut writer) = Store::open(&rows_directory, StoreOptions::default()).unwrap();
     let snapshot = store.pin_latest();
@@ -26,7 +35,8 @@ fn delete_stored_row(node: &Node) {
         effect: Effect::Delete(ROW_ID),
     };
     (writer.apply_resolved(change.timestamp, &[change], 0)).unwrap();
-    let log_state = store.get_checkpoint().unwrap().log_state.clone();
+    let mut log_state = store.get_checkpoint().unwrap().log_state.clone();
+    change_log_state(&mut log_state);
     writer.write_checkpoint(log_state).unwrap();
 }
 
@@ -68,13 +78,12 @@ pub async fn truncate_logs(running_nodes: [&Node; 2]) {
     }
 }
 
-#[tokio::test]
-async fn a_dispute_outlasts_silence_and_a_restart_and_ends_when_a_disk_is_emptied() {
-    let cluster = start_cluster().await;
-    let [intact, damaged, lagging] = list_nodes(&cluster).await;
+/// Returns an intact and a damaged replica in a dispute, and a stopped one that needs a checkpoint.
+async fn create_dispute(cluster: &Cluster, damage_rows: fn(&Node)) -> [&Node; 3] {
+    let [intact, damaged, lagging] = list_nodes(cluster).await;
     block_link(lagging, damaged);
     shut_down(damaged).await;
-    delete_stored_row(damaged);
+    damage_rows(damaged);
     damaged.start();
     wait_until("a voter", || damaged.get_log().get_status().is_voter).await;
     lagging.block_peers(0..3);
@@ -83,7 +92,13 @@ async fn a_dispute_outlasts_silence_and_a_restart_and_ends_when_a_disk_is_emptie
     shut_down(lagging).await;
     wait_for_state(intact, Disputed).await;
     wait_for_state(damaged, Disputed).await;
+    [intact, damaged, lagging]
+}
 
+#[tokio::test]
+async fn a_dispute_outlasts_silence_and_a_restart_and_ends_when_a_disk_is_emptied() {
+    let cluster = start_cluster().await;
+    let [intact, damaged, lagging] = create_dispute(&cluster, delete_stored_row_and_checksum).await;
     lagging.start();
     block_link(intact, damaged);
     tokio::time::sleep(2 * OBSERVATION_PERIOD).await;
@@ -212,4 +227,57 @@ async fn a_removal_that_leaves_only_a_divergent_voter_is_refused() {
     let error = remove_node(leader).await.unwrap_err();
     assert!(error.to_string().contains("divergent"), "{error}");
     remove_node(damaged).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_majority_commits_without_an_opponent_and_does_not_replace_its_rows() {
+    let cluster = start_cluster().await;
+    let [intact, damaged, lagging] = create_dispute(&cluster, delete_stored_row_and_checksum).await;
+    shut_down(intact).await;
+    lagging.start();
+    damaged.upsert("later").await;
+    truncate_logs([damaged, lagging]).await;
+    assert_eq!([damaged, lagging].map(get_state), [Disputed; 2]);
+
+    intact.start();
+    tokio::time::sleep(2 * OBSERVATION_PERIOD).await;
+    assert!(intact.has_row(ROW_ID));
+    assert_eq!(get_state(intact), Disputed);
+
+    intact.stop();
+    intact.erase_directory();
+    intact.start();
+    cluster.wait_until_converged().await;
+    for node in &cluster.nodes {
+        wait_for_state(node, Consistent).await;
+    }
+}
+
+#[tokio::test]
+async fn an_opponent_with_a_load_mismatch_blocks_no_state_transfer() {
+    let cluster = start_cluster().await;
+    let [_, damaged, lagging] = create_dispute(&cluster, delete_stored_row).await;
+    lagging.start();
+    wait_until_replaceable(damaged).await;
+    assert!(lagging.has_row(ROW_ID));
+}
+
+#[tokio::test]
+async fn a_replica_with_a_load_mismatch_sends_no_checkpoint() {
+    let cluster = start_cluster().await;
+    let [source, receiver, intact] = list_nodes(&cluster).await;
+    shut_down(receiver).await;
+    truncate_logs([source, intact]).await;
+    shut_down(intact).await;
+    shut_down(source).await;
+    // A later checkpoint has the checksum of the loaded rows, so only the marker remains.
+    std::fs::write(source.directory.join("rows/checksum-load-mismatch"), []).unwrap();
+    source.start();
+    receiver.start();
+    wait_until("a leader", || receiver.get_log().get_leader().is_some()).await;
+    tokio::time::sleep(2 * OBSERVATION_PERIOD).await;
+    assert!(!receiver.has_row("other"));
+    intact.start();
+    cluster.wait_until_converged().await;
+    wait_for_state(source, Consistent).await;
 }

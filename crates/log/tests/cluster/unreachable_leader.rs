@@ -1,36 +1,54 @@
 //! A firewall can block the connections to a leader, and pass those that it opens.
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
 
-use tokio::io::copy_bidirectional;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::task::JoinSet;
+use tokio::sync::watch;
 
 use crate::harness::*;
 
-/// Relays connections to `address`. Dropping the future closes them.
-async fn run_proxy(listener: Arc<TcpListener>, address: String) {
-    let mut relays = JoinSet::new();
+/// Each item has the replica that opens a connection, and the one that accepts it.
+type BlockedLinks = watch::Sender<BTreeSet<(usize, usize)>>;
+
+/// The preamble, the greeting's length and its version precede the sender's replica number.
+const SENDER_OFFSET: usize = 6;
+
+/// Relays each connection to the replica `target` at `address`, until its link is blocked.
+async fn run_proxy(
+    listener: TcpListener,
+    address: String,
+    target: usize,
+    blocked_links: BlockedLinks,
+) {
     while let Ok((mut client, _)) = listener.accept().await {
         let mut server = TcpStream::connect(&address).await.unwrap();
-        relays.spawn(async move {
+        let mut blocked_links = blocked_links.subscribe();
+        tokio::spawn(async move {
             client.set_nodelay(true)?;
             server.set_nodelay(true)?;
-            copy_bidirectional(&mut client, &mut server).await
+            let mut prefix = [0; SENDER_OFFSET + 1];
+            client.read_exact(&mut prefix).await?;
+            server.write_all(&prefix).await?;
+            let link = (prefix[SENDER_OFFSET].into(), target);
+            tokio::select! {
+                biased;
+                _ = blocked_links.wait_for(|links| links.contains(&link)) => Ok(()),
+                result = copy_bidirectional(&mut client, &mut server) => result.map(drop),
+            }
         });
     }
 }
 
-#[tokio::test]
-async fn followers_commit_after_the_leader_stops_accepting_connections() {
-    let mut cluster = Cluster::create(3, |_| {}).await;
-    let mut proxies = Vec::new();
-    for node in &mut cluster.nodes {
-        let listener = Arc::new(TcpListener::bind("127.0.0.1:0").await.unwrap());
-        let proxy = run_proxy(listener.clone(), node.get_url().replace("http://", ""));
+/// Blocks the connections from all other nodes to `zone_size` nodes that include the leader.
+async fn assert_all_nodes_commit(node_count: u32, zone_size: usize) {
+    let mut cluster = Cluster::create(node_count, |_| {}).await;
+    let blocked_links = BlockedLinks::default();
+    for (index, node) in cluster.nodes.iter_mut().enumerate() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = node.get_url().replace("http://", "");
         node.config.member.url = format!("http://{}", listener.local_addr().unwrap());
-        // The listener outlives its proxy, so that no other test gets the port.
-        proxies.push((tokio::spawn(proxy), listener));
+        tokio::spawn(run_proxy(listener, address, index, blocked_links.clone()));
     }
     let urls = cluster.list_urls();
     (cluster.nodes.iter_mut()).for_each(|node| node.config.seed_urls = urls.clone());
@@ -44,9 +62,22 @@ async fn followers_commit_after_the_leader_stops_accepting_connections() {
     cluster.wait_until_converged().await;
 
     let order = cluster.order_by_leadership().await;
-    proxies[order[0]].0.abort();
-    (&mut proxies[order[0]].0).await.unwrap_err();
+    let (zone, others) = order.split_at(zone_size);
+    for &target in zone {
+        blocked_links
+            .send_modify(|links| links.extend(others.iter().map(|&source| (source, target))));
+    }
     for index in order {
         cluster.nodes[index].upsert("row").await;
     }
+}
+
+#[tokio::test]
+async fn followers_commit_after_the_leader_stops_accepting_connections() {
+    assert_all_nodes_commit(3, 1).await;
+}
+
+#[tokio::test]
+async fn followers_commit_if_only_a_minority_can_connect_to_the_leader() {
+    assert_all_nodes_commit(5, 2).await;
 }

@@ -103,12 +103,9 @@ impl LogNode {
             return Ok(());
         }
         let needed_bytes = UPDATE_MEMORY_FACTOR * size_bytes as u64;
-        let shortage = self.replica.log.find_memory_shortage(needed_bytes);
-        let Ok(Ok(shortage)) = tokio::time::timeout_at(deadline.into(), shortage).await else {
-            return Err(Error::unavailable(
-                "the write was not applied: no quorum reported its free memory within timeout_ms",
-            ));
-        };
+        let shortage = (self.replica.log)
+            .find_memory_shortage(needed_bytes, deadline)
+            .await?;
         let Some((replica, free_bytes)) = shortage else {
             return Ok(());
         };

@@ -4,9 +4,10 @@
 use std::time::{Duration, Instant};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tidegate_core::command::cost::MAX_COMMAND_COST;
+use tidegate_core::command::cost::{MAX_COMMAND_COST, estimate_update_cost};
 use tidegate_core::command::staged::{StagedAction, StagedCommand};
 use tidegate_core::command::{CommandOutcome, Operation, Progress, RowChanges};
+use tidegate_core::limits::MAX_ATTRIBUTES_BYTES;
 use tidegate_core::{ClusterVersion, Command, Error, ErrorCode, Result};
 use tidegate_filter::check_delete_filters;
 use tidegate_proto::WriteRequest;
@@ -23,6 +24,9 @@ const BLOCKED_STEP_INTERVAL: Duration = Duration::from_millis(10);
 
 /// A longer filter takes its turn before the first step, in which every replica starts to parse it.
 const MAX_SHORT_FILTER_BYTES: usize = 64 << 10;
+
+/// A node that may be further behind asks the leader for the size of all updated rows.
+const MAX_ROW_SIZE_STALENESS: Duration = Duration::from_secs(1);
 
 /// If an abort does not reach the log within this time, the parts stay until their lease ends.
 const ABORT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -70,10 +74,8 @@ impl LogNode {
             }
             Operation::ChangeRows { changes, .. } => {
                 let cost = self
-                    .replica
-                    .store
-                    .pin_latest()
-                    .estimate_write_cost(command.collection, &changes);
+                    .estimate_write_cost(command.collection, &changes, write.deadline)
+                    .await?;
                 let Some(cost) = cost else {
                     return self
                         .commit_staged(write, command.request_id, command.collection, changes)
@@ -98,6 +100,36 @@ impl LogNode {
         }
         self.propose_by_cost(&command, write, Backpressure::Indexes)
             .await
+    }
+
+    /// Returns the cost of `changes` as one command, or `None` if they must be staged.
+    ///
+    /// This node may have older and smaller versions of the updated rows. Its sizes suffice only if
+    /// it is current and the rows are too few to exceed the limit at any size.
+    async fn estimate_write_cost(
+        &self,
+        collection: &str,
+        changes: &RowChanges<'_>,
+        deadline: Instant,
+    ) -> Result<Option<Duration>> {
+        let (log, updates) = (&self.replica.log, &changes.base.updates);
+        let snapshot = self.replica.store.pin_latest();
+        let Some(local_cost) = snapshot.estimate_write_cost(collection, changes) else {
+            return Ok(None);
+        };
+        let is_current = (log.get_freshness_floor(MAX_ROW_SIZE_STALENESS))
+            .is_some_and(|floor| floor <= snapshot.get_timestamp());
+        let max_cost = estimate_update_cost(0, updates.len() * MAX_ATTRIBUTES_BYTES);
+        if updates.is_empty() || (is_current && max_cost <= MAX_COMMAND_COST) {
+            return Ok(Some(local_cost));
+        }
+        let ids = Vec::from_iter(updates.iter().map(|update| update.id));
+        let local_bytes = snapshot.measure_rows(collection, &ids);
+        drop(snapshot);
+        let leader_bytes = log.measure_rows(collection, &ids, deadline).await?;
+        let added_cost = estimate_update_cost(0, leader_bytes)
+            .saturating_sub(estimate_update_cost(0, local_bytes));
+        Ok(Some(local_cost + added_cost).filter(|&cost| cost <= MAX_COMMAND_COST))
     }
 
     /// Storing and indexing rows outrank reads. While the node has many reads, the bulk writes of a

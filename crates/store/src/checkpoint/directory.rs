@@ -11,7 +11,7 @@ use super::manifest::{FileId, FileKind, Manifest};
 use super::{Checkpoint, CheckpointFile};
 use crate::file::{
     FileFormat, TEMPORARY_SUFFIX, add_path, create_corruption_error, create_directory, read_file,
-    sync_directory, write_file,
+    sync_directory, sync_file, write_file,
 };
 
 /// Holds the name of the current manifest, or nothing before the first checkpoint.
@@ -149,7 +149,7 @@ impl CheckpointDirectory {
         for name in names.chain([id.get_name(FileKind::Manifest)]) {
             let path = source.join(&name);
             fs::File::open(&path)
-                .and_then(|file| file.sync_all())
+                .and_then(|file| sync_file(&file))
                 .and_then(|()| fs::rename(&path, self.path.join(&name)))
                 .map_err(add_path(&path))?;
         }

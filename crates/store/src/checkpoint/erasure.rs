@@ -180,6 +180,8 @@ pub(super) fn finish_erasure(directory: &Path) -> io::Result<()> {
     let (id, patches): (FileId, Vec<Patch>) =
         postcard::from_bytes(&read_file(&redo_path, REDO_FORMAT)?)
             .map_err(|error| create_corruption_error(&redo_path, error))?;
+    // The write of the redo file may have failed after its rename.
+    sync_directory(directory)?;
     let file = Erasure::open(directory, id)?.file;
     for patch in patches {
         file.write_all_at(&patch.build_content(), patch.offset)?;

@@ -12,6 +12,7 @@ use super::directory::find_manifest;
 use super::load::load_checkpoint;
 use super::manifest::{FileId, FileKind, Manifest};
 use super::save::SavedState;
+use crate::file::sync_directory;
 use crate::state::State;
 
 /// Holds the path of the staged files, relative to the parent of the store's directory.
@@ -49,7 +50,9 @@ impl StagedCheckpoint {
         let marker = directory.join(MARKER_FILE_NAME);
         fs::write(&marker, relative_path.as_os_str().as_bytes())?;
         let result = Self::read(source);
-        fs::remove_file(marker).and(result)
+        fs::remove_file(marker)?;
+        // After a power loss the marker would name a later download, which the log has not accepted.
+        sync_directory(directory).and(result)
     }
 
     /// Repeats an interrupted [`load`](Self::load), once. A failure leaves the current checkpoint.

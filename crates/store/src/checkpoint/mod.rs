@@ -43,7 +43,7 @@ use tidegate_core::{Error, Timestamp};
 use crate::deduplication::{RequestChunk, WindowSummary};
 use crate::file::FileReader;
 use crate::state::State;
-use crate::{ChangeBatch, Snapshot, Store, StoreError, StoreOptions};
+use crate::{ChangeBatch, Checksum, Snapshot, Store, StoreError, StoreOptions};
 
 /// A checkpoint examines every slot, so at least this many bytes a slot are written between two.
 const MIN_INTERVAL_BYTES_PER_SLOT: u64 = 32;
@@ -384,7 +384,11 @@ impl Checkpointer {
         blocks
     }
 
-    pub fn install(&mut self, source: &Path) -> Result<(Arc<Checkpoint>, State), StoreError> {
+    pub fn install(
+        &mut self,
+        source: &Path,
+        verify_rows: impl FnOnce(&[u8], Checksum) -> std::io::Result<()>,
+    ) -> Result<(Arc<Checkpoint>, State), StoreError> {
         let StagedCheckpoint {
             id,
             manifest,
@@ -392,6 +396,7 @@ impl Checkpointer {
             saved_state,
             ..
         } = StagedCheckpoint::load(&self.path, source)?;
+        verify_rows(&manifest.log_state, state.catalog.compute_checksum())?;
         state.requests.enable_checkpoints();
 
         self.cancel_jobs();
