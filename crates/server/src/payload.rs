@@ -16,7 +16,7 @@ pub(crate) const PAYLOAD_TIMEOUT: Duration = Duration::from_secs(30);
 pub(crate) const BULK_PAYLOAD_BYTES: usize = 1 << 20;
 /// The total size of the large payloads that a node holds at once, and that of the bulk ones.
 const MEMORY_BUDGET_BYTES: usize = 256 << 20;
-const BUDGET_RETRY_AFTER_MS: u32 = 200;
+pub(crate) const BUDGET_RETRY_AFTER_MS: u32 = 200;
 
 /// Limits the total size of large and of bulk payloads. Small ones are exempt.
 #[derive(Clone)]

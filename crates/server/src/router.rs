@@ -11,7 +11,7 @@ use tidegate_core::Error;
 use tidegate_node::Node;
 use tower::ServiceExt;
 
-use crate::grpc::{self, GrpcRouter, KeylessCalls};
+use crate::grpc::{self, GrpcRouter, KeylessCalls, WaitingStreams};
 use crate::http::{self, HttpError};
 use crate::proxy;
 use crate::security::OriginPolicy;
@@ -35,12 +35,14 @@ impl Router {
         })
     }
 
-    /// Answers `request`, with `refusal` if there is one. `keyless_calls` are those of its connection.
+    /// Answers `request`, with `refusal` if there is one. `keyless_calls` and `waiting_streams` are
+    /// those of its connection.
     pub(crate) fn route(
         &self,
         request: Request,
         refusal: Option<Error>,
         keyless_calls: &KeylessCalls,
+        waiting_streams: &WaitingStreams,
     ) -> impl Future<Output = Response> + Send + use<> {
         let is_grpc = is_grpc_request(&request);
         let refusal = refusal.or_else(|| {
@@ -61,7 +63,7 @@ impl Router {
                 let convert_error = move |error| create_error_response(error, is_grpc);
                 pass.unwrap_or_else(convert_error).boxed()
             }
-            (None, _) if is_grpc => self.grpc.route(request, keyless_calls),
+            (None, _) if is_grpc => self.grpc.route(request, keyless_calls, waiting_streams),
             (None, _) => {
                 let response = self.http.clone().oneshot(request);
                 return Either::Left(response.map(IntoResponse::into_response));

@@ -5,6 +5,7 @@
 //! messages off the I/O threads.
 
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use axum::body::Body;
@@ -14,11 +15,13 @@ use futures::future::BoxFuture;
 use http_body::Body as _;
 use prost::Message;
 use tidegate_core::{Error, Result};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::unconstrained;
 use tokio::time::Sleep;
 
 use crate::payload::{
-    BULK_PAYLOAD_BYTES, LARGE_PAYLOAD_BYTES, MemoryBudget, PAYLOAD_TIMEOUT, Payload,
-    create_size_error, create_timeout_error,
+    BUDGET_RETRY_AFTER_MS, BULK_PAYLOAD_BYTES, LARGE_PAYLOAD_BYTES, MemoryBudget, PAYLOAD_TIMEOUT,
+    Payload, create_size_error, create_timeout_error,
 };
 use crate::transport::set_bulk_connection;
 
@@ -41,6 +44,31 @@ pub(super) fn encode_message(message: &impl Message) -> Bytes {
     buffer.into()
 }
 
+/// Counts the streams of one connection that wait for the [`MemoryBudget`]. Their unread bytes
+/// take connection window, which the streams that hold the budget need.
+#[derive(Clone)]
+pub(crate) struct WaitingStreams(Arc<Semaphore>);
+
+impl WaitingStreams {
+    pub(crate) const MAX_COUNT: u32 = 15;
+
+    fn acquire_permit(&self) -> Result<OwnedSemaphorePermit> {
+        self.0.clone().try_acquire_owned().map_err(|_| {
+            let message = format!(
+                "the connection's streams that wait for request memory have reached the limit of {}",
+                Self::MAX_COUNT
+            );
+            Error::overloaded(message, BUDGET_RETRY_AFTER_MS)
+        })
+    }
+}
+
+impl Default for WaitingStreams {
+    fn default() -> Self {
+        Self(Arc::new(Semaphore::new(Self::MAX_COUNT as usize)))
+    }
+}
+
 /// Splits a request body into messages.
 pub(super) struct MessageReader {
     body: Body,
@@ -49,8 +77,9 @@ pub(super) struct MessageReader {
     unread_chunk: Bytes,
     prefix: Vec<u8>,
     payload: Payload,
-    /// Whether a message waits for the budget. Otherwise it is refused.
-    waits_for_budget: bool,
+    /// Absent if a message that exceeds the budget is refused.
+    waiting_streams: Option<WaitingStreams>,
+    waiting_permit: Option<OwnedSemaphorePermit>,
     /// Whether a bulk message moves the connection off its I/O thread while it arrives.
     pub may_move_connection: bool,
     reserving: Option<BoxFuture<'static, Payload>>,
@@ -67,7 +96,8 @@ impl MessageReader {
             unread_chunk: Bytes::new(),
             prefix: Vec::with_capacity(PREFIX_BYTES),
             payload: Payload::default(),
-            waits_for_budget: false,
+            waiting_streams: None,
+            waiting_permit: None,
             may_move_connection: true,
             reserving: None,
             timeout: None,
@@ -75,9 +105,9 @@ impl MessageReader {
     }
 
     /// Makes messages wait for the budget, on a stream that a refusal would end.
-    pub(super) fn with_backpressure(self) -> Self {
+    pub(super) fn with_backpressure(self, waiting_streams: WaitingStreams) -> Self {
         Self {
-            waits_for_budget: true,
+            waiting_streams: Some(waiting_streams),
             ..self
         }
     }
@@ -86,8 +116,17 @@ impl MessageReader {
     pub(super) fn poll_message(&mut self, context: &mut Context) -> Poll<Result<Option<Payload>>> {
         loop {
             if let Some(reserving) = &mut self.reserving {
-                self.payload = ready!(reserving.poll_unpin(context));
-                self.reserving = None;
+                let Poll::Ready(payload) = reserving.poll_unpin(context) else {
+                    if let (Some(streams), None) = (&self.waiting_streams, &self.waiting_permit) {
+                        // A refused stream must give up its position in the budget's queue.
+                        let permit = streams
+                            .acquire_permit()
+                            .inspect_err(|_| self.reserving = None);
+                        self.waiting_permit = Some(permit?);
+                    }
+                    return Poll::Pending;
+                };
+                (self.payload, self.reserving, self.waiting_permit) = (payload, None, None);
             }
             if let Some(payload) = self.consume_chunk()? {
                 self.timeout = None;
@@ -140,8 +179,13 @@ impl MessageReader {
             set_bulk_connection(self.may_move_connection && is_incomplete);
         }
         // Streams that waited while each held a part of the budget would deadlock.
-        if self.waits_for_budget && length > LARGE_PAYLOAD_BYTES && !self.payload.is_large() {
-            self.reserving = Some(self.budget.clone().wait_for_payload(length).boxed());
+        if self.waiting_streams.is_some()
+            && length > LARGE_PAYLOAD_BYTES
+            && !self.payload.is_large()
+        {
+            // A cooperative yield would count as waiting.
+            let reserve = unconstrained(self.budget.clone().wait_for_payload(length));
+            self.reserving = Some(reserve.boxed());
             return Ok(None);
         }
         let chunk = self.take_bytes(length - self.payload.as_slice().len());
@@ -214,7 +258,8 @@ mod tests {
             .await;
         let messages = [LARGE_PAYLOAD_BYTES, BULK_PAYLOAD_BYTES].map(|length| "x".repeat(length));
         let body = Body::from(Vec::from_iter(messages.iter().flat_map(encode_message)));
-        let mut reader = MessageReader::new(body, budget, usize::MAX).with_backpressure();
+        let mut reader = MessageReader::new(body, budget, usize::MAX)
+            .with_backpressure(WaitingStreams::default());
         let mut poll_message = || {
             let payload = poll_fn(|context| reader.poll_message(context)).now_or_never()?;
             Some(String::decode(payload.unwrap().unwrap().as_slice()).unwrap())

@@ -29,6 +29,7 @@ use tidegate_proto::{MAX_PROXIED_REQUEST_BYTES, PROXY_METADATA_KEY, convert_erro
 use tonic::Status;
 
 use self::decode::decode_message;
+pub(crate) use self::framing::WaitingStreams;
 use self::framing::{MessageReader, encode_message};
 use self::multiplex::MultiplexStream;
 pub(crate) use self::standard_services::KeylessCalls;
@@ -58,6 +59,7 @@ impl GrpcRouter {
         &self,
         request: Request,
         keyless_calls: &KeylessCalls,
+        waiting_streams: &WaitingStreams,
     ) -> BoxFuture<'static, Response> {
         let uri = request.uri().clone();
         let Some((SERVICE_NAME, method)) = uri.path().trim_start_matches('/').split_once('/')
@@ -76,7 +78,13 @@ impl GrpcRouter {
                 true => MAX_PROXIED_REQUEST_BYTES,
                 false => MAX_REQUEST_BYTES,
             };
-            let stream = MultiplexStream::new(service, role, body, max_request_bytes);
+            let stream = MultiplexStream::new(
+                service,
+                role,
+                body,
+                max_request_bytes,
+                waiting_streams.clone(),
+            );
             return ready(create_response(Body::new(stream))).boxed();
         }
         if method == "Dump" {

@@ -25,7 +25,7 @@ use tidegate_proto::wire::measure_first_response;
 
 use super::create_trailers;
 use super::dispatch::{GroupQueue, RequestGroup, split_frame};
-use super::framing::{MessageReader, PREFIX_BYTES, create_prefix};
+use super::framing::{MessageReader, PREFIX_BYTES, WaitingStreams, create_prefix};
 use super::pending::{Completion, PendingRequests};
 use crate::payload::BULK_PAYLOAD_BYTES;
 use crate::security::Role;
@@ -92,6 +92,7 @@ impl MultiplexStream {
         role: Role,
         body: Body,
         max_request_bytes: usize,
+        waiting_streams: WaitingStreams,
     ) -> Self {
         Self {
             reader: MessageReader::new(
@@ -99,7 +100,7 @@ impl MultiplexStream {
                 service.budget.clone(),
                 max_request_bytes + EXTRA_FRAME_BYTES,
             )
-            .with_backpressure(),
+            .with_backpressure(waiting_streams),
             shutdown: service.shutdown.child_token().cancelled_owned().boxed(),
             service,
             role,

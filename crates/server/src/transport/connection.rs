@@ -35,7 +35,7 @@ use super::shedding::SheddingStream;
 use super::socket::MigratingSocket;
 use super::unsent::{ChargedBody, UnsentFrames};
 use crate::endpoint::OperationKind;
-use crate::grpc::KeylessCalls;
+use crate::grpc::{KeylessCalls, WaitingStreams};
 use crate::http::encode_error;
 use crate::payload::BULK_PAYLOAD_BYTES;
 use crate::router::{Router, is_grpc_request};
@@ -51,7 +51,7 @@ const EVICTION_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_HEADER_BYTES: usize = 64 << 10;
 const MAX_CONCURRENT_STREAMS: u32 = 1024;
 const STREAM_WINDOW_BYTES: u32 = 4 << 20;
-const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
+const CONNECTION_WINDOW_BYTES: u32 = (WaitingStreams::MAX_COUNT + 1) * STREAM_WINDOW_BYTES;
 const MAX_HTTP2_FRAME_BYTES: u32 = 256 << 10;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -169,6 +169,7 @@ impl Acceptor {
         S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
     {
         let keyless_calls = KeylessCalls::for_connection();
+        let waiting_streams = WaitingStreams::default();
         let has_request = AtomicBool::new(false);
         let unsent_frames = Arc::<UnsentFrames>::default();
         let service = self.service.clone();
@@ -197,7 +198,9 @@ impl Acceptor {
             } else {
                 request.map(|body| Body::new(LingeringBody::new(body)))
             };
-            let response = self.router.route(request, refusal.clone(), &keyless_calls);
+            let response =
+                self.router
+                    .route(request, refusal.clone(), &keyless_calls, &waiting_streams);
             let frames = unsent_frames.clone();
             let charge_body = move |body: Body| {
                 select_thread(body.size_hint());

@@ -1,7 +1,10 @@
 //! Clients that misbehave at the level of HTTP/2 frames.
 
+use std::future::poll_fn;
 use std::io;
 
+use axum::http::Request;
+use futures::future::select_all;
 use serde_json::json;
 use tidegate_node::ResponseCharge;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -98,5 +101,49 @@ async fn a_client_that_withholds_window_is_disconnected_when_memory_is_low() {
     // The keep-alive timeout would also close the connection, but only after a ping.
     while let Ok((kind, _)) = read_frame(&mut stream).await {
         assert_ne!(kind, PING);
+    }
+}
+
+#[tokio::test]
+async fn streams_that_wait_for_the_request_budget_leave_window_for_others() {
+    const STREAM_WINDOW_BYTES: usize = 4 << 20;
+    let node = TestNode::start().await;
+    let socket = TcpStream::connect(node.url.trim_start_matches("http://")).await;
+    let (client, connection) = h2::client::handshake(socket.unwrap()).await.unwrap();
+    tokio::spawn(connection);
+    // Eight messages of 32 MiB take the budget, fifteen wait, and the last is refused.
+    let (mut responses, mut streams) = (Vec::new(), Vec::new());
+    for _ in 0..24 {
+        let url = format!("{}/tidegate.v1.Tidegate/Multiplex", node.url);
+        let request = Request::post(url).header("content-type", "application/grpc");
+        let mut client = client.clone().ready().await.unwrap();
+        let (response, mut stream) =
+            (client.send_request(request.body(()).unwrap(), false)).unwrap();
+        stream.send_data(vec![0, 2, 0, 0, 0].into(), false).unwrap();
+        streams.push(stream);
+        responses.push(Box::pin(async {
+            let mut body = response.await.unwrap().into_body();
+            while body.data().await.is_some() {}
+            tonic::Status::from_header_map(&body.trailers().await.unwrap().unwrap()).unwrap()
+        }));
+    }
+    let (status, index, responses) = select_all(responses).await;
+    assert_contains(status.message(), &["limit of 15"]);
+    streams.remove(index);
+    let fill_windows = async {
+        for stream in &mut streams {
+            let mut remaining_bytes = STREAM_WINDOW_BYTES - 5;
+            stream.reserve_capacity(remaining_bytes);
+            while remaining_bytes > 0 {
+                let capacity = poll_fn(|context| stream.poll_capacity(context)).await;
+                let length = capacity.unwrap().unwrap();
+                stream.send_data(vec![0; length].into(), false).unwrap();
+                remaining_bytes -= length;
+            }
+        }
+    };
+    tokio::select! {
+        () = fill_windows => {}
+        (status, ..) = select_all(responses) => panic!("a stream ended with {status}"),
     }
 }
