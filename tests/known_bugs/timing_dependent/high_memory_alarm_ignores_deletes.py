@@ -1,4 +1,7 @@
-"""The memory alarm that an index node causes does not end after 60% of all rows are deleted."""
+"""The alarm of a node at 87% of its memory does not end after 60% of all rows are deleted.
+
+With --control the node is at 83%.
+"""
 
 import time
 
@@ -14,16 +17,15 @@ def create_attributes(row_id):
 
 
 def find_bug():
-    # The control has no index node, so the limit applies to the log node.
     with Cluster(
         get_port(17200),
-        index_node_count=0 if IS_CONTROL else 1,
+        index_node_count=1,
         arguments=["--enable-fault-injection", "--log-retention-mib", "32"],
     ) as cluster:
         log_node = cluster.nodes[0]
-        limited_node = (cluster.index_nodes or cluster.nodes)[0]
+        limited_node = cluster.index_nodes[0]
         log_node.create_collection("notes", DIMENSION)
-        assert IS_CONTROL or cluster.set_shards({"shards": 1})
+        assert cluster.set_shards({"shards": 1})
         channel = open_channel(log_node)
         for start in range(0, ROW_COUNT, 2000):
             write = encode_upserts(
@@ -48,7 +50,7 @@ def find_bug():
         # Under the alarm a node releases free memory, so the limit is set again until the use is
         # steady.
         for _ in range(6):
-            set_limit(0.83)
+            set_limit(0.83 if IS_CONTROL else 0.87)
             time.sleep(2)
         assert upsert_row()[0] == 429, "the alarm was not raised"
         initial_mib = limited_node.get_memory_mib("RssAnon")
