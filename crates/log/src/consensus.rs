@@ -33,9 +33,10 @@ use crate::wal::{Wal, WalGuard, WalOptions};
 
 pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// A follower campaigns after the leader's lease, which lasts the maximum, plus a random time in
-/// this range: 600 to 800 ms after the last message. [`crate::failover`] usually acts earlier.
-const ELECTION_TIMEOUT_MS: std::ops::Range<u64> = 200..400;
-/// Raft accepts writes only while a quorum has acknowledged a message sent this recently.
+/// this range: 1.2 to 2 s after the last message. [`crate::failover`] usually acts earlier.
+const ELECTION_TIMEOUT_MS: std::ops::Range<u64> = 200..1000;
+/// Raft accepts writes only while a quorum has acknowledged a message sent this recently, so it
+/// must exceed the round trip. The handshake's timeout allows less than this with a cluster secret.
 pub(crate) const LEADER_LEASE: Duration = Duration::from_millis(ELECTION_TIMEOUT_MS.end);
 const MAX_UNAPPLIED_BYTES: u64 = 32 << 20;
 const WRITE_TEST_BYTES: usize = 1 << 20;

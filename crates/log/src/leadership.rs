@@ -10,7 +10,7 @@ use openraft::async_runtime::WatchReceiver;
 use tidegate_core::{ClusterVersion, Timestamp};
 
 use crate::config::{ReplicaId, format_node_id};
-use crate::consensus::{Consensus, LEADER_LEASE};
+use crate::consensus::Consensus;
 use crate::context::Context;
 use crate::health::{NodeHealth, get_sustained_health};
 use crate::proposer::MAX_BATCHES_IN_FLIGHT;
@@ -21,6 +21,9 @@ const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
 /// A successor has been heard from this recently.
 const MAX_SUCCESSOR_SILENCE: Duration = Duration::from_secs(1);
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// A check fails if the quorum's last acknowledgement is older, beyond the two round trips that any
+/// successor would need.
+const MAX_ACKNOWLEDGEMENT_AGE: Duration = Duration::from_millis(400);
 /// The excess of failed over passed checks at which a leader resigns.
 const MAX_LAPSE_COUNT: u32 = 6;
 /// The consecutive checks without pings from a quorum at which a leader resigns. A follower pings
@@ -101,7 +104,7 @@ async fn hand_over_among(
     }
 }
 
-/// Resigns when acknowledgements keep arriving later than the lease, or when this leader keeps
+/// Resigns when acknowledgements keep arriving late, or when this leader keeps
 /// applying entries much later than a follower does. It also resigns when no quorum's pings arrive.
 ///
 /// Raft refuses writes without a lease, and answers a write only after the leader has applied it.
@@ -117,10 +120,13 @@ pub(crate) async fn resign_when_stalled(context: &Context, consensus: &Consensus
         tokio::time::sleep(CHECK_INTERVAL).await;
         let is_apply_slow = context.store.get_applied_timestamp() < applied_elsewhere;
         let acknowledged_at = consensus.raft.metrics().borrow_watched().last_quorum_acked;
+        let peers = context.health.list_peer_healths().into_values();
+        let best_round_trip = peers.filter_map(|peer| peer.quorum_round_trip).min();
+        let max_age = MAX_ACKNOWLEDGEMENT_AGE + 2 * best_round_trip.unwrap_or_default();
         // Only a leader has that time.
         lapse_count = match acknowledged_at {
             Some(_) if crate::space::should_resign(context) => MAX_LAPSE_COUNT,
-            Some(time) if is_apply_slow || time.elapsed() > LEADER_LEASE => lapse_count + 1,
+            Some(time) if is_apply_slow || time.elapsed() > max_age => lapse_count + 1,
             _ => lapse_count.saturating_sub(1),
         };
         if lapse_count >= MAX_LAPSE_COUNT {

@@ -8,7 +8,7 @@ use tidegate_core::Error;
 
 use crate::batch::{BatchPart, CommandBatch};
 use crate::checksums::report_checksums;
-use crate::consensus::Consensus;
+use crate::consensus::{Consensus, LEADER_LEASE};
 use crate::context::Context;
 use crate::proposer::FORWARD_TIMEOUT;
 use crate::queue::Waiter;
@@ -152,7 +152,9 @@ async fn confirm_commit(
     consensus: &Consensus,
     is_urgent: bool,
 ) -> Result<Confirmation, RequestError> {
-    let read_index = LinearizerOption::new(Some(Duration::ZERO), is_urgent);
+    let read_index = LinearizerOption::new(Some(Duration::ZERO), is_urgent)
+        // The next heartbeat waits for the reply to the previous one.
+        .with_wait_timeout(2 * LEADER_LEASE);
     let confirmed = consensus.raft.ensure_linearizable(read_index).await;
     confirmed.map_err(|_| RequestError::NotLeader)?;
     Ok(Confirmation {

@@ -17,7 +17,8 @@ use crate::raft_types::{StoredMembership, Types};
 use crate::status::RecoveryCause;
 use crate::transport::{NodeDescription, NodeDetails, Peer};
 
-/// A leader is forgotten after this long without contact between it and this node or a quorum.
+/// A leader is forgotten after this long without contact between it and this node or a quorum,
+/// plus two round trips: an acknowledged heartbeat is that old when the next reply arrives.
 const LEADER_CONTACT_TIMEOUT: Duration = Duration::from_millis(700);
 const REFRESH_INTERVAL: Duration = Duration::from_millis(250);
 const REMOVAL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -111,7 +112,11 @@ pub(crate) async fn maintain_view(context: &Context, consensus: &Consensus) -> S
                 .iter()
                 .any(|voters| voters.iter().eq([&metrics.id])),
         );
-        let leader = find_leader(&metrics);
+        let round_trip = crate::health::get_local_health(context).quorum_round_trip;
+        let leader = find_leader(
+            &metrics,
+            LEADER_CONTACT_TIMEOUT + 2 * round_trip.unwrap_or_default(),
+        );
         context.view.send_if_modified(|view| {
             let is_leader_changed = std::mem::replace(&mut view.leader, leader) != leader;
             if is_leader_changed {
@@ -177,9 +182,9 @@ async fn compare_with_member(
     }
 }
 
-fn find_leader(metrics: &RaftMetrics<Types>) -> Option<ReplicaId> {
+fn find_leader(metrics: &RaftMetrics<Types>, contact_timeout: Duration) -> Option<ReplicaId> {
     let leader = metrics.vote.leader_id.voted_for;
-    let is_recent = |time: openraft::TokioInstant| time.elapsed() < LEADER_CONTACT_TIMEOUT;
+    let is_recent = |time: openraft::TokioInstant| time.elapsed() < contact_timeout;
     let is_current = if leader == metrics.id {
         let is_sole_voter = metrics.membership_config.voter_ids().eq([leader]);
         let has_quorum = (metrics.last_quorum_acked).is_none_or(|time| is_recent(*time));

@@ -129,14 +129,14 @@ impl Wal {
                 index: log.index,
                 callbacks: Vec::new(),
                 seal_requests: Vec::new(),
-                first_rewritten_index: None,
+                first_rewritten_index: log.first_restored_index,
                 is_sole_voter: true,
                 is_closed: false,
             }),
             flush_requested: Condvar::new(),
             record_file: options.record_file.clone(),
         });
-        let writer = Writer::create(shared.clone(), options, log.segments)?;
+        let writer = Writer::create(shared.clone(), options, log.segments, log.has_read_error)?;
         let thread = if let Some(simulator) = crate::host::get_simulator() {
             tokio::spawn(writer.run_simulated(simulator));
             None

@@ -426,3 +426,32 @@ async fn the_sealed_segments_hold_all_entries_that_were_appended_before() {
         assert_eq!(end_index, index + 1);
     }
 }
+
+#[tokio::test]
+async fn entries_behind_temporary_read_errors_return_unless_they_were_replaced() {
+    for is_replaced in [false, true] {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut wal, guard) = open_wal(directory.path(), None).unwrap();
+        append_flushed(&mut wal, 1, 0..30).await;
+        let mut expected = read_log_ids(&wal).await;
+        drop(guard);
+        for sequence in [0, 2, 3] {
+            segment::UNREADABLE_LOCATION
+                .set(Some((sequence, if sequence == 0 { 4096 } else { 0 })));
+            let (mut wal, _guard) = open_wal(directory.path(), None).unwrap();
+            let entry_count = read_log_ids(&wal).await.len() as u64;
+            assert!(entry_count < 30);
+            wal.seal_segment().await.unwrap();
+            if is_replaced && sequence == 3 {
+                append_flushed(&mut wal, 2, entry_count..entry_count + 1).await;
+                expected = read_log_ids(&wal).await;
+            }
+        }
+        segment::UNREADABLE_LOCATION.set(None);
+        for _ in 0..2 {
+            let (wal, _guard) = open_wal(directory.path(), None).unwrap();
+            assert_eq!(read_log_ids(&wal).await, expected);
+            (crate::markers::Marker::MissingEntries.remove_file(directory.path())).unwrap();
+        }
+    }
+}

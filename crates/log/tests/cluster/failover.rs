@@ -80,3 +80,19 @@ async fn a_node_that_is_cut_off_refuses_writes_before_their_deadline() {
     cluster.wait_until_converged().await;
     assert!(!log.is_cut_off() && !node.has_row("refused"));
 }
+
+#[tokio::test]
+async fn writes_strong_reads_and_elections_succeed_at_round_trips_of_half_a_second() {
+    let cluster = Cluster::start(3, |_| {}).await;
+    cluster
+        .nodes
+        .iter()
+        .for_each(|node| delay_messages(node, 250));
+    for node in &cluster.nodes {
+        node.upsert("a").await;
+    }
+    let order = cluster.order_by_leadership().await;
+    cluster.nodes[order[0]].stop();
+    cluster.nodes[order[1]].upsert("b").await;
+    cluster.wait_until_converged().await;
+}
