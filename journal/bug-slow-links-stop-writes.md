@@ -1,12 +1,16 @@
 # Bug 64: at round trips of 400 ms no write succeeds
 
-Status: open
-
 Found by an independent tester of the log (a model). Leadership also changes every 2 s.
 
 **Cause.** The leader's lease lasts 400 ms from the sending of a heartbeat.
 
-**State.** No fix was tried. openraft ties the lease to the election timeout, so a longer one slows every cluster's
-fallback election.
+**Fix.** The lease lasts 1 s. Three more timeouts ignored that a heartbeat waits for the previous one's reply, so that an
+acknowledgement gets two round trips old. Forgetting a leader and resigning as one now allow two measured round trips
+more, which changes nothing on fast links. A strong read's confirmation waits for two leases.
 
-**Test.** `tests/known_bugs/timing_dependent/slow_links_stop_writes.py`, as an expected failure.
+**Cost.** openraft ties the lease to the election timeout, and cannot change either while it runs. The fallback election
+therefore starts after 1.2 to 2 s instead of 0.6 to 0.8 s, and a split vote is repeated after up to 1 s instead of 0.4 s.
+The [usual failover](fast-failover.md) does not wait for either. Round trips of 1 s or more still stop writes.
+
+**Test.** `writes_strong_reads_and_elections_succeed_at_round_trips_of_half_a_second`. In the tester's script, 35 of 35
+writes succeed, with no handover.
