@@ -86,6 +86,9 @@ pub async fn run(command: MemberCommand) -> anyhow::Result<()> {
             println!("replaced {node_id} with {new_url}");
         }
     }
+    eprintln!(
+        "unless each node's --seeds list the present members, update them and restart the nodes one at a time"
+    );
     Ok(())
 }
 

@@ -21,7 +21,8 @@ use crate::branch::{Branch, ReportedBranches};
 use crate::config::{Member, ReplicaId};
 use crate::consensus::Consensus;
 use crate::context::Context;
-use crate::history::{check_not_diverged, has_forked, report_fork};
+use crate::forks::{find_report_url, has_forked, report_fork};
+use crate::history::check_not_diverged;
 use crate::markers::{Marker, MissingEntries};
 use crate::member_history::MemberHistory;
 use crate::raft_types::{StoredMembership, Vote, VoteRequest, to_position};
@@ -283,20 +284,15 @@ impl Admission<'_> {
                     }
                     Ok(peer) if may_be_founding && !is_seed && peer.node.leader.is_none() => {}
                     Ok(peer) if !self.record_branch(&url, &peer.node, peer.details.as_ref()) => {}
-                    Ok(peer) => match &self.own {
-                        Some(own) if has_forked(&peer.node, peer.details.as_ref(), own) => {
-                            let report = report_fork(Peer::at_url(self.context, &url), own.clone());
-                            self.requests
-                                .push(report.map(|()| Answer::ForkReported).boxed());
-                            self.warn_once(url, "the node has continued an outdated membership");
+                    Ok(peer) if self.detect_fork(&url, &peer) => {
+                        self.warn_once(url, "the node has continued an outdated membership");
+                    }
+                    Ok(peer) => {
+                        if own_cluster_id.is_some() {
+                            self.learn_member_history(&url, &peer);
                         }
-                        _ => {
-                            if own_cluster_id.is_some() {
-                                self.learn_member_history(&url, &peer);
-                            }
-                            self.record_description(round, *peer);
-                        }
-                    },
+                        self.record_description(round, *peer);
+                    }
                     Err(error) if error.is_handshake_failure() => {
                         self.warn_once(url, error);
                     }
@@ -311,6 +307,19 @@ impl Admission<'_> {
                 }
             }
         }
+    }
+
+    /// Returns whether `peer`, which has answered at `url`, has forked. Reports a possible fork too.
+    fn detect_fork(&self, url: &str, peer: &PeerState) -> bool {
+        let Some(own) = &self.own else {
+            return false;
+        };
+        if let Some(url) = find_report_url(url, &peer.node, peer.details.as_ref(), own) {
+            let report = report_fork(Peer::at_url(self.context, &url), own.clone());
+            self.requests
+                .push(report.map(|()| Answer::ForkReported).boxed());
+        }
+        has_forked(&peer.node, peer.details.as_ref(), own)
     }
 
     fn restore_fence_when_due(&mut self) {

@@ -115,7 +115,9 @@ impl Context {
             identity: Identity::default(),
             clock: ClusterClock::new(faults.subscribe()),
             gossip: Gossip::new(config.member.replica, view.subscribe()),
-            member_history: watch::Sender::new(MemberHistory::load_for_start(&config)?),
+            member_history: watch::Sender::new(
+                MemberHistory::read_file(&config.directory)?.unwrap_or_default(),
+            ),
             freshness: Freshness::default(),
             checksums: Checksums::default(),
             queue: CommandQueue::default(),
@@ -286,6 +288,7 @@ impl Context {
                 });
         let mut status = LogStatus {
             members: self.list_members(),
+            learners: view.membership.membership().non_write_voter_ids().collect(),
             leader: view.leader,
             term: 0,
             is_voter: recovery_cause.is_none(),

@@ -18,8 +18,7 @@ use crate::raft_types::{LogId, Proposal, Vote, get_term, to_position};
 use crate::rejoin::{LogPosition, get_epoch};
 use crate::status::RecoveryCause;
 use crate::transport::{
-    CONTROL_TIMEOUT, Lane, NodeDescription, NodeDetails, Peer, PeerError, Request, RequestError,
-    Response,
+    CONTROL_TIMEOUT, Lane, NodeDescription, Peer, PeerError, Request, RequestError, Response,
 };
 use crate::wal::MAX_READ_BYTES;
 
@@ -129,27 +128,8 @@ pub(crate) async fn send_history_request(peer: &Peer, request: Request) -> Resul
     Ok(())
 }
 
-pub(crate) async fn report_fork(peer: Peer, own: (NodeDescription, NodeDetails)) {
-    // Each description of the peer repeats the report.
-    let _ = send_history_request(&peer, Request::ReportFork(own.into())).await;
-}
-
 pub(crate) fn get_log_epoch(node: &NodeDescription) -> Option<u32> {
     node.report.last_log.map(|last| get_epoch(last.term))
-}
-
-/// Returns whether `node` has continued its log from before the membership that `reference` has
-/// committed. Raft never allows that, so only a later epoch may.
-pub(crate) fn has_forked(
-    node: &NodeDescription,
-    details: Option<&NodeDetails>,
-    (reference, reference_details): &(NodeDescription, NodeDetails),
-) -> bool {
-    let index = reference_details.committed_membership.log_id().index();
-    let committed_index = details.and_then(|details| Some(details.committed?.index));
-    node.membership.log_id().index() < index
-        && (node.report.last_log > reference.report.last_log || committed_index >= index)
-        && get_log_epoch(node) <= get_log_epoch(reference)
 }
 
 impl Consensus {
@@ -237,30 +217,6 @@ impl Consensus {
             None => is_lost(logged) || log_id < Some(last),
         };
         if may_lose_write {
-            return self.record_divergence(context).await;
-        }
-        Ok(())
-    }
-
-    /// Stops this node if it has forked from `sender`, and its voters are a minority of those there or
-    /// were their predecessors. A sender that is itself a revived membership meets neither condition.
-    pub(crate) async fn handle_fork_report(
-        &self,
-        context: &Context,
-        sender: &(NodeDescription, NodeDetails),
-    ) -> Result<(), RequestError> {
-        check_not_diverged(context)?;
-        let (own, details) = self.describe(context).await?;
-        let is_minority =
-            2 * own.report.voters.len() < sender.1.committed_membership.voter_ids().count();
-        let change = sender.1.committed_membership.log_id().map(to_position);
-        let has_committed_conflict =
-            (details.committed.zip(change)).is_some_and(|(committed, change)| {
-                committed > change || committed.index >= change.index
-            });
-        let is_predecessor =
-            has_committed_conflict && sender.1.member_history.contains_members(&own.membership);
-        if (is_minority || is_predecessor) && has_forked(&own, Some(&details), sender) {
             return self.record_divergence(context).await;
         }
         Ok(())

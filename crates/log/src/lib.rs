@@ -32,6 +32,7 @@ mod consensus;
 mod context;
 mod failover;
 mod faults;
+mod forks;
 mod freshness;
 mod gossip;
 mod handle;
@@ -64,6 +65,7 @@ mod transport;
 mod version;
 mod view;
 mod wal;
+mod witnesses;
 
 pub use batch::{CommandBatch, CommandBatchBuilder};
 pub use checksums::{ChecksumReport, ChecksumState};

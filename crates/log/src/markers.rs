@@ -23,6 +23,8 @@ pub(crate) enum Marker {
     MissingEntries,
     /// See [`MemberHistory`].
     MemberHistory,
+    /// The member history lacks the removals whose entries were purged before it began.
+    UnknownRemovals,
     /// The epoch of the last forced recovery that took this node's log into account.
     RecoveryEpoch,
     /// See [`crate::history::RecoveredLog`].
@@ -36,6 +38,7 @@ impl Marker {
             Self::Diverged => "diverged",
             Self::MissingEntries => "missing-entries",
             Self::MemberHistory => "member-history",
+            Self::UnknownRemovals => "unknown-removals",
             Self::RecoveryEpoch => "recovery-epoch",
             Self::RecoveredLogs => "recovered-logs",
         }

@@ -7,47 +7,71 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 use tidegate_store::file::FileFormat;
 
-use crate::config::LogConfig;
 use crate::context::Context;
 use crate::markers::Marker;
-use crate::raft_types::{LogId, StoredMembership};
+use crate::raft_types::{LogId, StoredMembership, to_position};
+use crate::rejoin::{MembershipRecord, MembershipRecords};
 use crate::wal::Wal;
 
-/// A summary of the memberships that this node and its peers have seen.
+/// The memberships that this node and its peers have seen.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct MemberHistory {
-    /// The newest membership that had a member at each URL.
-    log_ids_by_url: BTreeMap<String, LogId>,
+    pub(crate) memberships: MembershipRecords<String>,
     /// The newest membership, and the size of its smaller set of voters.
     pub(crate) newest_voter_count: Option<(LogId, usize)>,
-    /// The size of the smallest set of voters.
-    pub(crate) min_voter_count: Option<usize>,
+}
+
+/// The start of a file of format version 1.
+#[derive(Deserialize)]
+struct MemberHistoryV1 {
+    log_ids_by_url: BTreeMap<String, LogId>,
+    newest_voter_count: Option<(LogId, usize)>,
+}
+
+impl From<MemberHistoryV1> for MemberHistory {
+    fn from(file: MemberHistoryV1) -> Self {
+        let mut history = Self {
+            newest_voter_count: file.newest_voter_count,
+            ..Self::default()
+        };
+        for (url, log_id) in file.log_ids_by_url {
+            history.insert_other_url(log_id, url);
+        }
+        history
+    }
+}
+
+fn build_record(membership: &StoredMembership) -> MembershipRecord<String> {
+    let members = membership.nodes();
+    MembershipRecord {
+        member_urls: (members.map(|(&replica, member)| (replica, member.url.clone()))).collect(),
+        voter_sets: membership.membership().get_joint_config().clone(),
+        ..MembershipRecord::default()
+    }
 }
 
 impl MemberHistory {
     const FORMAT: FileFormat = FileFormat {
         magic: *b"TGMEMBRS",
+        version: 2,
+    };
+    const FORMAT_V1: FileFormat = FileFormat {
         version: 1,
+        ..Self::FORMAT
     };
 
     /// Returns `None` if the file in `directory` is absent or damaged.
     pub(crate) fn read_file(directory: &Path) -> io::Result<Option<Self>> {
-        match Marker::MemberHistory.read_value(directory, Self::FORMAT) {
+        let history = match Marker::MemberHistory.read_value(directory, Self::FORMAT) {
+            Err(error) if error.kind() == io::ErrorKind::Unsupported => Marker::MemberHistory
+                .read_value::<MemberHistoryV1>(directory, Self::FORMAT_V1)
+                .map(|file| file.map(Self::from)),
+            result => result,
+        };
+        match history {
             Err(error) if error.kind() == io::ErrorKind::InvalidData => Ok(None),
             result => result,
         }
-    }
-
-    /// Reads the history at a start. A sole voter forgets the URLs that are no longer its seeds,
-    /// so that a copy of its disk waits for them if they become seeds again.
-    pub(crate) fn load_for_start(config: &LogConfig) -> io::Result<Self> {
-        let mut history = Self::read_file(&config.directory)?.unwrap_or_default();
-        if Marker::SoleVoter.is_present(&config.directory)? {
-            history
-                .log_ids_by_url
-                .retain(|url, _| config.seed_urls.contains(url));
-        }
-        Ok(history)
     }
 
     /// Returns the history of only `membership`, one of whose voters also answers at `alias_url`.
@@ -55,65 +79,137 @@ impl MemberHistory {
         membership: &StoredMembership,
         alias_url: Option<&String>,
     ) -> Self {
-        let Some(log_id) = *membership.log_id() else {
-            return Self::default();
-        };
-        let urls = membership
-            .nodes()
-            .map(|(_, member)| &member.url)
-            .chain(alias_url);
-        let voter_sets = membership.membership().get_joint_config();
-        let min_voter_count = voter_sets.iter().map(|voters| voters.len()).min();
-        Self {
-            log_ids_by_url: urls.map(|url| (url.clone(), log_id)).collect(),
-            newest_voter_count: Some(log_id).zip(min_voter_count),
-            min_voter_count,
+        let mut record = build_record(membership);
+        record.other_urls.extend(alias_url.cloned());
+        Self::from_record(*membership.log_id(), &record)
+    }
+
+    /// Returns the history of only the committed `membership`, which directly follows `previous`.
+    pub(crate) fn from_change(previous: &StoredMembership, membership: &StoredMembership) -> Self {
+        let mut record = build_record(membership);
+        record.previous_index = previous.log_id().map(|log_id| log_id.index);
+        Self::from_record(*membership.log_id(), &record)
+    }
+
+    fn from_record(log_id: Option<LogId>, record: &MembershipRecord<String>) -> Self {
+        let mut memberships = MembershipRecords::default();
+        if let Some(log_id) = log_id {
+            memberships.insert_record(to_position(log_id), record);
         }
+        let min_voter_count = record.voter_sets.iter().map(|voters| voters.len()).min();
+        Self {
+            memberships,
+            newest_voter_count: log_id.zip(min_voter_count),
+        }
+    }
+
+    fn insert_other_url(&mut self, log_id: LogId, url: String) {
+        let record = MembershipRecord {
+            other_urls: [url].into(),
+            ..MembershipRecord::default()
+        };
+        self.memberships.insert_record(to_position(log_id), &record);
     }
 
     pub(crate) fn merge(&mut self, other: &Self) {
-        for (url, &log_id) in &other.log_ids_by_url {
-            let newest = self.log_ids_by_url.entry(url.clone()).or_insert(log_id);
-            *newest = log_id.max(*newest);
+        for (&position, record) in other.memberships.get_records() {
+            self.memberships.insert_record(position, record);
         }
         self.newest_voter_count = self.newest_voter_count.max(other.newest_voter_count);
-        self.min_voter_count = self
-            .min_voter_count
-            .into_iter()
-            .chain(other.min_voter_count)
-            .min();
     }
 
-    /// Returns whether `url` is that of a member which was removed before `membership`, or an
-    /// alias of one of its voters. Recovery does not wait for such a seed.
-    pub(crate) fn is_redundant_seed(&self, url: &str, membership: &StoredMembership) -> bool {
-        self.log_ids_by_url
-            .get(url)
-            .is_some_and(|&log_id| Some(log_id) <= *membership.log_id())
-            && membership.nodes().all(|(_, member)| member.url != url)
+    /// See [`MembershipRecords::is_redundant_seed`].
+    pub(crate) fn is_redundant_seed(&self, url: &String, membership: &StoredMembership) -> bool {
+        membership.log_id().is_some_and(|log_id| {
+            (self.memberships).is_redundant_seed(
+                url,
+                to_position(log_id),
+                &build_record(membership),
+            )
+        })
     }
 
-    /// Returns whether every member of `membership` is known from that or a later membership.
-    pub(crate) fn contains_members(&self, membership: &StoredMembership) -> bool {
-        membership
-            .nodes()
-            .all(|(_, member)| self.log_ids_by_url.get(&member.url) >= membership.log_id().as_ref())
+    /// Returns whether every member of `membership` is known from `min_log_id` or a later entry.
+    pub(crate) fn contains_members(
+        &self,
+        membership: &StoredMembership,
+        min_log_id: Option<LogId>,
+    ) -> bool {
+        membership.nodes().all(|(_, member)| {
+            let newest = self.memberships.find_newest_position(&member.url);
+            newest.is_some() && newest >= min_log_id.map(to_position)
+        })
+    }
+
+    /// Returns whether `membership` is known, or is that of an empty log.
+    pub(crate) fn contains_membership(&self, membership: &StoredMembership) -> bool {
+        let expected = build_record(membership);
+        membership.log_id().is_none_or(|log_id| {
+            let record = self.memberships.get_records().get(&to_position(log_id));
+            record.is_some_and(|record| {
+                record.member_urls == expected.member_urls
+                    && record.voter_sets == expected.voter_sets
+            })
+        })
+    }
+
+    /// Returns whether the history would have any membership that its log has committed at the index
+    /// of `membership`.
+    pub(crate) fn covers_index_of(&self, membership: &StoredMembership) -> bool {
+        let index = membership.log_id().map(|log_id| log_id.index);
+        (self.memberships.get_records().iter()).any(|(position, record)| {
+            (record.previous_index.zip(index))
+                .is_some_and(|(previous, index)| previous < index && index <= position.index)
+        })
     }
 }
 
 /// Fills an empty history, such as at the first start after an upgrade, from the entries in `wal`.
 pub(crate) fn rebuild_missing_history(context: &Context, wal: &Wal) {
-    if context.member_history.borrow().newest_voter_count.is_some() {
+    let history = context.member_history.borrow().clone();
+    if (history.memberships.get_records().values()).any(|record| !record.member_urls.is_empty()) {
         return;
     }
-    match wal.list_memberships(0) {
-        Ok(memberships) => {
-            for membership in &memberships {
-                context.merge_member_history(&MemberHistory::from_membership(membership, None));
-            }
-        }
+    let memberships = wal.list_memberships(0).unwrap_or_else(|error| {
         // Entries before the checkpoint are unverified, and the node does not need them.
-        Err(error) => tracing::warn!(%error, "cannot read the earlier memberships"),
+        tracing::warn!(%error, "cannot read the earlier memberships");
+        Vec::new()
+    });
+    for membership in &memberships {
+        context.merge_member_history(&MemberHistory::from_membership(membership, None));
+    }
+    let first_log_id = memberships.first().and_then(|first| *first.log_id());
+    if history.newest_voter_count.is_none()
+        && wal.get_last_log_id().is_some()
+        && first_log_id.is_none_or(|log_id| log_id.index > 0)
+        && let Err(error) = Marker::UnknownRemovals.create_file(&context.config.directory)
+    {
+        tracing::warn!(%error, "cannot store that the member history is incomplete");
+    }
+}
+
+/// Completes a history that was rebuilt from a purged log, by taking the seeds that are no members
+/// to have been removed. Run it only once this node is admitted.
+pub(crate) async fn record_unknown_removals(context: &Context) {
+    let record_removals = async {
+        if !Marker::UnknownRemovals.is_present(&context.config.directory)? {
+            return Ok(());
+        }
+        let membership = (context.wait_for_view(|view| view.leader.is_some()).await).membership;
+        // The seeds of a sole voter may be its future peers, which a copy of its disk must await.
+        if let Some(log_id) = *membership.log_id()
+            && membership.voter_ids().count() > 1
+        {
+            context.member_history.send_modify(|history| {
+                for url in context.iter_peer_seeds() {
+                    history.insert_other_url(log_id, url.clone());
+                }
+            });
+        }
+        (context.change_marker(|directory| Marker::UnknownRemovals.remove_file(directory))).await
+    };
+    if let Err(error) = record_removals.await {
+        tracing::warn!(%error, "cannot complete the member history");
     }
 }
 

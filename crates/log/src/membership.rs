@@ -1,13 +1,15 @@
 //! Adds, removes and replaces members. The leader carries out a change, by joint consensus.
 //!
 //! A new member votes only after it has caught up, and no change may leave the voters without a
-//! live quorum.
+//! live quorum, or an earlier membership with too few [witnesses](crate::witnesses).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::future::join_all;
 use openraft::Instant as _;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{ChangeMembers, LogIdOptionExt};
@@ -18,10 +20,14 @@ use crate::checksums::check_remaining_voters;
 use crate::config::{Member, ReplicaId, format_node_id};
 use crate::consensus::Consensus;
 use crate::context::Context;
+use crate::forks::{has_conflicting_membership, lacks_membership};
+use crate::history::send_history_request;
 use crate::proposer::MAX_BATCHES_IN_FLIGHT;
 use crate::raft_types::LogId;
-use crate::seeds::check_seeds_for_growth;
-use crate::transport::{Lane, MembershipChange, PeerError, Request, RequestError};
+use crate::transport::{
+    CONTROL_TIMEOUT, Lane, MembershipChange, Peer, PeerError, Request, RequestError,
+};
+use crate::witnesses::WitnessCheck;
 
 /// Covers the download of a large checkpoint.
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(24 * 60 * 60);
@@ -63,13 +69,19 @@ async fn send_to_leader(context: &Arc<Context>, request: Request) -> Result<()> 
     }
 }
 
-/// Checks `change` on the leader, and returns the replicas that it removes and adds once the
-/// latter has caught up.
+/// A change that has passed its checks.
+pub(crate) struct PreparedChange {
+    removed: Option<ReplicaId>,
+    added: Option<ReplicaId>,
+    witness_check: WitnessCheck,
+}
+
+/// Checks `change` on the leader, and returns once its new node has caught up.
 pub(crate) async fn prepare_change(
     context: &Arc<Context>,
     consensus: &Consensus,
     change: MembershipChange,
-) -> Result<(Option<ReplicaId>, Option<ReplicaId>)> {
+) -> Result<PreparedChange> {
     let (removed, added_url) = match change {
         MembershipChange::Add { url } => (None, Some(url)),
         MembershipChange::Remove { replica } => (Some(replica), None),
@@ -80,10 +92,52 @@ pub(crate) async fn prepare_change(
         return Err(Error::new(ErrorCode::NotFound, message));
     }
     let added = match added_url {
-        Some(url) => Some(add_learner(context, consensus, &url, removed).await?),
+        Some(url) => Some(check_new_node(context, consensus, &url, removed).await?),
         None => None,
     };
-    Ok((removed, added))
+    let witness_check = check_proposed_voters(context, removed, added.as_ref()).await?;
+    if let Some(member) = &added {
+        add_learner(context, consensus, member).await?;
+    }
+    Ok(PreparedChange {
+        removed,
+        added: added.map(|member| member.replica),
+        witness_check,
+    })
+}
+
+/// Fails if old or empty disks could start a separate database once `added` has replaced `removed`.
+async fn check_proposed_voters(
+    context: &Arc<Context>,
+    removed: Option<ReplicaId>,
+    added: Option<&Member>,
+) -> Result<WitnessCheck> {
+    let view = context.view.borrow().clone();
+    let fetch_reports = |voters: &BTreeSet<ReplicaId>| {
+        // A sole voter may have moved, so its present URL comes last.
+        let members = view.membership.nodes().map(|(_, member)| member);
+        let urls = (members.chain([&context.config.member]).chain(added))
+            .filter(|member| voters.contains(&member.replica))
+            .map(|member| (member.replica, member.url.clone()));
+        WitnessCheck::fetch_reports(context, urls.collect())
+    };
+    // Raft finishes an interrupted change when it adds or removes a learner.
+    if let [_, voters] = &view.membership.membership().get_joint_config()[..]
+        && (added.is_some_and(|member| view.get_member(member.replica) != Some(member))
+            || removed.is_some_and(|replica| !view.is_voter(replica)))
+    {
+        fetch_reports(voters).await.check_running_voters()?;
+    }
+    let mut voters = BTreeSet::from_iter(view.membership.voter_ids());
+    let previous_count = voters.len();
+    voters.retain(|&replica| Some(replica) != removed);
+    voters.extend(added.map(|member| member.replica));
+    let witness_check = fetch_reports(&voters).await;
+    if voters.len() > previous_count {
+        witness_check.check_peer_seeds()?;
+    }
+    witness_check.check_running_voters()?;
+    Ok(witness_check)
 }
 
 /// Carries out `change` on the leader.
@@ -93,7 +147,11 @@ pub(crate) async fn change_membership(
     change: MembershipChange,
 ) -> Result<()> {
     let checked_voters = BTreeSet::from_iter(context.view.borrow().membership.voter_ids());
-    let (removed, added) = prepare_change(&context, &consensus, change).await?;
+    let PreparedChange {
+        removed,
+        added,
+        witness_check,
+    } = prepare_change(&context, &consensus, change).await?;
     let membership = context.view.borrow().membership.clone();
     let mut voters: BTreeSet<ReplicaId> = membership.voter_ids().collect();
     if voters != checked_voters {
@@ -102,7 +160,7 @@ pub(crate) async fn change_membership(
     let removed_learner = removed.filter(|replica| !voters.remove(replica) && added != removed);
     voters.extend(added);
 
-    wait_for_live_quorum(&context, &consensus, &voters, added).await?;
+    wait_for_live_quorum(&context, &consensus, &voters, added, &witness_check).await?;
     check_remaining_voters(&context, &voters).await?;
     // The precondition fails if another change has been made since `membership` was read.
     let unchanged = [openraft::Precondition::LastMembershipLogId {
@@ -112,16 +170,28 @@ pub(crate) async fn change_membership(
         Some(learner) if added.is_none() => ChangeMembers::RemoveNodes([learner].into()),
         Some(learner) => ChangeMembers::Batch(vec![
             ChangeMembers::RemoveNodes([learner].into()),
-            ChangeMembers::ReplaceAllVoters(voters),
+            ChangeMembers::ReplaceAllVoters(voters.clone()),
         ]),
-        None => ChangeMembers::ReplaceAllVoters(voters),
+        None => ChangeMembers::ReplaceAllVoters(voters.clone()),
     };
     let change = async {
-        let changed = consensus
-            .raft
-            .change_membership_if(change, false, unchanged)
-            .await;
-        changed.map(drop).map_err(make_interrupted_error)
+        let mut steps = pin!(
+            consensus
+                .raft
+                .change_membership_if(change, false, unchanged)
+        );
+        // Raft proposes the final entry only when `steps` is polled again.
+        let changed = tokio::select! {
+            biased;
+            Some(joint) = wait_for_joint_entry(&consensus, *membership.log_id()) => {
+                wait_for_witnesses(&context, &consensus, &witness_check, joint).await?;
+                steps.await
+            }
+            changed = &mut steps => changed,
+        };
+        let log_id = changed.map_err(make_interrupted_error)?.log_id;
+        request_commit_flushes(&context, &voters, log_id).await;
+        Ok(())
     };
     match removed == Some(context.get_replica()) && added != removed {
         true => run_own_removal(&context, &consensus, change).await?,
@@ -129,6 +199,75 @@ pub(crate) async fn change_membership(
     }
     tracing::info!(?added, ?removed, "changed the membership");
     Ok(())
+}
+
+/// Returns the joint membership entry that follows `previous`, or `None` if Raft has stopped.
+async fn wait_for_joint_entry(consensus: &Consensus, previous: Option<LogId>) -> Option<LogId> {
+    let wait = consensus.raft.wait(None);
+    let metrics = wait.metrics(
+        |metrics| {
+            let membership = &metrics.membership_config;
+            *membership.log_id() > previous && membership.membership().get_joint_config().len() > 1
+        },
+        "append the joint entry",
+    );
+    *metrics.await.ok()?.membership_config.log_id()
+}
+
+/// Fails unless enough voters flush the entry `joint` within [`LIVENESS_TIMEOUT`] of its commit. A
+/// voter may have stopped since the change was checked.
+async fn wait_for_witnesses(
+    context: &Context,
+    consensus: &Consensus,
+    witness_check: &WitnessCheck,
+    joint: LogId,
+) -> Result<()> {
+    let wait = consensus.raft.wait(None);
+    let committed = wait.metrics(
+        |metrics| metrics.local_committed >= Some(joint) || !metrics.state.is_leader(),
+        "commit the joint entry",
+    );
+    committed.await.map_err(make_interrupted_error)?;
+    let checked = repeat_check(consensus, || {
+        witness_check.check_witnesses(&list_replicas_with_entry(context, consensus, Some(joint)))
+    });
+    checked.await.map_err(|error| match error.code {
+        ErrorCode::FailedPrecondition => make_interrupted_error(error.message),
+        _ => error,
+    })
+}
+
+/// Makes the live `voters` store that `log_id` is committed. After a reboot they would otherwise wait
+/// for the voters that it has removed.
+async fn request_commit_flushes(
+    context: &Arc<Context>,
+    voters: &BTreeSet<ReplicaId>,
+    log_id: LogId,
+) {
+    let peers = (context.gossip.list_live_voters().into_iter())
+        .chain([context.get_replica()])
+        .filter(|replica| voters.contains(replica))
+        .filter_map(|replica| context.get_peer(replica));
+    let peers = Vec::from_iter(peers);
+    // The change is complete, and a voter that fails here stores the position with its next entry.
+    join_all((peers.iter()).map(|peer| send_history_request(peer, Request::FlushCommit(log_id))))
+        .await;
+}
+
+/// Returns once this node has stored that `log_id` is committed.
+pub(crate) async fn flush_commit(consensus: &Consensus, log_id: LogId) -> Result<(), RequestError> {
+    // Raft passes the commit position to the log before it applies the entry.
+    let wait = consensus.raft.wait(Some(CONTROL_TIMEOUT));
+    let applied = wait.metrics(
+        |metrics| metrics.last_applied >= Some(log_id),
+        "apply the entry",
+    );
+    applied.await.map_err(|_| RequestError::Recovering)?;
+    consensus
+        .wal
+        .flush()
+        .await
+        .map_err(|_| RequestError::Recovering)
 }
 
 /// Runs `change`, which removes this leader, and appends no write until it has stepped down. Once the
@@ -165,21 +304,36 @@ async fn run_own_removal(
     }
 }
 
-/// Fails unless a quorum of `voters` is up within [`LIVENESS_TIMEOUT`].
+/// Fails unless a quorum of `voters`, with enough witnesses, is up within [`LIVENESS_TIMEOUT`].
 async fn wait_for_live_quorum(
     context: &Context,
     consensus: &Consensus,
     voters: &BTreeSet<ReplicaId>,
     added: Option<ReplicaId>,
+    witness_check: &WitnessCheck,
 ) -> Result<()> {
     let committed = consensus.get_committed();
-    let count_live_voters = || {
+    let check_live_voters = || {
         let mut live = list_live_replicas(context, consensus, committed);
         live.extend(added);
-        voters.intersection(&live).count()
+        let live_count = voters.intersection(&live).count();
+        if live_count * 2 <= voters.len() {
+            return Err(make_precondition_error(format!(
+                "the change would leave {} voters, of which {live_count} are up and accept entries: not a quorum",
+                voters.len()
+            )));
+        }
+        let mut informed_voters = list_replicas_with_entry(context, consensus, committed);
+        informed_voters.extend(added);
+        witness_check.check_witnesses(&informed_voters)
     };
+    repeat_check(consensus, check_live_voters).await
+}
+
+/// Repeats `check` until it passes, this node stops leading or [`LIVENESS_TIMEOUT`] expires.
+async fn repeat_check(consensus: &Consensus, check: impl Fn() -> Result<()>) -> Result<()> {
     for _ in 0..LIVENESS_TIMEOUT.div_duration_f64(POLL_INTERVAL) as u32 {
-        if count_live_voters() * 2 > voters.len() {
+        if check().is_ok() {
             return Ok(());
         }
         if !consensus.raft.metrics().borrow_watched().state.is_leader() {
@@ -187,11 +341,25 @@ async fn wait_for_live_quorum(
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
-    Err(make_precondition_error(format!(
-        "the change would leave {} voters, of which {} are up and accept entries: not a quorum",
-        voters.len(),
-        count_live_voters()
-    )))
+    check()
+}
+
+/// Returns this leader and the replicas that have flushed the entry `log_id`.
+fn list_replicas_with_entry(
+    context: &Context,
+    consensus: &Consensus,
+    log_id: Option<LogId>,
+) -> BTreeSet<ReplicaId> {
+    let matched = consensus
+        .raft
+        .metrics()
+        .borrow_watched()
+        .replication
+        .clone();
+    (matched.into_iter().flatten())
+        .filter_map(|(replica, matched)| (matched >= log_id).then_some(replica))
+        .chain([context.get_replica()])
+        .collect()
 }
 
 /// Returns the voters that are up and have the entry `committed`. Those with a space alarm count
@@ -202,15 +370,9 @@ fn list_live_replicas(
     committed: Option<LogId>,
 ) -> BTreeSet<ReplicaId> {
     let gossip = &context.gossip;
-    let matched = consensus
-        .raft
-        .metrics()
-        .borrow_watched()
-        .replication
-        .clone()
-        .unwrap_or_default();
+    let current = list_replicas_with_entry(context, consensus, committed);
     let mut live = BTreeSet::from_iter(gossip.list_live_voters());
-    live.retain(|replica| matched.get(replica) >= Some(&committed));
+    live.retain(|replica| current.contains(replica));
     live.insert(context.get_replica());
     if gossip.has_quorum_with_space() {
         for (replica, _) in gossip
@@ -224,17 +386,18 @@ fn list_live_replicas(
     live
 }
 
-/// Makes the node at `url`, which replaces `removed`, receive the log. Returns its replica once it
-/// has caught up.
-async fn add_learner(
+/// Returns the node at `url`, unless it cannot become a member in exchange for `removed`.
+async fn check_new_node(
     context: &Arc<Context>,
     consensus: &Consensus,
     url: &str,
     removed: Option<ReplicaId>,
-) -> Result<ReplicaId> {
+) -> Result<Member> {
     let node = describe_node(context, url).await?;
     if node.cluster_id != context.identity.get_cluster_id() {
         check_is_unused(&node, false)?;
+    } else {
+        check_shared_history(context, consensus, url).await?;
     }
     let (replica, node_id) = (node.member.replica, format_node_id(node.member.replica));
     // A silent member may only be paused, and two processes with one vote form disjoint quorums.
@@ -252,22 +415,51 @@ async fn add_learner(
     let is_voter = voter_sets
         .first()
         .is_some_and(|voters| voters.contains(&replica));
-    match removed {
-        Some(removed) if is_voter && removed != replica => {
-            return Err(make_precondition_error(format!(
-                "the node at {url} already votes as {node_id}, so it cannot replace {}",
-                format_node_id(removed)
-            )));
-        }
-        _ if is_voter || removed.is_some_and(|removed| view.is_voter(removed)) => {}
-        _ => check_seeds_for_growth(context, &node.member).await?,
+    if let Some(removed) = removed.filter(|&removed| is_voter && removed != replica) {
+        return Err(make_precondition_error(format!(
+            "the node at {url} already votes as {node_id}, so it cannot replace {}",
+            format_node_id(removed)
+        )));
     }
+    Ok(node.member)
+}
+
+/// Fails if the node at `url` has committed a membership that this leader's log never had.
+async fn check_shared_history(
+    context: &Arc<Context>,
+    consensus: &Consensus,
+    url: &str,
+) -> Result<()> {
+    let node = Peer::at_url(context, url).describe_with_details().await;
+    let (node, Some(details)) = node.map_err(make_interrupted_error)? else {
+        return Ok(());
+    };
+    let node = (node, details);
+    let (own, own_details) = consensus
+        .describe(context)
+        .await
+        .map_err(make_interrupted_error)?;
+    if own.leader != Some(context.get_replica()) {
+        return Err(make_interrupted_error("the leader was lost"));
+    }
+    if lacks_membership(&own, &node) || has_conflicting_membership(&own, &own_details, &node) {
+        return Err(make_precondition_error(format!(
+            "the node at {url} has committed a membership that this cluster never had, so it may hold \
+             the only copy of some writes; to give those up, move its directory away and start it again"
+        )));
+    }
+    Ok(())
+}
+
+/// Makes `member` receive the log, and returns once it has caught up.
+async fn add_learner(context: &Context, consensus: &Consensus, member: &Member) -> Result<()> {
+    let view = context.view.borrow().clone();
     // A sole voter may have moved, and the new node must be able to reach it.
     let is_sole_voter = view.membership.voter_ids().eq([context.get_replica()]);
     let members = is_sole_voter
         .then(|| context.config.member.clone())
         .into_iter()
-        .chain([node.member]);
+        .chain([member.clone()]);
     let changed = members.filter(|member| view.get_member(member.replica) != Some(member));
     let nodes = BTreeMap::from_iter(changed.map(|member| (member.replica, member)));
     if !nodes.is_empty() {
@@ -277,8 +469,7 @@ async fn add_learner(
             .await;
         changed.map_err(make_interrupted_error)?;
     }
-    wait_until_caught_up(context, consensus, replica).await?;
-    Ok(replica)
+    wait_until_caught_up(context, consensus, member.replica).await
 }
 
 async fn wait_until_caught_up(

@@ -182,6 +182,7 @@ async fn run_consensus(
                     return drop(failure_sender.send(error));
                 }
                 tokio::join!(
+                    member_history::record_unknown_removals(context),
                     view::compare_memberships(context, &consensus),
                     view::maintain_sole_voter_marker(context)
                 );

@@ -1,7 +1,7 @@
 //! Refuses seeds with which a member could found or revive a separate cluster.
 //!
 //! A node with an empty directory and no seeds founds a cluster. Nodes with disks from before a
-//! growth learn of it only from a seed, so each needs a seed outside any minority that contains it.
+//! growth learn of it only from a seed. [`crate::witnesses`] checks the seeds at a membership change.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -12,12 +12,10 @@ use openraft::LogIdOptionExt;
 use tidegate_core::Result;
 
 use crate::admin::make_precondition_error;
-use crate::config::Member;
 use crate::context::Context;
 use crate::markers::Marker;
 use crate::raft_types::StoredMembership;
 use crate::state_machine::get_checkpoint_state;
-use crate::status::format_node_ids;
 use crate::transport::{NodeDescription, NodeDetails, Peer};
 use crate::wal::Wal;
 
@@ -48,63 +46,6 @@ pub(crate) fn check_own_seeds(context: &Context, wal: Option<&Wal>) -> io::Resul
         return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
     }
     Ok(())
-}
-
-/// Fails if the seeds of a running voter are too few for a cluster that also has `added`.
-pub(crate) async fn check_seeds_for_growth(context: &Arc<Context>, added: &Member) -> Result<()> {
-    let view = context.view.borrow().clone();
-    let voters = view
-        .list_members()
-        .into_iter()
-        .filter(|member| view.is_voter(member.replica));
-    let voters = voters.chain([context.config.member.clone(), added.clone()]);
-    let urls_by_replica = BTreeMap::from_iter(voters.map(|member| (member.replica, member.url)));
-    let voter_urls = BTreeSet::from_iter(urls_by_replica.into_values());
-    let running_voters = describe_nodes(context, &voter_urls).await;
-    let seed_lists = Vec::from_iter(
-        (running_voters.values())
-            .filter_map(|(node, details)| Some((&node.member, &details.as_ref()?.seed_urls))),
-    );
-    let seed_urls =
-        BTreeSet::from_iter(seed_lists.iter().flat_map(|(_, urls)| urls.iter().cloned()));
-    let other_nodes = describe_nodes(context, &(&seed_urls - &voter_urls)).await;
-    let minority_size = ((voter_urls.len() - 1) / 2).max(1);
-    let min_voter_count = context.member_history.borrow().min_voter_count;
-    // Unless an earlier set of voters becomes a minority, any seed suffices: it prevents founding.
-    let has_old_minority = min_voter_count <= Some(minority_size);
-    let required_count = if has_old_minority { minority_size } else { 1 };
-    let resolve_seed = |url: &String| {
-        let node = running_voters.get(url).or(other_nodes.get(url));
-        let advertised_url = node.map(|(node, _)| node.member.url.clone());
-        match has_old_minority {
-            // Only a voter is certain to learn of this change.
-            true => advertised_url.filter(|url| voter_urls.contains(url)),
-            false => advertised_url.or_else(|| Some(url.clone())),
-        }
-    };
-    let has_too_few = |(member, urls): &&(&Member, &Vec<String>)| {
-        let peers = urls
-            .iter()
-            .filter_map(resolve_seed)
-            .filter(|url| *url != member.url);
-        BTreeSet::from_iter(peers).len() < required_count
-    };
-    let replicas = BTreeSet::from_iter(
-        seed_lists
-            .iter()
-            .filter(has_too_few)
-            .map(|(member, _)| member.replica),
-    );
-    if replicas.is_empty() {
-        return Ok(());
-    }
-    Err(make_precondition_error(format!(
-        "with {} voters, the seeds of each must name at least {required_count} of the running \
-         others, or an old or empty disk could start a separate database; first restart {} with --seeds {}",
-        voter_urls.len(),
-        format_node_ids(&replicas),
-        Vec::from_iter(voter_urls.iter().map(String::as_str)).join(",")
-    )))
 }
 
 /// Fails if a seed of `participants` is silent, and may belong to a successor of `membership`.
@@ -144,7 +85,7 @@ pub(crate) async fn check_seeds_for_recovery(
 }
 
 /// Returns the nodes that answer, by the URL at which they were asked.
-async fn describe_nodes(
+pub(crate) async fn describe_nodes(
     context: &Arc<Context>,
     urls: &BTreeSet<String>,
 ) -> BTreeMap<String, (NodeDescription, Option<NodeDetails>)> {

@@ -75,6 +75,14 @@ pub(crate) async fn handle_request(
             consensus.handle_fork_report(context, &sender).await?;
             Response::Done
         }
+        Request::StopFollower { leader, term } => {
+            consensus.stop_follower(context, leader, term).await?;
+            Response::Done
+        }
+        Request::FlushCommit(log_id) => {
+            membership::flush_commit(&consensus, log_id).await?;
+            Response::Done
+        }
         Request::PrepareMembershipChange(change) => {
             membership::prepare_change(context, &consensus, change).await?;
             Response::Done

@@ -19,6 +19,7 @@ use crate::apply_policy::ApplyPolicy;
 use crate::context::Context;
 use crate::host::read_boot_time;
 use crate::identity::EpochStart;
+use crate::member_history::MemberHistory;
 use crate::raft_types::{
     CommandResults, Entry, LogId, Proposal, SnapshotMeta, StoredMembership, Types, get_term,
 };
@@ -262,7 +263,12 @@ impl Applier {
                 return results;
             }
             EntryPayload::Membership(membership) => {
-                state.membership = StoredMembership::new(Some(entry.log_id), membership);
+                let membership = StoredMembership::new(Some(entry.log_id), membership);
+                (self.context).merge_member_history(&MemberHistory::from_change(
+                    &state.membership,
+                    &membership,
+                ));
+                state.membership = membership;
             }
             EntryPayload::Normal(Proposal::Rejoin { .. } | Proposal::RejoinWithRecord { .. })
             | EntryPayload::Blank => {}

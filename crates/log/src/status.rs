@@ -143,6 +143,8 @@ pub struct TransferProgress {
 pub struct LogStatus {
     /// All members, ordered by replica. A node that knows no cluster lists only itself.
     pub members: Vec<Member>,
+    /// The members whose addition is unfinished.
+    pub learners: Vec<ReplicaId>,
     /// The leader, if this node has heard from it recently.
     pub leader: Option<ReplicaId>,
     /// The Raft term within the current epoch.

@@ -11,7 +11,7 @@ use openraft::{Instant, RaftMetrics};
 use crate::config::{Member, ReplicaId};
 use crate::consensus::Consensus;
 use crate::context::Context;
-use crate::history::{has_forked, report_fork};
+use crate::forks::{find_report_url, report_fork};
 use crate::markers::Marker;
 use crate::raft_types::{StoredMembership, Types};
 use crate::status::RecoveryCause;
@@ -174,8 +174,8 @@ async fn compare_with_member(
     if let Ok((node, details)) = peer.describe_with_details().await
         && node.cluster_id == context.identity.get_cluster_id()
     {
-        if has_forked(&node, details.as_ref(), own) {
-            report_fork(peer, own.clone()).await;
+        if let Some(url) = find_report_url(&member.url, &node, details.as_ref(), own) {
+            report_fork(Peer::at_url(context, &url), own.clone()).await;
         } else if own.0.leader.is_none() && !is_listed(&node.membership, &context.config.member) {
             adopt_newer_membership(context, &node.membership);
         }

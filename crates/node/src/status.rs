@@ -43,7 +43,7 @@ impl LogNode {
         let is_ready = self.is_ready();
         let reports = log.get_peer_reports();
         let build_member = |member: &Member| {
-            if member.replica == self.member.replica {
+            let status = if member.replica == self.member.replica {
                 MemberStatus {
                     is_voter: log_status.is_voter,
                     is_ready,
@@ -56,6 +56,10 @@ impl LogNode {
             } else {
                 let build = log.get_peer_build(member.replica).map(Into::into);
                 build_peer_status(member, &reports, build)
+            };
+            MemberStatus {
+                is_learner: log_status.learners.contains(&member.replica),
+                ..status
             }
         };
         let indexes = engine_status.indexes.into_iter().map(build_index_status);
@@ -168,6 +172,7 @@ fn build_peer_status(
         url: member.url.clone(),
         zone: member.zone.clone(),
         is_voter: peer.is_some_and(|peer| peer.is_voter),
+        is_learner: false,
         is_ready: peer.is_some_and(|peer| peer.report.is_ready),
         watermark: peer.map_or(0, |peer| peer.report.watermark.to_u64()),
         report_age_ms: peer.map(|peer| peer.age.as_millis().try_into().unwrap_or(u32::MAX)),

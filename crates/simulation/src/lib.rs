@@ -1,4 +1,5 @@
 //! Checks of the replication protocol that explore more schedules than real processes can.
 
+pub mod membership_model;
 pub mod model;
 pub mod record_model;

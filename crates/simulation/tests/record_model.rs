@@ -21,7 +21,11 @@ fn a_superseded_record_is_never_admitted() {
 }
 
 #[test]
-#[ignore = "visits 10 million states"]
+fn a_superseded_record_is_never_admitted_among_five_replicas() {
+    assert_eq!(FIVE_REPLICAS.check().err(), None);
+}
+
+#[test]
 fn a_superseded_record_is_never_admitted_within_larger_bounds() {
     let many_restarts = RecordModel {
         restarting_count: 3,
@@ -29,7 +33,6 @@ fn a_superseded_record_is_never_admitted_within_larger_bounds() {
         ..THREE_REPLICAS
     };
     assert_eq!(many_restarts.check().err(), None);
-    assert_eq!(FIVE_REPLICAS.check().err(), None);
 }
 
 #[test]

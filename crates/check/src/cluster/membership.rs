@@ -42,6 +42,23 @@ impl LocalCluster {
             .try_for_each(|node| node.description.set_flag("--seeds", seeds.clone()))
     }
 
+    /// Restarts the node at `index` with the present log nodes as seeds.
+    pub async fn update_seeds(&mut self, index: usize) -> Result<()> {
+        let seeds = self.list_seed_urls().join(",");
+        let node = &mut self.nodes[index];
+        node.terminate().await?;
+        node.description.set_flag("--seeds", seeds)?;
+        node.restart()?;
+        self.wait_until_healthy().await
+    }
+
+    /// Returns the indexes of the log nodes, from the earliest member to the latest.
+    pub fn list_indexes_by_age(&self) -> Vec<usize> {
+        let mut indexes = Vec::from_iter(0..self.replica_count);
+        indexes.sort_by_key(|&index| self.nodes[index].description.replica);
+        indexes
+    }
+
     /// Makes `node` a voter.
     pub async fn add_member(&self, node: &Node) -> Result<()> {
         self.change_membership(Method::POST, None, json!({"url": node.description.url}))

@@ -325,8 +325,16 @@ impl Runner {
     }
 
     async fn exchange_member(&mut self, index: usize) -> Result<()> {
-        let method = self.rng.random_range(0..3);
+        let mut method = self.rng.random_range(0..3);
         let is_stopped = self.rng.random();
+        // Growth to an odd size is refused unless the earliest member reports its seeds.
+        if method == 1
+            && is_stopped
+            && self.cluster.replica_count.is_multiple_of(2)
+            && self.cluster.list_indexes_by_age()[0] == index
+        {
+            method = 2;
+        }
         let name = ["replace", "add, then remove", "remove, then add"][method];
         self.note_event(format!("{name}; stopped first: {is_stopped}"));
         if is_stopped {
@@ -345,7 +353,12 @@ impl Runner {
                 self.cluster.add_member(&successor).await?;
             }
         }
-        self.finish_exchange(index, successor).await
+        self.finish_exchange(index, successor).await?;
+        // The manual's last step. The next change needs it on one of these, and the others keep stale seeds.
+        for index in self.cluster.list_indexes_by_age().into_iter().take(2) {
+            self.cluster.update_seeds(index).await?;
+        }
+        Ok(())
     }
 
     /// A new node takes requests while it joins, and the old one after it has left.

@@ -22,6 +22,8 @@ pub(super) struct ReadinessMonitor<'a> {
     clients: BTreeMap<String, AdminClient>,
     /// As the most advanced node reports them.
     member_urls: Vec<String>,
+    /// Those of `member_urls` that count toward a quorum.
+    voter_urls: Vec<String>,
     /// The URL of each founder that has stopped, and how it ended.
     exits: Vec<(String, anyhow::Error)>,
 }
@@ -33,6 +35,7 @@ impl<'a> ReadinessMonitor<'a> {
             credentials,
             clients: BTreeMap::new(),
             member_urls: Vec::new(),
+            voter_urls: Vec::new(),
             exits: Vec::new(),
         }
     }
@@ -51,17 +54,15 @@ impl<'a> ReadinessMonitor<'a> {
                 .filter(|url| !ready_urls.contains(url))
                 .cloned()
                 .collect();
-            let majority_count = self.member_urls.len() / 2 + 1;
             let can_start = match self.member_urls.is_empty() {
                 true => self.founder_urls.iter().any(|url| may_run(&url)),
-                false => ready_urls.len() + awaited_urls.len() >= majority_count,
+                false => 2 * self.voter_urls.iter().filter(may_run).count() > self.voter_urls.len(),
             };
             if let Some((_, error)) = self.exits.pop_if(|_| !can_start) {
                 return Err(error);
             }
             let now = Instant::now();
-            // A ready member has a leader, which a majority of the voters elected. `majority_count`
-            // can be higher, because a status does not tell whether a silent member votes.
+            // A ready member has a leader, which a majority of the voters elected.
             if !ready_urls.is_empty()
                 && (awaited_urls.is_empty()
                     || now > *deadline.get_or_insert(now + MINORITY_TIMEOUT))
@@ -114,6 +115,8 @@ impl<'a> ReadinessMonitor<'a> {
                 .iter()
                 .map(|member| member.url.clone())
                 .collect();
+            let voters = status.members.iter().filter(|member| !member.is_learner);
+            self.voter_urls = voters.map(|member| member.url.clone()).collect();
         }
         statuses.retain(|(url, status)| self.member_urls.contains(url) && accepts_writes(status));
         Ok(statuses.into_iter().map(|(url, _)| url.clone()).collect())

@@ -65,7 +65,7 @@ async fn members_are_founded_added_replaced_and_removed() {
     let urls: Vec<_> = (port..port + 4)
         .map(|port| format!("http://127.0.0.1:{port}"))
         .collect();
-    let seeds = urls[..2].join(",");
+    let seeds = urls[..3].join(",");
     let start_node = |replica| {
         let flags = format!(
             "--replica {replica} --listen 127.0.0.1:{} --seeds {seeds} --enable-fault-injection",
@@ -91,7 +91,7 @@ async fn members_are_founded_added_replaced_and_removed() {
         });
     };
 
-    run(format!("cluster init --url {seeds}"));
+    run(format!("cluster init --url {}", urls[..2].join(",")));
     let token = save_note(&connect(&urls[0], Default::default()).await).await;
     // With this delay a new node votes before its indexes are ready.
     for url in &urls[2..] {

@@ -1,6 +1,7 @@
 //! `cluster up` and `shards --wait` with nodes that have stopped or were replaced.
 
 use std::fs;
+use std::path::Path;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -41,19 +42,12 @@ async fn cluster_restarts_after_most_founders_were_replaced() {
     assert_note_is_found(url, "r0", &token).await;
 }
 
-#[tokio::test]
-async fn cluster_restarts_without_a_member_that_does_not_vote() {
-    let directory = tempfile::tempdir().unwrap();
-    let port = find_free_ports(2);
-    let address = format!("127.0.0.1:{}", port + 1);
-    let arguments = format!("cluster up --replicas 1 --base-port {port} --seeds http://{address}");
-    let (process, nodes) = start_cluster(&mut create_command(&arguments), directory.path());
-    let url = nodes[0]["url"].as_str().unwrap();
-    let token = save_note(&connect(url, Default::default()).await).await;
+/// Leaves a learner at `address` in the cluster at `url`, which has `voter_count` members.
+async fn add_stopped_learner(directory: &Path, url: &str, address: &str, voter_count: usize) {
     let serve = format!(
-        "serve --data-dir r1 --replica 1 --listen {address} --seeds {url} --enable-fault-injection"
+        "serve --data-dir r9 --replica 9 --listen {address} --seeds {url} --enable-fault-injection"
     );
-    let mut learner = Process::spawn(create_command(&serve).current_dir(&directory));
+    let mut learner = Process::spawn(create_command(&serve).current_dir(directory));
     wait_until(|| !get_status(&format!("http://{address}")).is_null());
     let builder = tidegate_client::ConnectionOptions::default().create_http_builder(url);
     let request = builder
@@ -64,10 +58,43 @@ async fn cluster_restarts_without_a_member_that_does_not_vote() {
     let response = request.json(&json!({"log_delay_ms": 60_000})).send().await;
     response.unwrap().error_for_status().unwrap();
     let add = format!("member add http://{address} --url {url}");
-    let addition = Process::spawn(&mut create_command(&add));
-    wait_until(|| get_status(url)["members"][1]["is_voter"] == false);
+    let _addition = Process::spawn(&mut create_command(&add));
+    wait_until(|| get_status(url)["members"][voter_count]["is_voter"] == false);
     learner.stop(Signal::KILL);
-    drop((addition, process));
+}
+
+#[tokio::test]
+async fn a_restart_fails_if_only_a_learner_could_complete_the_majority() {
+    let directory = tempfile::tempdir().unwrap();
+    let port = find_free_ports(3);
+    let arguments = format!("cluster up --replicas 2 --base-port {port}");
+    let (process, nodes) = start_cluster(&mut create_command(&arguments), directory.path());
+    let url = nodes[0]["url"].as_str().unwrap();
+    add_stopped_learner(directory.path(), url, &format!("127.0.0.1:{}", port + 2), 2).await;
+    drop(process);
+    let path = directory.path().join("r1");
+    fs::remove_dir_all(&path).unwrap();
+    fs::write(path, "").unwrap();
+    let mut process = Process::spawn(
+        create_command(&arguments)
+            .arg("--data-dir")
+            .arg(directory.path()),
+    );
+    wait_until(|| !process.is_running());
+    assert!(!directory.path().join("cluster.json").exists());
+}
+
+#[tokio::test]
+async fn cluster_restarts_without_a_member_that_does_not_vote() {
+    let directory = tempfile::tempdir().unwrap();
+    let port = find_free_ports(2);
+    let address = format!("127.0.0.1:{}", port + 1);
+    let arguments = format!("cluster up --replicas 1 --base-port {port} --seeds http://{address}");
+    let (process, nodes) = start_cluster(&mut create_command(&arguments), directory.path());
+    let url = nodes[0]["url"].as_str().unwrap();
+    let token = save_note(&connect(url, Default::default()).await).await;
+    add_stopped_learner(directory.path(), url, &address, 1).await;
+    drop(process);
     let _cluster = start_cluster(&mut create_command(&arguments), directory.path());
     assert_note_is_found(url, "r0", &token).await;
 }

@@ -24,13 +24,16 @@ async fn writes_continue_when_the_leader_hears_its_peers_late() -> Result<()> {
 async fn emptied_node_rejoins_after_all_its_seeds_were_replaced() -> Result<()> {
     let mut fixture = Fixture::start(3).await?;
     let commit = fixture.clients[0].load_rows(0..20).await?;
+    let original_command = fixture.cluster.nodes[0].description.command.clone();
     for index in 1..3 {
         let successor = fixture.cluster.start_spare_node(index)?;
         fixture.cluster.replace_member(index, &successor).await?;
         fixture.cluster.nodes[index] = successor;
         fixture.cluster.wait_until_healthy().await?;
+        fixture.cluster.update_seeds(0).await?;
     }
     fixture.cluster.nodes[0].kill().await?;
+    fixture.cluster.nodes[0].description.command = original_command;
     empty_directory(&fixture.cluster.nodes[0].description.data_dir)?;
     fixture.recover().await?;
     assert_eq!(

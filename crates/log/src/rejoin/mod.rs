@@ -19,6 +19,7 @@
 //! The caller must pass it only answers to requests that were sent after [`Rejoin::new`].
 
 mod confirmation;
+mod memberships;
 
 use std::collections::BTreeSet;
 
@@ -26,6 +27,9 @@ use serde::{Deserialize, Serialize};
 
 pub use self::confirmation::{
     RecordId, RecordReport, find_latest_records, find_valid_confirmations,
+};
+pub use self::memberships::{
+    MembershipRecord, MembershipRecords, ProposedVoter, RevivableMembership, RevivalCause,
 };
 use crate::config::ReplicaId;
 

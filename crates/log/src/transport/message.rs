@@ -159,6 +159,13 @@ pub(crate) enum Request {
     FindMemoryShortage {
         needed_bytes: u64,
     },
+    /// Asks a node to store that this entry is committed. It needs a build with cluster version 3.
+    FlushCommit(LogId),
+    /// Tells a follower that the log of its leader has forked. It needs the same build.
+    StopFollower {
+        leader: ReplicaId,
+        term: u64,
+    },
 }
 
 /// The body of an envelope.

@@ -46,6 +46,9 @@ async fn a_later_member_learns_which_seeds_were_removed() {
         let nodes = &cluster.nodes;
         remove_node(&nodes[2], &nodes[removed]).await;
         nodes[2].add_member(&nodes[added as usize]).await;
+        nodes[2].stop();
+        cluster.nodes[2].config.seed_urls = cluster.list_urls();
+        cluster.nodes[2].start();
         cluster.wait_until_converged().await;
     }
     reboot_nodes(&cluster.nodes[2..]);
@@ -64,14 +67,26 @@ async fn a_removed_seed_does_not_let_a_single_node_grow() {
 
 /// Returns stopped nodes, of which only r3 knows that it has replaced r1, and has the row `late`.
 async fn roll_back_replacement() -> Cluster {
+    roll_back_elections_and_replacement(0).await
+}
+
+/// Also gives r3 the entries of `election_count` more terms.
+async fn roll_back_elections_and_replacement(election_count: usize) -> Cluster {
     let mut cluster = Cluster::start(3, |_| {}).await;
     cluster.add_node(3).await.start();
     let nodes = &cluster.nodes;
-    nodes[0].stop();
-    nodes[0].save_directory();
-    nodes[0].start();
-    wait_until("a voter", || nodes[0].get_log().get_status().is_voter).await;
-    nodes[2].stop();
+    for node in [&nodes[0], &nodes[2]] {
+        node.stop();
+        node.save_directory();
+        node.start();
+        wait_until("a voter", || node.get_log().get_status().is_voter).await;
+    }
+    for _ in 0..election_count {
+        reboot_nodes(&nodes[..3]);
+        for _ in 0..10 {
+            nodes[0].upsert("early").await;
+        }
+    }
     let log = nodes[0].get_log();
     // A repetition fails if the first attempt has completed the change.
     let _ = repeat_change(|| log.replace_member(1, nodes[3].get_url())).await;
@@ -82,6 +97,7 @@ async fn roll_back_replacement() -> Cluster {
     nodes.iter().for_each(Node::stop);
     nodes.iter().for_each(Node::erase_flush_record);
     nodes[0].roll_back_directory();
+    nodes[2].roll_back_directory();
     nodes[1].erase_directory();
     cluster
 }
@@ -174,7 +190,7 @@ async fn a_node_without_a_member_history_finds_removed_seeds_in_its_log() {
 
 #[tokio::test]
 async fn a_copy_from_before_a_regrowth_asks_its_removed_seeds() {
-    let cluster = Cluster::start(3, |_| {}).await;
+    let cluster = Cluster::start(2, |_| {}).await;
     let (restored, peers) = cluster.nodes.split_first().unwrap();
     for peer in peers {
         remove_node(restored, peer).await;
@@ -210,4 +226,198 @@ async fn a_single_founder_votes_in_the_first_term() {
         cluster.wait_until_converged().await;
         assert_eq!(cluster.nodes[0].get_log().get_status().term, 1);
     }
+}
+
+async fn assert_change_is_refused<F: Future<Output = tidegate_core::Result<()>>>(
+    change: impl Fn() -> F,
+    expected_text: &str,
+) {
+    let error = repeat_change(change).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::FailedPrecondition);
+    assert!(error.message.contains(expected_text), "{error}");
+}
+
+#[tokio::test]
+async fn only_the_stopped_one_of_three_voters_can_be_replaced_by_an_unnamed_node() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    cluster.add_node(3).await.start();
+    let nodes = &cluster.nodes;
+    nodes[2].stop();
+    let log = nodes[0].get_log();
+    let advice = "start, replace or remove r2";
+    assert_change_is_refused(|| log.replace_member(1, nodes[3].get_url()), advice).await;
+    assert_eq!(list_replicas(&nodes[0]), [0, 1, 2]);
+    complete_removal(|| log.replace_member(2, nodes[3].get_url())).await;
+    cluster.wait_until_converged().await;
+    assert_eq!(list_replicas(&nodes[0]), [0, 1, 3]);
+}
+
+#[tokio::test]
+async fn an_addition_and_a_removal_do_not_bypass_the_refusal_of_a_replacement() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    cluster.add_node(3).await.start();
+    let nodes = &cluster.nodes;
+    nodes[2].stop();
+    nodes[0].add_member(&nodes[3]).await;
+    let log = nodes[0].get_log();
+    assert_change_is_refused(|| log.remove_member(1), "start, replace or remove r2").await;
+}
+
+#[tokio::test]
+async fn a_replacement_keeps_the_old_voter_until_a_witness_has_stored_it() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    let order = cluster.order_by_leadership().await;
+    cluster.add_node(3).await.start();
+    let [leader, retired, witness, added] =
+        [order[0], order[1], order[2], 3].map(|index| &cluster.nodes[index]);
+    let (log, replica) = (leader.get_log(), retired.config.member.replica);
+    // A caller that leaves after the first step adds only a learner.
+    added.delay_log_delivery(OBSERVATION_PERIOD);
+    tokio::select! {
+        biased;
+        () = wait_until("a learner", || list_replicas(leader).contains(&3)) => {}
+        result = repeat_change(|| log.add_member(added.get_url())) => panic!("{result:?}"),
+    }
+    added.delay_log_delivery(Duration::ZERO);
+    leader.upsert("a").await;
+    wait_until("the row", || witness.has_row("a") && added.has_row("a")).await;
+    witness.delay_log_delivery(TIMEOUT);
+    assert!(log.replace_member(replica, added.get_url()).await.is_err());
+    assert!(list_replicas(leader).contains(&replica));
+    witness.stop();
+    witness.start();
+    wait_until("a voter", || witness.get_log().get_status().is_voter).await;
+    complete_removal(|| log.replace_member(replica, added.get_url())).await;
+}
+
+#[tokio::test]
+async fn a_second_replacement_needs_updated_seeds_on_the_last_founder() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    cluster.add_node(3).await.start();
+    let seed_urls = cluster.list_urls();
+    cluster.add_node(4).await.start();
+    let (urls, log) = (cluster.list_urls(), cluster.nodes[3].get_log());
+    let founder_log = cluster.nodes[0].get_log();
+    cluster.nodes[1].stop();
+    complete_removal(|| founder_log.replace_member(1, urls[3].clone())).await;
+    drop(founder_log);
+    assert_change_is_refused(|| log.replace_member(2, urls[4].clone()), "restart r0 ").await;
+    cluster.nodes[0].stop();
+    cluster.nodes[0].config.seed_urls = seed_urls;
+    cluster.nodes[0].start();
+    wait_until("a voter", || {
+        cluster.nodes[0].get_log().get_status().is_voter
+    })
+    .await;
+    cluster.nodes[2].stop();
+    complete_removal(|| log.replace_member(2, urls[4].clone())).await;
+    cluster.wait_until_converged().await;
+}
+
+#[tokio::test]
+async fn a_shrunken_cluster_regrows_only_with_a_new_url() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    for peer in &cluster.nodes[1..] {
+        remove_node(&cluster.nodes[0], peer).await;
+    }
+    cluster.add_node(3).await;
+    cluster.nodes[0].stop();
+    cluster.nodes[0].config.seed_urls = cluster.list_urls();
+    let nodes = &cluster.nodes;
+    nodes.iter().for_each(Node::start);
+    nodes[0].add_member(&nodes[1]).await;
+    let log = nodes[0].get_log();
+    assert_change_is_refused(|| log.add_member(nodes[2].get_url()), "r1 or r2 a URL").await;
+    assert_eq!(list_replicas(&nodes[0]), [0, 1]);
+    nodes[0].add_member(&nodes[3]).await;
+    nodes[0].add_member(&nodes[2]).await;
+    cluster.wait_until_converged().await;
+}
+
+/// Starts r0, r1 and r2 of [`roll_back_replacement`], which then write the row `forked`.
+async fn revive_founders(cluster: &Cluster) {
+    cluster.nodes[..3].iter().for_each(Node::start);
+    cluster.nodes[0].upsert("forked").await;
+    cluster.wait_until_converged().await;
+}
+
+async fn assert_new_member_stops_fork(nodes: &[Node]) {
+    nodes[3].start();
+    for node in [&nodes[0], &nodes[2]] {
+        node.wait_for_cause_text(DIVERGED_TEXT).await;
+    }
+    assert_eq!(list_replicas(&nodes[3]), [0, 2, 3]);
+    assert!(nodes[3].has_row("late") && !nodes[3].has_row("forked"));
+}
+
+#[tokio::test]
+async fn a_new_member_stops_a_revived_membership_with_a_shorter_log() {
+    let cluster = roll_back_elections_and_replacement(8).await;
+    revive_founders(&cluster).await;
+    assert_new_member_stops_fork(&cluster.nodes).await;
+}
+
+#[tokio::test]
+async fn a_new_member_stops_a_revived_membership_that_has_changed() {
+    for is_replacement in [false, true] {
+        let mut cluster = roll_back_replacement().await;
+        revive_founders(&cluster).await;
+        cluster.add_node(4).await.start();
+        let nodes = &cluster.nodes;
+        for _ in 0..50 {
+            nodes[0].upsert("forked").await;
+        }
+        if is_replacement {
+            nodes[0].add_member(&nodes[4]).await;
+        }
+        remove_node(&nodes[0], &nodes[1]).await;
+        assert_new_member_stops_fork(nodes).await;
+    }
+}
+
+#[tokio::test]
+async fn members_that_reboot_just_after_a_removal_do_not_wait_for_the_removed_node() {
+    for removed_rank in [0, 1] {
+        let mut cluster = Cluster::start(3, |_| {}).await;
+        let order = cluster.order_by_leadership().await;
+        let log = cluster.nodes[order[0]].get_log();
+        complete_removal(|| log.remove_member(order[removed_rank] as u32)).await;
+        drop(log);
+        cluster.nodes.iter().for_each(|node| node.block_peers(0..3));
+        cluster.nodes.remove(order[removed_rank]);
+        reboot_nodes(&cluster.nodes);
+        cluster.wait_until_converged().await;
+    }
+}
+
+#[tokio::test]
+async fn an_admitted_node_learns_of_removals_that_its_purged_log_lacks() {
+    let cluster = Cluster::start(3, |config| config.retention_bytes = 64 << 10).await;
+    let (removed, members) = cluster.nodes.split_last().unwrap();
+    remove_node(&members[0], removed).await;
+    for batch in 0..8 {
+        let ids = Vec::from_iter((0..1000).map(|row| format!("{batch}-{row}")));
+        members[0].commit(encode_write(&ids, &[])).await;
+    }
+    cluster.wait_until_converged().await;
+    for node in members {
+        wait_until("a purged log", || {
+            node.get_log().get_status().log_bytes < 1 << 20
+        })
+        .await;
+    }
+    members[0].upsert("a").await;
+    for node in members {
+        node.stop();
+        std::fs::remove_file(node.config.directory.join("member-history")).unwrap();
+    }
+    members.iter().for_each(Node::start);
+    members[0].upsert("b").await;
+    cluster.wait_until_converged().await;
+    for node in members {
+        let path = node.config.directory.join("unknown-removals");
+        wait_until("a complete history", || !path.exists()).await;
+    }
+    reboot_nodes(members);
+    cluster.wait_until_converged().await;
 }

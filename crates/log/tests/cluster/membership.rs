@@ -94,6 +94,10 @@ async fn members_are_added_replaced_moved_and_removed() {
     for replica in [3, 4, 2] {
         cluster.add_node(replica).await;
     }
+    cluster.nodes[1].stop();
+    cluster.nodes[1].config.seed_urls = cluster.list_urls();
+    cluster.nodes[1].start();
+    cluster.wait_until_converged().await;
     let (nodes, urls) = (&cluster.nodes, cluster.list_urls());
     let log = nodes[1].get_log();
     nodes[3].start();
@@ -143,10 +147,10 @@ async fn members_are_added_replaced_moved_and_removed() {
 
 #[tokio::test]
 async fn removed_replicas_report_that_they_are_not_members_until_added_again() {
-    let cluster = Cluster::start(5, |_| {}).await;
+    let cluster = Cluster::start(6, |_| {}).await;
     let order = cluster.order_by_leadership().await;
     let [leader, follower, partitioned, survivor] = [0, 1, 2, 3].map(|i| &cluster.nodes[order[i]]);
-    partitioned.block_peers(0..5);
+    partitioned.block_peers(0..6);
     for node in [partitioned, follower, leader] {
         let replica = node.config.member.replica;
         let log = survivor.get_log();
@@ -165,7 +169,7 @@ async fn removed_replicas_report_that_they_are_not_members_until_added_again() {
         survivor.add_member(node).await;
     }
     cluster.wait_until_converged().await;
-    assert_eq!(list_replicas(follower), [0, 1, 2, 3, 4]);
+    assert_eq!(list_replicas(follower), [0, 1, 2, 3, 4, 5]);
 }
 
 #[tokio::test]

@@ -124,8 +124,13 @@ pub async fn proceed_without(node: &Node, missing: &Node) -> u32 {
 #[tokio::test]
 async fn a_forced_recovery_includes_a_node_that_missed_a_replacement() {
     let mut cluster = Cluster::start(3, |_| {}).await;
-    cluster.add_node(3).await.start();
+    cluster.add_node(3).await;
+    cluster.nodes[0].stop();
+    cluster.nodes[0].config.seed_urls = cluster.list_urls();
     let nodes = &cluster.nodes;
+    nodes[0].start();
+    cluster.wait_until_converged().await;
+    nodes[3].start();
     nodes[1].stop();
     let log = nodes[0].get_log();
     // A repetition fails if the first attempt has completed the change.

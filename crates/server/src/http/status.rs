@@ -174,6 +174,9 @@ pub struct MemberStatus {
     pub zone: String,
     /// Whether the member counts toward elections and commits.
     pub is_voter: bool,
+    /// Whether the member's addition is unfinished, so that no quorum includes it.
+    #[serde(default)]
+    pub is_learner: bool,
     /// Whether the member serves reads.
     pub is_ready: bool,
     /// The lowest watermark of the member's indexes.
@@ -287,6 +290,7 @@ impl From<proto::MemberStatus> for MemberStatus {
             url: member.url,
             zone: member.zone,
             is_voter: member.is_voter,
+            is_learner: member.is_learner,
             is_ready: member.is_ready,
             watermark: Timestamp(member.watermark),
             lag_ms: member.lag_ms,

@@ -1,0 +1,191 @@
+//! Decides which seeds a recovery awaits, and which membership changes are safe.
+//!
+//! A recovery of a membership needs answers from its voters and their seeds. A *witness* of an earlier
+//! membership is a current voter that such a recovery awaits, and that has stored a later membership.
+//! Its answer ends the recovery and its silence blocks it, unless it has lost its disk.
+//!
+//! **Invariant:** each earlier membership that has a current voter has more witnesses than a minority
+//! of the current voters. So it cannot recover, whatever the state of the retired nodes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use super::LogPosition;
+use crate::config::ReplicaId;
+
+/// What is known of one membership entry.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct MembershipRecord<Url: Ord> {
+    /// The URL of each voter and learner. Empty if only `other_urls` are known.
+    pub member_urls: BTreeMap<ReplicaId, Url>,
+    /// One set of voters, or two during a change.
+    pub voter_sets: Vec<BTreeSet<ReplicaId>>,
+    /// Aliases of the voters, and URLs that may have been removed earlier.
+    pub other_urls: BTreeSet<Url>,
+    /// The index of the preceding membership entry, known once this one has been applied.
+    pub previous_index: Option<u64>,
+}
+
+/// The memberships that a node and its peers have seen.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct MembershipRecords<Url: Ord> {
+    records: BTreeMap<LogPosition, MembershipRecord<Url>>,
+}
+
+/// A voter of the membership that a change would create.
+#[derive(Clone, Debug)]
+pub struct ProposedVoter<Url> {
+    /// Its replica number.
+    pub replica: ReplicaId,
+    /// Its advertised URL.
+    pub url: Url,
+    /// Its seeds, each with the advertised URL of the node there. `None` if its release does not say.
+    pub seeds: Option<BTreeMap<Url, Url>>,
+}
+
+/// An earlier membership that a change would leave with too few witnesses.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RevivableMembership {
+    /// The voters of that membership.
+    pub voters: BTreeSet<ReplicaId>,
+    /// Why the witnesses are too few.
+    pub cause: RevivalCause,
+}
+
+/// Why a membership has too few witnesses.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum RevivalCause {
+    /// These voters would not store the change, or have not reported their seeds.
+    StoppedVoters(BTreeSet<ReplicaId>),
+    /// The seeds of these of its voters name too few running voters. Those of one would suffice.
+    MissingSeeds(BTreeSet<ReplicaId>),
+    /// It knows the URLs of these voters as removed, so it awaits them under no seeds.
+    ReusedUrls(BTreeSet<ReplicaId>),
+}
+
+impl<Url: Ord> MembershipRecord<Url> {
+    fn has_member_at(&self, url: &Url) -> bool {
+        self.member_urls.values().any(|listed| listed == url)
+    }
+
+    fn iter_urls(&self) -> impl Iterator<Item = &Url> {
+        self.member_urls.values().chain(&self.other_urls)
+    }
+
+    fn iter_voters(&self) -> impl Iterator<Item = (&ReplicaId, &Url)> {
+        (self.member_urls.iter())
+            .filter(|(replica, _)| self.voter_sets.iter().any(|set| set.contains(replica)))
+    }
+
+    /// A sole voter may have moved to another URL.
+    fn has_voter(&self, replica: ReplicaId, url: &Url) -> bool {
+        let is_sole_voter = self.iter_voters().count() == 1;
+        (self.iter_voters()).any(|voter| *voter.0 == replica && (is_sole_voter || voter.1 == url))
+    }
+}
+
+/// Returns the size of the largest minority of `voter_count` voters, plus one.
+fn count_required_witnesses(voter_count: usize) -> usize {
+    voter_count.div_ceil(2)
+}
+
+impl<Url: Ord + Clone> MembershipRecords<Url> {
+    /// Adds what `record` says of the entry at `position`.
+    pub fn insert_record(&mut self, position: LogPosition, record: &MembershipRecord<Url>) {
+        let known = (self.records.entry(position)).or_insert_with(|| record.clone());
+        if known.member_urls.is_empty() {
+            known.member_urls = record.member_urls.clone();
+            known.voter_sets = record.voter_sets.clone();
+        }
+        known.other_urls.extend(record.other_urls.iter().cloned());
+        known.previous_index = known.previous_index.or(record.previous_index);
+    }
+
+    /// Returns the records by the position of their entries.
+    pub fn get_records(&self) -> &BTreeMap<LogPosition, MembershipRecord<Url>> {
+        &self.records
+    }
+
+    /// Returns the position of the newest record that has `url`.
+    pub fn find_newest_position(&self, url: &Url) -> Option<LogPosition> {
+        (self.records.iter())
+            .rfind(|(_, record)| record.iter_urls().any(|known| known == url))
+            .map(|(&position, _)| position)
+    }
+
+    /// Returns whether `url` is that of a member which was removed before `membership` at `position`,
+    /// or an alias of one of its voters. Recovery does not wait for such a seed.
+    pub fn is_redundant_seed(
+        &self,
+        url: &Url,
+        position: LogPosition,
+        membership: &MembershipRecord<Url>,
+    ) -> bool {
+        (self.find_newest_position(url)).is_some_and(|newest| newest <= position)
+            && !membership.has_member_at(url)
+    }
+
+    /// Returns a membership for which a change from `current_voters` to `voters` would break the module's
+    /// invariant, if only `informed_voters` store that change.
+    pub fn find_revivable_membership(
+        &self,
+        current_voters: &BTreeSet<ReplicaId>,
+        voters: &[ProposedVoter<Url>],
+        informed_voters: &BTreeSet<ReplicaId>,
+    ) -> Option<RevivableMembership> {
+        let required_count = count_required_witnesses(voters.len());
+        let has_enough_witnesses = |awaited: &BTreeSet<ReplicaId>| {
+            awaited.intersection(informed_voters).count() >= required_count
+        };
+        let select_voters = |is_selected: &dyn Fn(&ProposedVoter<Url>) -> bool| {
+            let selected = voters.iter().filter(|voter| is_selected(voter));
+            BTreeSet::from_iter(selected.map(|voter| voter.replica))
+        };
+        // Each removed voter costs a membership at most one witness.
+        let removed_count = (current_voters - &select_voters(&|_| true)).len();
+        let keeps_enough_witnesses =
+            count_required_witnesses(current_voters.len()) >= required_count + removed_count;
+        // What a disk from the time of `record` knows.
+        let mut known = Self {
+            records: BTreeMap::new(),
+        };
+        self.records.iter().find_map(|(&position, record)| {
+            known.insert_record(position, record);
+            let remaining_voters =
+                select_voters(&|voter| record.has_voter(voter.replica, &voter.url));
+            if remaining_voters.is_empty()
+                || (keeps_enough_witnesses && !remaining_voters.is_disjoint(current_voters))
+            {
+                return None;
+            }
+            let is_awaited = |seed: &Url| !known.is_redundant_seed(seed, position, record);
+            let mut awaited_urls = BTreeSet::from_iter(record.iter_voters().map(|(_, url)| url));
+            for voter in (voters.iter()).filter(|voter| remaining_voters.contains(&voter.replica)) {
+                let assumed_seeds = (voters.iter())
+                    .filter(|_| voter.seeds.is_none())
+                    .map(|seed| (&seed.url, &seed.url));
+                let seeds = (voter.seeds.iter().flatten().chain(assumed_seeds))
+                    .filter(|(seed, _)| is_awaited(seed));
+                awaited_urls.extend(seeds.map(|(_, url)| url));
+            }
+            let awaited = select_voters(&|voter| awaited_urls.contains(&voter.url));
+            let cause = if has_enough_witnesses(&awaited) {
+                return None;
+            } else if awaited.len() >= required_count {
+                RevivalCause::StoppedVoters(&awaited - informed_voters)
+            } else if select_voters(&|voter| is_awaited(&voter.url)).len() >= required_count {
+                match remaining_voters.is_disjoint(informed_voters) {
+                    true => RevivalCause::StoppedVoters(remaining_voters.clone()),
+                    false => RevivalCause::MissingSeeds(&remaining_voters & informed_voters),
+                }
+            } else {
+                RevivalCause::ReusedUrls(select_voters(&|voter| !is_awaited(&voter.url)))
+            };
+            Some(RevivableMembership {
+                voters: record.iter_voters().map(|(&replica, _)| replica).collect(),
+                cause,
+            })
+        })
+    }
+}

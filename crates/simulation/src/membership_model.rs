@@ -1,0 +1,342 @@
+//! A model of membership changes, old disks and reboots, checked exhaustively with stateright.
+//!
+//! [`crate::model`] assumes that a recovery asks the current voters. This model checks that assumption. A
+//! cluster starts with one node, and then adds, removes, replaces and re-adds voters, as far as
+//! [`MembershipRecords::find_revivable_membership`] allows. Any quorum stores each entry, and the other
+//! nodes fall behind. Before each change, the operator may update the seeds of one voter.
+//!
+//! In every state, all nodes reboot. Any minority of the voters and all retired nodes have old or empty
+//! disks, and the retired nodes have no seeds. Each voter then runs [`Rejoin`].
+
+use std::collections::BTreeSet;
+
+use stateright::{Checker, Model, Property};
+use tidegate_log::ReplicaId;
+use tidegate_log::rejoin::{
+    Fence, LogPosition, MemberReport, MembershipRecord, MembershipRecords, ProposedVoter, Rejoin,
+    RoundConditions,
+};
+
+const MAX_NODE_COUNT: usize = 6;
+
+/// A set of nodes, with one bit for each. A node's URL is its replica number.
+pub type NodeMask = u8;
+
+/// The production rule, or a weaker one that the checker must reject.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MembershipRule {
+    /// The rule as the log applies it.
+    Production,
+    /// A recovery awaits no seed.
+    IgnoreSeeds,
+    /// A recovery awaits only the seeds of the node that runs it.
+    IgnorePeerSeeds,
+    /// Every change is accepted.
+    SkipCheck,
+    /// A change is checked only against the membership that it ends.
+    CheckLastMembership,
+    /// The final entry does not wait for the witnesses to store the joint entry.
+    SkipJointWait,
+}
+
+/// The rule to check and the bounds of the search.
+#[derive(Clone, Copy, Debug)]
+pub struct MembershipModel {
+    /// The rule for changes and recoveries.
+    pub rule: MembershipRule,
+    /// The number of nodes, at most 6.
+    pub node_count: usize,
+    /// The most membership changes.
+    pub max_changes: usize,
+}
+
+/// The old and new voters of a membership entry. They are equal unless it is a joint entry.
+type Entry = [NodeMask; 2];
+
+/// One state of the whole cluster.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct State {
+    /// The committed entries.
+    log: Vec<Entry>,
+    /// The number of entries on each node's disk.
+    log_lengths: [usize; MAX_NODE_COUNT],
+    seeds: [NodeMask; MAX_NODE_COUNT],
+}
+
+/// One step of a membership change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// Commits a joint entry.
+    StartChange {
+        /// The new voters.
+        voters: NodeMask,
+        /// The old voter, if any, that first gets the old and new voters as seeds.
+        prepared_nodes: NodeMask,
+        /// The nodes that store the entry.
+        storing_nodes: NodeMask,
+    },
+    /// Commits the final entry on these nodes.
+    FinishChange(NodeMask),
+}
+
+const IS_SAFE: &str = "no voter recovers without a committed entry";
+const IS_LIVE: &str = "the voters recover without the retired nodes";
+const IS_USEFUL: &str = "every node becomes a voter";
+
+fn iter_nodes(mask: NodeMask) -> impl Iterator<Item = usize> + Clone {
+    (0..MAX_NODE_COUNT).filter(move |node| mask >> node & 1 == 1)
+}
+
+fn iter_subsets(mask: NodeMask) -> impl Iterator<Item = NodeMask> {
+    (0..=mask).filter(move |subset| subset & !mask == 0)
+}
+
+fn list_replicas(mask: NodeMask) -> BTreeSet<ReplicaId> {
+    iter_nodes(mask).map(|node| node as ReplicaId).collect()
+}
+
+fn get_voters([old, new]: Entry) -> NodeMask {
+    old | new
+}
+
+fn iter_quorums(entry: Entry) -> impl Iterator<Item = NodeMask> {
+    iter_subsets(get_voters(entry)).filter(move |subset| {
+        (entry.iter()).all(|voters| 2 * (voters & subset).count_ones() > voters.count_ones())
+    })
+}
+
+fn make_position(index: usize) -> LogPosition {
+    LogPosition {
+        term: 1,
+        index: index as u64,
+    }
+}
+
+impl State {
+    fn get_last_entry(&self) -> Entry {
+        self.log[self.log.len() - 1]
+    }
+
+    fn append_entry(&mut self, entry: Entry, storing_nodes: NodeMask) {
+        self.log.push(entry);
+        for node in iter_nodes(storing_nodes) {
+            self.log_lengths[node] = self.log.len();
+        }
+    }
+
+    fn build_history(&self, indexes: std::ops::Range<usize>) -> MembershipRecords<ReplicaId> {
+        let mut history = MembershipRecords::default();
+        for index in indexes {
+            let voters = list_replicas(get_voters(self.log[index]));
+            let mut record = MembershipRecord {
+                member_urls: voters.into_iter().map(|voter| (voter, voter)).collect(),
+                voter_sets: self.log[index].map(list_replicas).into(),
+                ..MembershipRecord::default()
+            };
+            record.voter_sets.dedup();
+            history.insert_record(make_position(index), &record);
+        }
+        history
+    }
+}
+
+impl MembershipModel {
+    /// Returns the number of states, or the steps after which a reboot can lose a committed entry.
+    ///
+    /// # Panics
+    ///
+    /// If the rule is safe only because it prevents recoveries or growth.
+    pub fn check(self) -> Result<usize, Vec<Action>> {
+        let checker = (self.checker()).finish_when(stateright::HasDiscoveries::AnyFailures);
+        let checker = checker.spawn_bfs().join();
+        if let Some(path) = checker.discovery(IS_SAFE) {
+            return Err(path.into_actions());
+        }
+        checker.assert_properties();
+        Ok(checker.unique_state_count())
+    }
+
+    fn is_change_accepted(&self, state: &State, voters: NodeMask, informed: NodeMask) -> bool {
+        let first_index = match self.rule {
+            MembershipRule::SkipCheck => return true,
+            // Entries with even indexes have one set of voters.
+            MembershipRule::CheckLastMembership => (state.log.len() - 1) / 2 * 2,
+            _ => 0,
+        };
+        let voters = Vec::from_iter(list_replicas(voters).into_iter().map(|replica| {
+            let seeds = list_replicas(state.seeds[replica as usize]).into_iter();
+            ProposedVoter {
+                replica,
+                url: replica,
+                seeds: Some(seeds.map(|seed| (seed, seed)).collect()),
+            }
+        }));
+        (state.build_history(first_index..state.log.len()))
+            .find_revivable_membership(
+                &list_replicas(state.get_last_entry()[0]),
+                &voters,
+                &list_replicas(informed),
+            )
+            .is_none()
+    }
+
+    /// Returns the fence that `node` gets from the `running` nodes, whose longest log is that of `history`.
+    fn run_recovery(
+        &self,
+        state: &State,
+        history: &MembershipRecords<ReplicaId>,
+        running: NodeMask,
+        node: usize,
+    ) -> Option<Fence> {
+        let (&position, newest) = history.get_records().last_key_value()?;
+        let seed_owners = match self.rule {
+            MembershipRule::IgnoreSeeds => 0,
+            MembershipRule::IgnorePeerSeeds => 1 << node,
+            _ => get_voters(state.log[position.index as usize]) & running,
+        };
+        let seeds = iter_nodes(seed_owners).fold(0, |seeds, owner| seeds | state.seeds[owner]);
+        let mut rejoin = Rejoin::new(node as ReplicaId);
+        rejoin.set_conditions(RoundConditions {
+            is_suspended: iter_nodes(seeds & !running)
+                .any(|seed| !history.is_redundant_seed(&(seed as ReplicaId), position, newest)),
+            min_log: None,
+        });
+        rejoin.record_voters(Some(position), newest.member_urls.keys().copied().collect());
+        // The third pass ends a second round that began in the middle of the first pass.
+        for peer in (0..3).flat_map(|_| iter_nodes(running)) {
+            let last_index = state.log_lengths[peer].checked_sub(1);
+            let report = MemberReport {
+                term: 1,
+                last_log: last_index.map(make_position),
+                voters: list_replicas(last_index.map_or(0, |index| get_voters(state.log[index]))),
+            };
+            rejoin.record_report(rejoin.get_round(), peer as ReplicaId, report);
+        }
+        rejoin.get_fence()
+    }
+
+    /// Returns whether a voter recovers with only `length` entries, although `intact` keep their disks.
+    fn can_revive_prefix(&self, state: &State, length: usize, intact: NodeMask) -> bool {
+        let voters = get_voters(state.get_last_entry());
+        let old_voters = get_voters(state.log[length - 1]);
+        let mut state = state.clone();
+        // A longer log ends the revival, so the worst case is that exactly the other nodes run.
+        let mut running = 0;
+        for node in 0..self.node_count {
+            if intact >> node & 1 == 0 {
+                state.log_lengths[node] = if old_voters >> node & 1 == 1 {
+                    length
+                } else {
+                    0
+                };
+            }
+            running |= NodeMask::from(state.log_lengths[node] <= length) << node;
+        }
+        let history = std::cell::LazyCell::new(|| state.build_history(0..length));
+        iter_nodes(voters & old_voters & running)
+            .any(|node| self.run_recovery(&state, &history, running, node).is_some())
+    }
+
+    fn is_safe(&self, state: &State) -> bool {
+        iter_quorums(state.get_last_entry()).all(|intact| {
+            !(1..state.log.len()).any(|length| self.can_revive_prefix(state, length, intact))
+        })
+    }
+
+    fn is_live(&self, state: &State) -> bool {
+        let voters = get_voters(state.get_last_entry());
+        let history = state.build_history(0..state.log.len());
+        iter_nodes(voters).all(|node| {
+            (self.run_recovery(state, &history, voters, node))
+                .is_some_and(|fence| fence.last_log == Some(make_position(state.log.len() - 1)))
+        })
+    }
+}
+
+impl Model for MembershipModel {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        let mut state = State::default();
+        state.append_entry([1, 1], 1);
+        vec![state]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        let [old, new] = state.get_last_entry();
+        if old != new {
+            return actions.extend(iter_quorums([new, new]).map(Action::FinishChange));
+        }
+        if state.log.len() / 2 == self.max_changes {
+            return;
+        }
+        // The unused nodes are interchangeable, so only the first of them is added.
+        let used = state.log.iter().fold(0, |used, entry| used | entry[1]);
+        let candidates = (used << 1 | 1) & ((1 << self.node_count) - 1) & !old;
+        let iter_choices = |mask| iter_nodes(mask).map(|node| 1 << node).chain([0]);
+        for added in iter_choices(candidates) {
+            for removed in iter_choices(old) {
+                let voters: NodeMask = old & !removed | added;
+                if voters == 0 || voters == old {
+                    continue;
+                }
+                for prepared_nodes in iter_choices(old & voters) {
+                    actions.extend(iter_quorums([old, voters]).map(|storing_nodes| {
+                        Action::StartChange {
+                            voters,
+                            prepared_nodes,
+                            storing_nodes,
+                        }
+                    }));
+                }
+            }
+        }
+    }
+
+    fn next_state(&self, previous: &State, action: Action) -> Option<State> {
+        let mut state = previous.clone();
+        let [old, new] = state.get_last_entry();
+        match action {
+            Action::StartChange {
+                voters,
+                prepared_nodes,
+                storing_nodes,
+            } => {
+                for node in iter_nodes(prepared_nodes | voters & !old) {
+                    state.seeds[node] = old | voters;
+                }
+                // The voters that do not store the entry stop just after this check.
+                (self.is_change_accepted(&state, voters, voters)).then_some(())?;
+                // A new node first catches up as a learner.
+                for node in iter_nodes(voters & !old) {
+                    state.log_lengths[node] = state.log.len();
+                }
+                state.append_entry([old, voters], storing_nodes);
+            }
+            Action::FinishChange(storing_nodes) => {
+                let informed = iter_nodes(new)
+                    .filter(|&node| state.log_lengths[node] == state.log.len())
+                    .fold(storing_nodes, |informed, node| informed | 1 << node);
+                let is_accepted = self.rule == MembershipRule::SkipJointWait
+                    || self.is_change_accepted(&state, new, informed);
+                is_accepted.then_some(())?;
+                state.append_entry([new, new], storing_nodes);
+                for node in iter_nodes(old & !new) {
+                    (state.seeds[node], state.log_lengths[node]) = (0, 0);
+                }
+            }
+        }
+        Some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(IS_SAFE, Self::is_safe),
+            Property::always(IS_LIVE, Self::is_live),
+            Property::<Self>::sometimes(IS_USEFUL, |model, state| {
+                state.get_last_entry() == [(1 << model.node_count) - 1; 2]
+            }),
+        ]
+    }
+}

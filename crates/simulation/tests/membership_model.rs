@@ -1,0 +1,40 @@
+//! Membership changes from one node, followed by a reboot with old and empty disks.
+
+use tidegate_simulation::membership_model::{MembershipModel, MembershipRule};
+
+const FOUR_NODES: MembershipModel = MembershipModel {
+    rule: MembershipRule::Production,
+    node_count: 4,
+    max_changes: 5,
+};
+
+/// Two of five voters can have old disks at once.
+const FIVE_NODES: MembershipModel = MembershipModel {
+    node_count: 5,
+    max_changes: 4,
+    ..FOUR_NODES
+};
+
+#[test]
+fn no_earlier_membership_of_four_nodes_recovers() {
+    println!("{} states", FOUR_NODES.check().unwrap());
+}
+
+#[test]
+fn no_earlier_membership_of_five_nodes_recovers() {
+    println!("{} states", FIVE_NODES.check().unwrap());
+}
+
+#[test]
+fn each_weaker_rule_revives_an_earlier_membership() {
+    for rule in [
+        MembershipRule::IgnoreSeeds,
+        MembershipRule::IgnorePeerSeeds,
+        MembershipRule::SkipCheck,
+        MembershipRule::CheckLastMembership,
+        MembershipRule::SkipJointWait,
+    ] {
+        let result = MembershipModel { rule, ..FOUR_NODES }.check();
+        assert!(result.is_err(), "{rule:?}");
+    }
+}
