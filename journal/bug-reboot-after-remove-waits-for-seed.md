@@ -9,11 +9,8 @@ until their seeds were edited. The fix of bug 2 had introduced this, and had hid
 so new and emptied nodes know it too. A seed is not awaited if the newest reported membership is at least that new and lacks it.
 The fault runner leaves the seeds of log nodes stale again. The cost is one small file, written at each membership change.
 
-**What cannot be fixed.** Shrink a cluster to one node, keep its seeds, copy its disk, and grow again at the removed URLs. Restored
-after a reboot while the others are silent, that copy has the same files, settings and answers as the shrunken cluster, which must
-start. It serves until a later member reports the fork. A sole voter that was restarted without those seeds forgets them, and waits again.
-Removals under earlier releases are known only while the log retains them: the first start of 0.3 reads it once. So the
-upgrade steps still ask for current seeds.
+**Later cases.** See [regrowth at removed URLs](bug-regrown-copy-acknowledges-lost-write.md) and
+[removals under earlier releases](bug-upgrade-waits-for-removed-seed.md).
 
 **Tests.** `rebooted_members_do_not_wait_for_a_removed_seed`, `a_node_without_a_member_history_finds_removed_seeds_in_its_log`
 and `a_later_member_learns_which_seeds_were_removed`.

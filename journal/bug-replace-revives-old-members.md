@@ -10,9 +10,8 @@ only during admission, and stopped only a membership of less than half the size.
 A node without a leader keeps reporting forks. The receiver also stops if it has committed entries that contradict the
 sender's membership, and the sender's history has all of its members. A revived founder lacks that history, so it cannot stop the majority.
 
-**What cannot be fixed.** If no seed names the new member, the three nodes see exactly what a cluster with one emptied disk sees,
-which must recover. They serve until the new member starts. Refusing a replacement while a member is down would not help, because
-`member add` and `member remove` reach the same state.
+**Later case.** If no seed names the new member, the three nodes see exactly what a cluster with one emptied disk sees.
+[The member commands now prevent that state](bug-unnamed-replacement-loses-writes.md).
 
 **Tests.** `an_old_disk_waits_for_the_seeds_of_its_peers`, `a_new_member_stops_the_revived_membership_that_it_replaced` and
 `a_forced_recovery_is_refused_while_an_unknown_seed_is_silent`.
