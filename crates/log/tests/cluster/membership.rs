@@ -95,7 +95,9 @@ async fn members_are_added_replaced_moved_and_removed() {
         cluster.add_node(replica).await;
     }
     cluster.nodes[1].stop();
-    cluster.nodes[1].config.seed_urls = cluster.list_urls();
+    for index in [1, 3] {
+        cluster.nodes[index].config.seed_urls = cluster.list_urls();
+    }
     cluster.nodes[1].start();
     cluster.wait_until_converged().await;
     let (nodes, urls) = (&cluster.nodes, cluster.list_urls());
