@@ -14,6 +14,6 @@ because a checkpoint or an upgrade leaves gaps. A node takes no membership or re
 The side whose members the other knows, but not the reverse, stops. If each has members that the other never had, nothing tells which is the
 original, so the members of both stop and keep their files.
 
-**Test.** `a_new_member_stops_a_revived_membership_that_has_changed`.
+**Tests.** `a_new_member_stops_a_revived_membership_that_has_changed` and `a_revived_node_cannot_add_the_successor_that_it_has_forgotten`.
 
 **Cost.** The history grows by three lists of URLs with each change.

@@ -421,3 +421,36 @@ async fn an_admitted_node_learns_of_removals_that_its_purged_log_lacks() {
     reboot_nodes(members);
     cluster.wait_until_converged().await;
 }
+
+#[tokio::test]
+async fn a_revived_node_cannot_add_the_successor_that_it_has_forgotten() {
+    let mut cluster = Cluster::start_first_alone(2).await;
+    cluster.nodes[0].config.seed_urls.clear();
+    let [retired, successor] = [0, 1].map(|index| &cluster.nodes[index]);
+    retired.stop();
+    retired.save_directory();
+    cluster.nodes.iter().for_each(Node::start);
+    retired.upsert("early").await;
+    // The result is unknown if the leader steps down first.
+    let _ = retired
+        .get_log()
+        .replace_member(0, successor.get_url())
+        .await;
+    wait_until("a new leader", || {
+        successor.get_log().get_leader() == Some(1)
+    })
+    .await;
+    successor.upsert("late").await;
+    retired.stop();
+    retired.roll_back_directory();
+    retired.erase_flush_record();
+    retired.start();
+    retired.upsert("forked").await;
+    let log = retired.get_log();
+    assert_change_is_refused(
+        || log.replace_member(0, successor.get_url()),
+        "the only copy",
+    )
+    .await;
+    successor.upsert("last").await;
+}
