@@ -1,13 +1,12 @@
-# Bug: a diverged node's report stops a healthy majority
-
-Status: open
+# Bug: a diverged node's report stopped a healthy majority
 
 Found by an independent tester of forced recovery (a model). After two forced recoveries, the first under a fast clock,
-one reboot stops the cluster. Once the diverged node is emptied, the token of an abandoned delete is accepted and
-returns the deleted row.
+one reboot stopped the cluster. Once the diverged node was emptied, the token of an abandoned delete was accepted and
+returned the deleted row.
 
-**Cause.** A diverged node still reports its term and log, so the next election is in its abandoned epoch.
+**Cause.** A diverged node still reported its term and log, so the next election was in its abandoned epoch.
 
-**State.** No fix was tried. Peers could ignore the report of a diverged node.
+**Fix.** It describes an empty log, as it would once the operator has followed its status. Ignoring its answer instead
+would make each reboot wait for it. Before it has diverged, its report is of [another branch](epoch-branches.md), and is not used.
 
-**Test.** `tests/known_bugs/timing_dependent/diverged_report_fences_majority.py`, as an expected failure.
+**Test.** `the_report_of_a_diverged_node_fences_no_member` failed before the fix. The script passes.

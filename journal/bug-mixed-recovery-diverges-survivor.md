@@ -7,4 +7,5 @@ uncommitted writes, stopped as diverged, and left no quorum.
 
 **Fix.** A `Waive` from such a build implies `PrepareEpoch`. As in 0.2.0, that epoch may then replace the uncommitted entries of every participant.
 
-**Test.** `only_the_waiver_of_an_earlier_release_prepares_its_epoch` covers only the decision. The script, which needs the binary of 0.2.0, passes.
+**Test.** `a_recovery_by_the_released_build_replaces_the_uncommitted_write_of_a_participant` in `crates/cli/tests/upgrade` failed with the
+fix disabled. `only_the_waiver_of_an_earlier_release_prepares_its_epoch` covers the decision.

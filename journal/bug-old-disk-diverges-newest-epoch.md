@@ -5,9 +5,8 @@ first recovery. The only node with the second recovery's writes stopped as diver
 
 **Cause.** A quorum with a lower epoch that the node had skipped counted as proof of a later recovery. Old disks look the same.
 
-**Fix.** Only peers whose latest answer names a leader count towards that quorum.
+**Fix.** At first, only peers that named a leader counted towards that quorum. Without a leader the higher number still won, even if it came
+from a fast clock. Now [neither branch wins](epoch-branches.md) without a leader, and the operator chooses.
 
-**Limits.** By reading: if a fast clock gave an abandoned epoch the higher number, and its node returns while the others have no leader,
-the higher number wins and the others stop as diverged. They keep their files.
-
-**Test.** `old_disks_of_an_abandoned_epoch_do_not_stop_the_node_with_the_newest_epoch` failed 3 of 3 runs before the fix. The script passes.
+**Test.** `old_disks_of_an_abandoned_epoch_do_not_stop_the_node_with_the_newest_epoch` failed 3 of 3 runs before the fix. The script passed with the first fix.
+`an_operator_chooses_between_branches_that_have_no_leader` failed before the second.

@@ -1,12 +1,10 @@
-# Bug: a checkpoint from a 0.2.0 source replaces the last copy of lost writes
+# Bug: a checkpoint from a 0.2.0 source replaced the last copy of lost writes
 
-Status: open
+Found by an independent tester of the membership fixes (a model). It needed `proceed-without` in a cluster of mixed releases.
 
-Found by an independent tester of the membership fixes (a model). It needs `proceed-without` in a cluster of mixed
-releases.
+**Cause.** The check of [bug 15](bug-returning-member-loses-last-copy.md) asked the source for its epoch starts, and 0.2.0 reports none.
 
-**Cause.** The check of [bug 15](bug-returning-member-loses-last-copy.md) passes if the source reports no epoch starts.
+**Fix.** The check reads them from the checkpoint, where every release stores them. A checkpoint from before the missed epoch
+has none; it is refused if its log id shows that it replaces a logged write.
 
-**State.** No fix was tried. The checkpoint's log id shows the later epoch.
-
-**Test.** `tests/known_bugs/timing_dependent/old_source_overwrites_last_copy.py`, as an expected failure.
+**Test.** `a_checkpoint_of_the_released_build_does_not_replace_lost_writes` in `crates/cli/tests/upgrade` failed before the fix. The script passes.

@@ -10,8 +10,7 @@ id, and an acknowledged write can be beyond that position.
 recovered. It also refuses entries of a later epoch that would replace a logged write. `log/diverged` keeps the verdict
 across restarts.
 
-**Cost and limits.** A returning member whose extra writes were never acknowledged stops too, because it cannot tell. A
-source that runs an earlier release does not send its epochs, so its checkpoint is not checked.
+**Cost and limits.** A returning member whose extra writes were never acknowledged stops too, because it cannot tell.
 
 **Tests.** `a_checkpoint_of_a_later_epoch_does_not_replace_lost_writes` and
 `entries_of_a_later_epoch_do_not_replace_a_write_that_may_be_committed` in `crates/log/tests/cluster/outages.rs` failed

@@ -1,13 +1,10 @@
-# Bug: a resumed node of an abandoned epoch marks the healthy majority as diverged
+# Bug: a resumed node of an abandoned epoch marked the healthy majority as diverged
 
-Status: open
+Found by an independent tester of forced recovery (a model). It needed two forced recoveries, the first under a fast clock.
 
-Found by an independent tester of forced recovery (a model). It needs two forced recoveries, the first under a fast
-clock. Release 0.2.0 keeps serving.
+**Cause.** The higher term won, and [the guards against an abandoned higher epoch](bug-clock-reset-reverses-recovery-epochs.md)
+acted only at a start.
 
-**Cause.** Epochs are numbered by the clock, and [the guards against an abandoned higher
-one](bug-clock-reset-reverses-recovery-epochs.md) act only at a start.
+**Fix and cost.** Nodes of [different branches](epoch-branches.md) refuse each other's requests and responses.
 
-**State.** No fix was tried.
-
-**Test.** `tests/known_bugs/timing_dependent/running_abandoned_node_stops_majority.py`, as an expected failure.
+**Test.** `a_running_node_of_an_abandoned_epoch_does_not_stop_the_majority` failed before the fix. The script passes.

@@ -8,9 +8,8 @@ returned a deleted row.
 **Fix.** The epoch is at least the time in Unix seconds, and a token of an epoch that the cluster does not list gets
 `INVALID_TOKEN`.
 
-**Cost and limits.** The command takes one more second. Two recoveries with no disk in common have only the clock to
-order them: if it was set back between them, the lost tokens get `NOT_READY`. See also
-`bug-clock-reset-reverses-recovery-epochs.md`.
+**Cost and limits.** The command takes one more second. The numbers keep two recoveries distinct, but [do not order
+them](epoch-branches.md).
 
 **Tests.** `a_second_forced_recovery_refuses_the_tokens_of_an_epoch_that_it_never_saw` in
 `crates/log/tests/cluster/outages.rs` failed before the fix. The script passes. An existing test expected epoch 1, and

@@ -33,7 +33,7 @@ pub struct Identity {
     epoch_starts: ArcSwap<Vec<EpochStart>>,
     /// The newest epoch of any write result, which a lagging node sees before it applies it.
     result_epoch: AtomicU32,
-    /// When a token first named each epoch above the applied one, on the boot clock.
+    /// When a token first named each epoch that the node lacks, on the boot clock.
     unknown_epochs: Mutex<BTreeMap<u32, Duration>>,
 }
 
@@ -61,6 +61,10 @@ impl Identity {
             .load()
             .last()
             .map_or(0, |start| start.epoch)
+    }
+
+    fn contains_epoch(&self, epoch: u32) -> bool {
+        epoch == 0 || (self.epoch_starts.load().iter()).any(|start| start.epoch == epoch)
     }
 
     /// Returns whether a quorum has confirmed the applied epoch since a token first named `epoch`.
@@ -105,20 +109,20 @@ impl Identity {
             );
             return Err(Error::new(ErrorCode::InvalidToken, message));
         }
-        if token.epoch > self.get_applied_epoch()
+        if !self.contains_epoch(token.epoch)
             && !self.is_confirmed_since_token(token.epoch, freshness)
         {
             let message = format!("the node has not reached the token's epoch {}", token.epoch);
             return Err(Error::new(ErrorCode::NotReady, message));
         }
-        let epoch_starts = self.epoch_starts.load();
-        if token.epoch > 0 && epoch_starts.iter().all(|start| start.epoch != token.epoch) {
+        if !self.contains_epoch(token.epoch) {
             let message = format!(
                 "token is from epoch {}, which the cluster has lost",
                 token.epoch
             );
             return Err(Error::new(ErrorCode::InvalidToken, message));
         }
+        let epoch_starts = self.epoch_starts.load();
         match epoch_starts.iter().find(|start| start.epoch > token.epoch) {
             Some(start) if timestamp > start.recovered_timestamp => {
                 let message = format!(

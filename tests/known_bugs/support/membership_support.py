@@ -128,7 +128,7 @@ def restore_directory(node: Node) -> None:
     os.rename(node.directory + ".image", node.directory)
 
 
-def proceed_without(missing: Node, intact: Node, emptied: Node, clock_offset_ms: int = 0) -> None:
+def proceed_without(missing: Node, intact: Node, emptied: Node) -> None:
     node_id = f"r{missing.arguments[1]}"
     shutil.rmtree(emptied.directory)
     intact.start()
@@ -139,6 +139,4 @@ def proceed_without(missing: Node, intact: Node, emptied: Node, clock_offset_ms:
         )
     )
     time.sleep(0.5)
-    set_faults(intact, clock_offset_ms=clock_offset_ms)
     assert run_command(intact, "cluster", "proceed-without", node_id, "--accept-data-loss")
-    set_faults(intact)

@@ -116,6 +116,31 @@ async fn copies_forget_the_rows_and_the_layout_that_a_forced_recovery_loses() ->
     assert_searches_return(&fixture, &expected, &latest.token).await
 }
 
+#[tokio::test]
+async fn index_nodes_leave_an_abandoned_epoch_with_a_higher_number() -> Result<()> {
+    let mut fixture =
+        Fixture::start_with(&ClusterOptions::new(BINARY, 3).with_shards(2, 1)).await?;
+    let common = fixture.clients[0].load_rows(0..20).await?;
+    fixture.clients[2].get_rows(0..1, &common.token).await?;
+    for (intact, missing, clock_offset_ms, keys) in [(0, 2, 3_600_000, 20..30), (2, 0, 0, 30..40)] {
+        fixture.cluster.kill_nodes(&[0, 1, 2]).await?;
+        empty_directory(&fixture.cluster.nodes[1].description.data_dir)?;
+        fixture.cluster.nodes[1].restart()?;
+        let receiver = &mut fixture.cluster.nodes[intact];
+        receiver.restart()?;
+        wait_until("a status", async || receiver.endpoint.get_status().await).await?;
+        let faults = json!({"clock_offset_ms": clock_offset_ms});
+        receiver.inject_faults(faults).await?;
+        fixture.proceed_without(missing, intact).await?;
+        fixture.cluster.nodes[intact].clear_faults().await?;
+
+        let latest = fixture.clients[intact].load_rows(keys.clone()).await?;
+        let expected = BTreeSet::from_iter((0..20).chain(keys));
+        assert_searches_return(&fixture, &expected, &latest.token).await?;
+    }
+    Ok(())
+}
+
 /// Waits until the status of `client` names the `expected` unavailable shards, and checks that its
 /// probe and metrics agree.
 async fn check_unavailable_shards(client: &Client, expected: serde_json::Value) -> Result<()> {

@@ -97,6 +97,13 @@ async fn a_token_of_an_abandoned_epoch_with_a_higher_number_is_invalid() {
     let deadline = Instant::now() + TIMEOUT;
     log.confirm_commit_timestamp(deadline).await.unwrap();
     assert_eq!(get_error_code(), ErrorCode::InvalidToken);
+
+    // The abandoned node must not end the sessions of the serving branch.
+    let timestamp = nodes[1].upsert("a").await;
+    nodes[0].start();
+    nodes[0].wait_for_cause_text(DIVERGED_TEXT).await;
+    let checked = (nodes[0].get_log()).check_token(log.get_cluster_identity().unwrap(), timestamp);
+    assert_eq!(checked.unwrap_err().code, ErrorCode::NotReady);
 }
 
 #[tokio::test]

@@ -204,6 +204,9 @@ async fn a_second_forced_recovery_refuses_the_tokens_of_an_epoch_that_it_never_s
     }
     let log = nodes[1].get_log();
     let check_token = |(identity, timestamp)| log.check_token(identity, timestamp);
+    assert!(check_token(tokens[0]).is_err());
+    let deadline = std::time::Instant::now() + TIMEOUT;
+    log.confirm_commit_timestamp(deadline).await.unwrap();
     assert_eq!(
         check_token(tokens[0]).unwrap_err().code,
         ErrorCode::InvalidToken

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use tidegate_core::{
     ClusterIdentity, ClusterVersion, Error, Result, SessionToken, Timestamp, Watermark,
 };
+use tidegate_log::host::read_boot_time;
 use tidegate_log::{EpochStart, Freshness, Identity, RequiredVersion};
 use tidegate_proto::{HeartbeatResponse, LogNode, PullChangesRequest, PullChangesResponse};
 use tidegate_shard::coordinator::Link;
@@ -54,6 +55,8 @@ pub(super) struct ClusterView {
     /// Of the log node that gets the heartbeats, modulo the number of log nodes.
     log_node_index: AtomicUsize,
     newest_commit: AtomicU64,
+    /// When the node learned its epoch, on the boot clock.
+    epoch_learned_at: Mutex<Duration>,
     /// The index node from which each copy pulls, unless that is a log node.
     relays: ArcSwap<Vec<(ShardKey, Arc<RemoteLink>)>>,
 }
@@ -83,6 +86,7 @@ impl ClusterView {
             log_nodes: ArcSwap::from_pointee(seed_urls.iter().map(create_link).collect()),
             log_node_index: AtomicUsize::new(0),
             newest_commit: AtomicU64::new(0),
+            epoch_learned_at: Mutex::default(),
             relays: ArcSwap::default(),
             links,
         }
@@ -164,7 +168,7 @@ impl ClusterView {
     ///
     /// # Errors
     ///
-    /// Fails if the log node belongs to another cluster or to an earlier epoch.
+    /// Fails if the log node belongs to another cluster or to an earlier or abandoned epoch.
     pub fn record_answer(&self, answer: HeartbeatResponse, sent_at: Duration) -> Result<()> {
         if !self.identity.adopt_cluster_id(answer.cluster_id) {
             let message = format!("it belongs to another cluster, {:016x}", answer.cluster_id);
@@ -176,11 +180,18 @@ impl ClusterView {
             .map_err(|error| Error::unavailable(error.to_string()))?;
         let epoch = answer.epoch_starts.last().map_or(0, |start| start.epoch);
         let known_epoch = self.identity.get_applied_epoch();
-        if epoch < known_epoch {
+        let confirmed_at = (answer.confirmation).and_then(|confirmation| {
+            sent_at.checked_sub(Duration::from_micros(confirmation.age_micros))
+        });
+        let is_descendant = known_epoch == 0
+            || (answer.epoch_starts.iter()).any(|start| start.epoch == known_epoch);
+        // Only a later confirmation shows that the known epoch is the abandoned one.
+        if !is_descendant && confirmed_at <= Some(*self.epoch_learned_at.lock()) {
             let message = format!("it is in epoch {epoch}, the cluster in epoch {known_epoch}");
             return Err(Error::unavailable(message));
         }
-        if epoch > known_epoch {
+        if epoch != known_epoch {
+            *self.epoch_learned_at.lock() = read_boot_time();
             let starts = answer.epoch_starts.iter().map(|start| EpochStart {
                 epoch: start.epoch,
                 recovered_timestamp: Timestamp(start.recovered_timestamp),
@@ -189,9 +200,7 @@ impl ClusterView {
             self.newest_commit.store(0, Ordering::Relaxed);
         }
         (self.newest_commit).fetch_max(answer.applied_timestamp, Ordering::Relaxed);
-        if let Some(confirmation) = answer.confirmation
-            && let Some(time) = sent_at.checked_sub(Duration::from_micros(confirmation.age_micros))
-        {
+        if let Some((confirmation, time)) = answer.confirmation.zip(confirmed_at) {
             (self.freshness).record_proof(time, Timestamp(confirmation.timestamp));
         }
         (self.has_shared_backlog).store(answer.has_shared_backlog, Ordering::Relaxed);
