@@ -13,6 +13,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
+use crate::config::ReplicaId;
 use crate::consensus::Consensus;
 use crate::context::Context;
 use crate::history::{check_not_diverged, get_log_epoch};
@@ -142,6 +143,22 @@ impl ReportedBranches {
         let epochs = (self.latest.iter()).map(|(url, branch)| (url.clone(), branch.term_epoch));
         has_branch_conflict(self.latest.values()).then(|| epochs.collect())
     }
+}
+
+/// Returns whether this node's report would move `replica`, which runs an earlier release and
+/// adopts the term in any report, to a branch that has no leader.
+pub(crate) async fn must_withhold_report(context: &Arc<Context>, replica: ReplicaId) -> bool {
+    let own = Branch::get_local(context);
+    let may_be_abandoned = own.term_epoch > 0
+        && context.view.borrow().leader.is_none()
+        && check_not_diverged(context).is_ok();
+    let Some(peer) = context.get_peer(replica).filter(|_| may_be_abandoned) else {
+        return false;
+    };
+    peer.describe().await.is_ok_and(|node| {
+        let branch = Branch::from_description(&node, None);
+        branch.term_epoch < own.committed_epoch && branch.conflicts_with(&own)
+    })
 }
 
 /// Looks for a serving quorum on another branch whenever this node has no leader.

@@ -135,6 +135,9 @@ async fn index_nodes_leave_an_abandoned_epoch_with_a_higher_number() -> Result<(
         fixture.cluster.nodes[intact].clear_faults().await?;
 
         let latest = fixture.clients[intact].load_rows(keys.clone()).await?;
+        let settings = json!({"shards": 1 + intact, "placement": "hash"});
+        fixture.cluster.start_resharding(settings).await?;
+        fixture.cluster.wait_until_settled().await?;
         let expected = BTreeSet::from_iter((0..20).chain(keys));
         assert_searches_return(&fixture, &expected, &latest.token).await?;
     }

@@ -12,6 +12,9 @@ use tidegate_check::wait::{PROGRESS_TIMEOUT, wait_until};
 
 use crate::{expect_success, get_current_binary, get_released_binary};
 
+/// Several election timeouts, for showing that something does not happen.
+const OBSERVATION_TIME: Duration = Duration::from_secs(3);
+
 /// Returns three nodes with a collection, of which those at `upgraded_indexes` run the current build.
 async fn start_mixed_cluster(upgraded_indexes: &[usize]) -> Result<(TempDir, LocalCluster)> {
     let directory = tempfile::tempdir()?;
@@ -82,6 +85,22 @@ async fn recover_and_write(cluster: &mut LocalCluster, roles: [usize; 3], id: &s
     upsert_row(&cluster.nodes[intact], id).await
 }
 
+/// Gives node 2 an older copy of its directory, so that no flush record admits it or one other node.
+async fn stop_all_and_roll_back_last_node(
+    cluster: &mut LocalCluster,
+    directory: &TempDir,
+) -> Result<()> {
+    let data_directory = cluster.nodes[2].description.data_dir.clone();
+    let copy = directory.path().join("copy");
+    // The node can still remove a file before the signal takes effect.
+    cluster.nodes[2].pause();
+    wait_until("a copy", async || copy_directory(&data_directory, &copy)).await?;
+    cluster.nodes[2].resume();
+    upsert_row(&cluster.nodes[2], "kept").await?;
+    cluster.kill_nodes(&[0, 1, 2]).await?;
+    copy_directory(&copy, &data_directory)
+}
+
 async fn wait_until_diverged(node: &Node) -> Result<()> {
     wait_until("the node to stop as diverged", async || {
         let status = node.endpoint.get_status().await?;
@@ -113,6 +132,22 @@ async fn an_abandoned_epoch_does_not_stop_a_majority_of_the_released_build() -> 
 
 #[tokio::test]
 #[ignore = "needs the released binary"]
+async fn the_report_of_an_abandoned_epoch_fences_no_node_of_the_released_build() -> Result<()> {
+    let (directory, mut cluster) = start_mixed_cluster(&[0]).await?;
+    cluster.nodes[2].kill().await?;
+    recover_and_write(&mut cluster, [0, 1, 2], "lost").await?;
+    cluster.nodes[0].kill().await?;
+    recover_and_write(&mut cluster, [2, 1, 0], "kept").await?;
+    stop_all_and_roll_back_last_node(&mut cluster, &directory).await?;
+    cluster.heal().await?;
+    tokio::time::sleep(OBSERVATION_TIME).await;
+    cluster.nodes[0].kill().await?;
+    proceed_without(&mut cluster, [2, 1, 0]).await?;
+    assert_only_kept_row(&cluster.nodes[2]).await
+}
+
+#[tokio::test]
+#[ignore = "needs the released binary"]
 async fn an_abandoned_node_of_the_released_build_does_not_stop_the_majority() -> Result<()> {
     let (_directory, mut cluster) = start_mixed_cluster(&[1]).await?;
     cluster.nodes[2].kill().await?;
@@ -123,8 +158,7 @@ async fn an_abandoned_node_of_the_released_build_does_not_stop_the_majority() ->
     cluster.nodes[2].kill().await?;
     cluster.nodes[2].restart()?;
     cluster.heal().await?;
-    // Several election timeouts.
-    tokio::time::sleep(Duration::from_secs(3)).await;
+    tokio::time::sleep(OBSERVATION_TIME).await;
     cluster.nodes[0].kill().await?;
     empty_directory(&cluster.nodes[0].description.data_dir)?;
     cluster.heal().await?;
@@ -210,16 +244,7 @@ async fn a_recovery_by_the_released_build_replaces_the_uncommitted_write_of_a_pa
     let reply = (endpoint.send_json(Method::POST, path, write, PROGRESS_TIMEOUT)).await;
     ensure!(matches!(reply, Ok(Reply::Error(_))), "{reply:?}");
     upsert_row(&cluster.nodes[2], "kept").await?;
-
-    // Node 2 returns with an older copy of its directory, so no flush record admits either node.
-    let data_directory = cluster.nodes[2].description.data_dir.clone();
-    let copy = directory.path().join("copy");
-    cluster.nodes[2].pause();
-    copy_directory(&data_directory, &copy)?;
-    cluster.nodes[2].resume();
-    upsert_row(&cluster.nodes[2], "kept").await?;
-    cluster.kill_nodes(&[0, 1, 2]).await?;
-    copy_directory(&copy, &data_directory)?;
+    stop_all_and_roll_back_last_node(&mut cluster, &directory).await?;
     proceed_without(&mut cluster, [2, leader, 1 - leader]).await?;
     cluster.wait_until_healthy().await?;
     assert_only_kept_row(&cluster.nodes[leader]).await

@@ -15,6 +15,7 @@ use tokio_util::sync::DropGuard;
 
 use super::link::{self, HANDSHAKE_TIMEOUT, Link};
 use super::message::{Envelope, Lane, Request, RequestError, Response};
+use crate::branch::must_withhold_report;
 use crate::context::Context;
 use crate::host::Socket;
 use crate::replication::{RelayFetcher, assemble_append, receive_fragment};
@@ -166,7 +167,11 @@ async fn handle_envelope(
         link.context.admission_wakeup.notify_one();
         return (envelope.id, Err(RequestError::OtherCluster));
     }
-    if link.is_from_other_branch(&envelope) {
+    if link.is_from_other_branch(&envelope)
+        || (matches!(envelope.body, Request::Describe)
+            && link.peer_build.max_cluster_version < ClusterVersion::V3.to_number()
+            && Box::pin(must_withhold_report(&link.context, link.peer)).await)
+    {
         return (envelope.id, Err(RequestError::OtherCluster));
     }
     if let Some(request) = find_implied_request(&envelope.body, &link.peer_build)

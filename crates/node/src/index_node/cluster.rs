@@ -29,7 +29,7 @@ use crate::sharded::{CoordinatorSource, LinkSettings, RemoteLink};
 /// The nodes of the cluster.
 #[derive(Clone, Default)]
 pub(super) struct Membership {
-    /// The epoch and the commit timestamp of `map`. A higher pair is newer.
+    /// The epoch and the commit timestamp of `map`. Within an epoch, a higher pair is newer.
     pub version: (u32, u64),
     pub map: Arc<ShardMap>,
     pub log_nodes: Vec<LogNode>,
@@ -213,7 +213,8 @@ impl ClusterView {
     fn update_membership(&self, epoch: u32, answer: HeartbeatResponse) {
         let known = self.membership.borrow().clone();
         let version = (epoch, answer.map_version);
-        let has_new_map = version > known.version && !answer.map.is_empty();
+        let has_new_map =
+            (epoch != known.version.0 || version > known.version) && !answer.map.is_empty();
         let leader_replica = answer.leader_replica.or(known.leader_replica);
         // A log node that lags may also have outdated members.
         let has_new_members = answer.applied_timestamp >= self.get_newest_commit().0
