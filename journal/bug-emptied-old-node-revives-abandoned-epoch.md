@@ -4,7 +4,7 @@ Status: open
 
 Found by a developer (a model), while fixing [mixed recoveries](bug-mixed-recoveries-stop-majority.md). It needs two forced recoveries
 that know nothing of each other, the second on 0.2.0. A node of 0.2.0 is then emptied, and the abandoned node starts while there is no
-leader. The node with the second recovery's writes stops as diverged, and keeps its files.
+leader. The cluster keeps its rows, but continues under the abandoned epoch's number, and so accepts the tokens of its lost writes.
 
 **Cause.** The emptied node takes the highest term of all reports, and passes it to the other node of 0.2.0.
 

@@ -42,7 +42,7 @@ def has_bug() -> bool:
         time.sleep(0.5)
         reboot_nodes(nodes)
         proceed_without(second, first, emptied)
-        assert upsert_row(first, "abandoned")
+        token = first.write_rows("notes", {"deletes": ["common"]})["token"]
         time.sleep(1.5)
         reboot_nodes(nodes)
         proceed_without(first, second, emptied)
@@ -59,7 +59,9 @@ def has_bug() -> bool:
         wait_until_voting(nodes, 10)
         for node in nodes:
             print(describe_node(node), "strong count", count_rows(node))
-        return count_rows(second) != 21
+        status, body = second.call("notes", "get", {"ids": ["common"], "token": token})
+        print("get with the token of the abandoned delete:", status, body)
+        return status == 200 or count_rows(second) != 21
 
 
 run_script(has_bug)

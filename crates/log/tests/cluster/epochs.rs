@@ -133,6 +133,8 @@ async fn an_operator_chooses_between_branches_that_have_no_leader() {
             nodes[0].erase_directory();
             nodes[0].start();
         } else {
+            // Node 1 does not answer while it discards the reports of node 0.
+            nodes[1].wait_for_cause_text("an answer from r0;").await;
             proceed_without(&nodes[2], &nodes[0]).await;
         }
         assert_kept_branch_serves(&cluster).await;
