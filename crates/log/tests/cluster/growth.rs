@@ -200,3 +200,23 @@ async fn a_single_node_grows_after_its_url_has_changed() {
     cluster.wait_until_converged().await;
     assert_eq!(added.get_log().list_members()[0].url, moved_url);
 }
+
+/// See `journal/bug-sole-voter-record-survives-growth.md`.
+#[tokio::test]
+#[should_panic(expected = "the founder leads alone")]
+async fn a_founder_that_returns_to_its_machine_from_before_the_growth_waits_for_its_seeds() {
+    let cluster = Cluster::start_first_alone(3).await;
+    let founder = &cluster.nodes[0];
+    let record_directory = founder.config.flush_record_directory.as_ref().unwrap();
+    let saved_directory = record_directory.with_extension("saved-memory");
+    founder.stop();
+    std::fs::rename(record_directory, &saved_directory).unwrap();
+    grow_cluster(&cluster, 1).await;
+    cluster.nodes.iter().for_each(Node::stop);
+    founder.roll_back_directory();
+    founder.erase_flush_record();
+    std::fs::rename(&saved_directory, record_directory).unwrap();
+    founder.start();
+    let write = tokio::time::timeout(TIMEOUT / 2, founder.upsert("alone"));
+    assert!(write.await.is_err(), "the founder leads alone");
+}
