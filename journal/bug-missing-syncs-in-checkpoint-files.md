@@ -12,6 +12,7 @@ The markers in `log/` and `rows/` were already synced in the right order.
 
 **Tests.** `crates/log/tests/power_loss` replaces `fsync` and `fdatasync` in its binary. Before each call it records what
 a power loss could leave, and restarts a node from each such state. It also fails a sync and checks the page cache with
-`mincore`. The three error paths above have no test of their own.
+`mincore`. `crates/log/src/sync_tests.rs` and `crates/node/tests/quarantine.rs` use the same recorder. The three error
+paths above have no test of their own, nor has a sync that another of the same file or directory follows at once.
 
 **Cost.** One directory sync for each erased segment and each installation.

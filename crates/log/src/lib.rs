@@ -60,6 +60,8 @@ mod service;
 mod space;
 mod state_machine;
 mod status;
+#[cfg(all(test, target_os = "linux"))]
+mod sync_tests;
 mod transfer;
 mod transport;
 mod version;

@@ -37,6 +37,7 @@ fn the_log_leaves_before_the_rows_and_both_moves_are_durable() {
         let path = config.data_directory.join(name);
         create_directory(&path).unwrap();
         File::create(path.join("file")).unwrap();
+        File::create(path.join("other")).unwrap();
         sync_directory(&path).unwrap();
     }
     recorder.take_images();

@@ -350,9 +350,20 @@ async fn a_follower_without_the_rows_refuses_an_update_that_does_not_fit() -> Re
 async fn a_follower_with_smaller_versions_refuses_an_update_that_does_not_fit() -> Result<()> {
     let mut fixture = start_cluster_under_rlimit(ClusterOptions::new(BINARY, 3)).await?;
     let (leader, follower) = fixture.find_roles().await?;
-    let token = fixture.clients[leader].load_rows(0..2800).await?.token;
+    load_wide_rows(&fixture.clients[leader], 2800, json!({})).await?;
+    let token = fixture.clients[leader].write(build_updates(1)).await?.token;
     fixture.clients[follower].get_rows(0..1, &token).await?;
     (fixture.cluster.nodes[follower].inject_faults(json!({"available_disk_bytes": 0}))).await?;
+    wait_until("the space alarm", async || {
+        ensure!(
+            fixture.clients[follower]
+                .get_metric("tidegate_space_alarm")
+                .await?
+                > 0.0
+        );
+        Ok(())
+    })
+    .await?;
     let attributes = json!({"text": "x".repeat(60_000)});
     load_wide_rows(&fixture.clients[leader], 2800, attributes).await?;
     let reply =

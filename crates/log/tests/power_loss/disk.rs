@@ -30,6 +30,10 @@ thread_local! {
 enum Writeback {
     Nothing,
     Removals,
+    /// Only the removal of the last name in each directory.
+    LastRemoval,
+    /// Renames over existing files.
+    Replacements,
     DirectoryEntries,
     HalfOfEachWrite,
 }
@@ -71,6 +75,21 @@ impl Disk {
                     current_entries.contains_key(name)
                         || current_entries.values().any(|other| other == entry)
                 }),
+                Writeback::LastRemoval => {
+                    let name = entries
+                        .keys()
+                        .rfind(|&name| !current_entries.contains_key(name))
+                        .cloned();
+                    entries.retain(|other, entry| {
+                        Some(other) != name.as_ref()
+                            || current_entries.values().any(|moved| moved == entry)
+                    });
+                }
+                Writeback::Replacements => {
+                    for (name, entry) in &mut entries {
+                        *entry = *current_entries.get(name).unwrap_or(entry);
+                    }
+                }
                 Writeback::DirectoryEntries => entries = current_entries,
                 Writeback::Nothing | Writeback::HalfOfEachWrite => {}
             }
@@ -99,7 +118,14 @@ impl Disk {
 
     fn record_images(&mut self, root: &Path) {
         use Writeback::*;
-        for writeback in [Nothing, Removals, DirectoryEntries, HalfOfEachWrite] {
+        for writeback in [
+            Nothing,
+            Removals,
+            LastRemoval,
+            Replacements,
+            DirectoryEntries,
+            HalfOfEachWrite,
+        ] {
             let image = self.build_image(root, writeback);
             if !self.images.contains(&image) {
                 self.images.push(image);

@@ -92,7 +92,7 @@ async fn checkpoints_and_purges_lose_no_write_and_deleted_rows_do_not_return() {
         wait_until("the rows", || ids[1..].iter().all(|id| node.has_row(id))).await;
     };
     stream::iter(images)
-        .for_each_concurrent(8, |image| assert_rows_survive(image))
+        .for_each_concurrent(8, assert_rows_survive)
         .await;
 }
 
