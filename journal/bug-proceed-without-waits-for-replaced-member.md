@@ -12,4 +12,5 @@ description.
 **Cost and limits.** If the newest log is on an earlier release, a node still requires its own voters.
 
 **Tests.** `a_forced_recovery_includes_a_node_that_missed_a_replacement` in `crates/log/tests/cluster/outages.rs` failed
-before the fix. The script passes.
+before the fix, and the script passed after it. Its replacement, with another member down, is now [refused](membership-witnesses.md) unless
+the seeds name the new node, as they do in the test.

@@ -4,7 +4,6 @@ import contextlib
 import hashlib
 import os
 import shutil
-import signal
 import subprocess
 import sys
 import tempfile
@@ -115,17 +114,6 @@ def reboot_nodes(nodes: list[Node]) -> None:
 def set_faults(node: Node, **faults: Any) -> None:
     response = node.send_request("PUT", "/v1/faults", faults)
     assert response[0] == 200, response
-
-
-def copy_directory(node: Node) -> None:
-    node.stop(signal.SIGTERM)
-    shutil.copytree(node.directory, node.directory + ".image")
-    node.start()
-
-
-def restore_directory(node: Node) -> None:
-    shutil.rmtree(node.directory)
-    os.rename(node.directory + ".image", node.directory)
 
 
 def proceed_without(missing: Node, intact: Node, emptied: Node) -> None:
