@@ -18,3 +18,5 @@ was truncated cannot catch up until the dispute is decided.
 
 **Tests:** `a_majority_commits_without_an_opponent_and_does_not_replace_its_rows` and
 `an_opponent_with_a_load_mismatch_blocks_no_state_transfer`.
+The script of bug 11 now fails its setup: its damaged replica has a load mismatch, so the dispute ends before the
+script's trigger.
