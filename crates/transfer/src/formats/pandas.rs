@@ -1,6 +1,10 @@
 //! What pandas records about a data frame in the metadata of a Parquet file.
 
+use std::borrow::Cow;
+use std::sync::LazyLock;
+
 use arrow_schema::Schema;
+use regex::{Captures, Regex};
 use serde::Deserialize;
 use serde_json::Value;
 
@@ -28,9 +32,20 @@ impl RangeIndex {
     }
 }
 
+/// Python writes NaN and infinities as words that JSON lacks.
+fn replace_non_finite_numbers(text: &str) -> Cow<'_, str> {
+    static PATTERN: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(r#"("(?:[^"\\]|\\.)*")|NaN|-?Infinity"#).expect("the pattern is valid")
+    });
+    PATTERN.replace_all(text, |captures: &Captures<'_>| {
+        (captures.get(1).map_or("null", |string| string.as_str())).to_owned()
+    })
+}
+
 impl PandasMetadata {
     pub fn from_schema(schema: &Schema) -> Self {
         let text = schema.metadata().get("pandas");
+        let text = text.map(|text| replace_non_finite_numbers(text));
         Self(text.and_then(|text| text.parse().ok()).unwrap_or_default())
     }
 

@@ -8,7 +8,7 @@ use arrow_schema::{DataType, FieldRef, Fields, Schema};
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
 };
-use parquet::basic::{ConvertedType, Type as PhysicalType};
+use parquet::basic::{ConvertedType, LogicalType, Type as PhysicalType};
 use parquet::schema::types::{ColumnDescPtr, SchemaDescriptor, Type, TypePtr};
 use tidegate_core::validation::quote;
 
@@ -45,6 +45,22 @@ fn convert_physical_type(node: &TypePtr) -> Result<TypePtr> {
         ),
         _ => Arc::clone(node),
     })
+}
+
+/// Arrow would read the binary encoding of a variant as a struct.
+fn refuse_variants(node: &Type) -> Result<()> {
+    let Type::GroupType { basic_info, fields } = node else {
+        return Ok(());
+    };
+    ensure!(
+        !matches!(
+            basic_info.logical_type_ref(),
+            Some(LogicalType::Variant { .. })
+        ),
+        "column {} is a VARIANT; cast it to JSON",
+        quote(node.name())
+    );
+    fields.iter().try_for_each(|field| refuse_variants(field))
 }
 
 struct FieldConverter<'a> {
@@ -109,6 +125,7 @@ impl FieldConverter<'_> {
 pub(super) fn create_reader_builder(file: File) -> Result<ParquetRecordBatchReaderBuilder<File>> {
     let mut metadata = ArrowReaderMetadata::load(&file, ArrowReaderOptions::new())?;
     let (schema, physical_schema) = (metadata.schema(), metadata.parquet_schema());
+    refuse_variants(physical_schema.root_schema())?;
     let is_from_spark = (schema.metadata().keys()).any(|key| key.starts_with("org.apache.spark."));
     let mut converter = FieldConverter {
         columns: physical_schema.columns().iter(),

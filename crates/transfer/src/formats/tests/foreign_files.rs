@@ -3,7 +3,7 @@
 use std::io::{Cursor, Write};
 
 use flate2::write::GzEncoder;
-use serde_json::{Value, json};
+use serde_json::json;
 use zip::ZipWriter;
 use zip::write::SimpleFileOptions;
 
@@ -155,7 +155,7 @@ fn npz_arrays_become_vectors_ids_and_attributes() {
 }
 
 /// Returns a Parquet file with two rows and the given pandas metadata.
-pub(super) fn encode_data_frame(ids: Option<[i64; 2]>, pandas: &Value) -> Vec<u8> {
+pub(super) fn encode_data_frame(ids: Option<[i64; 2]>, pandas: &impl ToString) -> Vec<u8> {
     let vectors = ListArray::from_iter_primitive::<Float64Type, _, _>([Some([Some(1.0)]); 2]);
     let mut columns: Vec<(_, ArrayRef)> = vec![("vector", Arc::new(vectors))];
     columns.extend(ids.map(|ids| ("id", Arc::new(Int64Array::from(ids.to_vec())) as _)));

@@ -369,3 +369,28 @@ fn range_index_that_files_repeat_is_refused_under_any_name() {
         assert!(rows[1].ends_with(r#""ticket":1}"#), "{rows:?}");
     }
 }
+
+#[test]
+fn range_index_is_kept_beside_metadata_that_is_not_finite() {
+    let pandas = r#"{"index_columns": [{"name": "a\"NaN", "start": 0, "stop": 2, "step": 1}],
+        "attributes": {"loss": NaN, "range": [-Infinity, Infinity]}}"#;
+    let rows = read_bytes(
+        "rows.parquet",
+        encode_data_frame(Some([1, 2]), &pandas),
+        &[],
+    );
+    assert_eq!(describe_rows(rows)[1], r#"2 {"a\"NaN":1}"#);
+}
+
+#[test]
+fn variant_column_is_refused() {
+    let variant = "optional group x (VARIANT) { required binary metadata; required binary value; }";
+    for declaration in [variant, &format!("optional group parent {{ {variant} }}")] {
+        let schema =
+            format!("message m {{ required float id; repeated float vector; {declaration} }}");
+        let schema = Arc::new(parse_message_type(&schema).unwrap());
+        let writer = SerializedFileWriter::new(Vec::new(), schema, Arc::default()).unwrap();
+        let error = read_bytes("rows.parquet", writer.into_inner().unwrap(), &[]).unwrap_err();
+        assert!(error.to_string().contains("\"x\" is a VARIANT"), "{error}");
+    }
+}
