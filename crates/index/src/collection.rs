@@ -39,13 +39,16 @@ impl CollectionIndexes {
         collection: &Collection,
         start_timestamp: Timestamp,
         existing_row_count: Option<usize>,
+        rebuild_timestamp: Option<Timestamp>,
     ) -> Self {
         let tail_limit = get_tail_limit(context, collection);
         let attributes = ManagedAttributeIndex::new(context, start_timestamp);
         let has_vectors = !context.is_sharded();
-        let outdated_kind = existing_row_count
-            .filter(|_| has_vectors)
-            .and_then(|_| context.pending_rebuilds.read_outdated_kind(collection.id));
+        let outdated_kind = existing_row_count.filter(|_| has_vectors).and_then(|_| {
+            context
+                .pending_rebuilds
+                .read_outdated_kind(collection.id, rebuild_timestamp)
+        });
         // The saved index serves until its replacement, of the catalog's kind, has caught up.
         let serving_collection = Collection {
             index_kind: outdated_kind.or(collection.index_kind),

@@ -41,7 +41,7 @@ pub struct IndexStatus {
     /// How many frequently used filters have a partial index that serves searches.
     pub partial_index_count: usize,
     /// The lowest mean recall that calibration measured for a class of searches, at the effort that
-    /// it chose. The classes are top-10, a larger `k`, and filtered.
+    /// it chose or at those that recent searches had. The classes are top-10, a larger `k`, and filtered.
     pub sampled_recall: Option<f32>,
     /// The recall of unfiltered searches with `k` above 10.
     pub sampled_large_k_recall: Option<f32>,
@@ -69,16 +69,13 @@ pub(crate) fn get_status(engine: &EngineState) -> EngineStatus {
             sampled_filtered_recall: None,
             search_effort: None,
         };
-        let [top_10, large_k, filtered] = SearchClass::ALL.map(|class| {
-            let calibration = collection.vectors.structure.calibration.get_class(class);
-            Some(calibration.get_result()).filter(|result| result.row_count > 0)
-        });
+        let calibration = &collection.vectors.structure.calibration;
+        let [top_10, large_k, filtered] = calibration.get_recalls();
         let partial_indexes = collection.vectors.structure.partial_indexes.list_indexes();
         let sampled_filtered_recall = (partial_indexes.iter())
-            .flat_map(|index| index.calibration.get_results())
-            .filter(|result| result.row_count > 0)
+            .flat_map(|index| index.calibration.get_recalls())
+            .flatten()
             .chain(filtered)
-            .map(|result| result.recall)
             .chain(collection.vectors.structure.code_scans.get_recall())
             .reduce(f32::min);
         let vectors = IndexStatus {
@@ -86,12 +83,16 @@ pub(crate) fn get_status(engine: &EngineState) -> EngineStatus {
                 .filter(|index| index.is_serving())
                 .count(),
             sampled_recall: (top_10.into_iter().chain(large_k))
-                .map(|result| result.recall)
                 .chain(sampled_filtered_recall)
                 .reduce(f32::min),
-            sampled_large_k_recall: large_k.map(|result| result.recall),
+            sampled_large_k_recall: large_k,
             sampled_filtered_recall,
-            search_effort: top_10.map(|result| result.effort),
+            search_effort: top_10.map(|_| {
+                calibration
+                    .get_class(SearchClass::Top10)
+                    .get_result()
+                    .effort
+            }),
             ..describe(&*collection.vectors, "")
         };
         let attributes = describe(&*collection.attributes, "");

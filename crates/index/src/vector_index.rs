@@ -129,6 +129,12 @@ pub trait Reranker {
     /// the less the hits stand out, and the likelier the search has missed some.
     fn record_contrast(&mut self, _contrast: f64) {}
 
+    /// Returns the stored row that stands in for a new query. The index must not use it to find
+    /// its neighbors, because a new query would lack that shortcut.
+    fn get_held_out_slot(&self) -> Option<u32> {
+        None
+    }
+
     /// Returns the exact distance of `slot` without keeping it, or `None` if it is invisible.
     fn compute_distance(&self, slot: u32) -> Option<f32>;
 }

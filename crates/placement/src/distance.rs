@@ -12,6 +12,8 @@ const REMOTENESS_COUNT: usize = 256;
 pub struct ShardDistance(u8);
 
 impl ShardDistance {
+    /// That of a shard with all of the weight.
+    pub const MIN: Self = Self(0);
     /// At or above that of every shard.
     pub const MAX: Self = Self(u8::MAX);
 
@@ -60,6 +62,30 @@ impl Histogram {
             allowance < 0.0
         });
         index.map_or(ShardDistance::MAX, |index| ShardDistance(index as u8))
+    }
+
+    /// Returns the lowest distance from which the hits beyond it are at most `max_missed_share` of
+    /// those of the searches with a skipped shard at about that distance or nearer.
+    ///
+    /// `nearest_skipped` has the nearest skipped shard of each search. One whose skipped shards are
+    /// all much farther is no evidence that a shard at this distance can be skipped.
+    pub fn find_conditional_limit(
+        &self,
+        nearest_skipped: &Self,
+        max_missed_share: f32,
+    ) -> ShardDistance {
+        /// Makes a small sample cautious.
+        const ASSUMED_MISSES: f32 = 0.25;
+        let (mut misses, mut search_count) = (ASSUMED_MISSES, nearest_skipped.count_searches());
+        let mut end = REMOTENESS_COUNT;
+        let index = (0..REMOTENESS_COUNT).rfind(|&index| {
+            let start = end.min(index + index / 4 + 2);
+            search_count -= nearest_skipped.weights[start..end].iter().sum::<f32>();
+            end = start;
+            misses += self.weights[index];
+            misses > max_missed_share * search_count
+        });
+        ShardDistance(index.unwrap_or(0) as u8)
     }
 
     /// Returns the total weight.

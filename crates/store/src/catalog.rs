@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
-use tidegate_core::{CollectionId, CollectionSettings, IndexKind};
+use tidegate_core::{CollectionId, CollectionSettings, IndexKind, Timestamp};
 
 use crate::Metadata;
 use crate::table::Table;
@@ -34,6 +34,9 @@ pub(crate) struct Catalog {
     by_name: RedBlackTreeMapSync<String, CatalogEntry>,
     by_id: RedBlackTreeMapSync<CollectionId, CatalogEntry>,
     pub metadata: RedBlackTreeMapSync<String, Metadata>,
+    /// The commit timestamp of each collection's last `rebuild` request. A checkpoint from before
+    /// cluster version 3 has none, so replicas can differ in this, and no checksum covers it.
+    pub rebuild_timestamps: RedBlackTreeMapSync<CollectionId, Timestamp>,
 }
 
 impl Catalog {

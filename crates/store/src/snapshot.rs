@@ -64,6 +64,19 @@ impl Snapshot {
         self.0.get_catalog().metadata.get(key)
     }
 
+    /// Returns the commit timestamp of the last request to rebuild the index of collection `id`.
+    pub fn get_rebuild_timestamp(&self, id: CollectionId) -> Option<Timestamp> {
+        self.0.get_catalog().rebuild_timestamps.get(&id).copied()
+    }
+
+    /// Returns those timestamps for a file or a message, which have none below cluster version 3.
+    pub fn list_rebuild_timestamps(&self) -> impl Iterator<Item = (CollectionId, Timestamp)> {
+        let is_supported = self.get_cluster_version() >= tidegate_core::ClusterVersion::V3;
+        (self.0.get_catalog().rebuild_timestamps.iter())
+            .filter(move |_| is_supported)
+            .map(|(&id, &timestamp)| (id, timestamp))
+    }
+
     /// Returns the metadata in key order.
     pub fn list_metadata(&self) -> impl Iterator<Item = (&str, &Metadata)> {
         let entries = self.0.get_catalog().metadata.iter();

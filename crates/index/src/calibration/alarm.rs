@@ -25,6 +25,9 @@ pub(super) struct RecallAlarm {
     /// The standard deviation of one query's recall at the effort in use.
     pub recall_deviation: f64,
     deficit: f64,
+    /// The samples since the deficit was last zero, and the sum of their recalls.
+    sample_count: f64,
+    recall_sum: f64,
 }
 
 impl RecallAlarm {
@@ -32,6 +35,16 @@ impl RecallAlarm {
     pub fn add_recall(&mut self, recall: f64) {
         let deficit = (REFERENCE_RECALL - recall) / self.recall_deviation.max(MIN_DEVIATION);
         self.deficit = (self.deficit + deficit).max(0.0);
+        (self.sample_count, self.recall_sum) = if self.deficit > 0.0 {
+            (self.sample_count + 1.0, self.recall_sum + recall)
+        } else {
+            (0.0, 0.0)
+        };
+    }
+
+    /// Returns the mean recall since it fell below the promise, if chance is unlikely to explain the fall.
+    pub fn find_fallen_recall(&self) -> Option<f64> {
+        (self.deficit >= FULL_RATE_DEFICIT).then(|| self.recall_sum / self.sample_count)
     }
 
     /// Returns the share of the full sampling rate that the deficit calls for.

@@ -13,7 +13,7 @@ use super::SearchClass;
 use super::alarm::RecallAlarm;
 use super::queries::{QueryQueue, SampledQuery};
 use crate::attribute::AttributeReader;
-use crate::read::top_hits::{Criteria, TopHits};
+use crate::read::top_hits::TopHits;
 use crate::vector_index::Reranker;
 
 /// The recall is reported from this many samples on, and is the mean of about the latest maximum.
@@ -51,9 +51,8 @@ impl CodeScanCalibration {
     }
 
     /// Offers a search that has scanned the codes of all its matches as a sample.
-    pub fn offer_search(&self, criteria: &Criteria<'_>) {
-        (self.queries)
-            .offer_query(|| SampledQuery::from_search(SearchClass::Filtered, criteria, 1.0));
+    pub fn offer_search(&self, hits: &TopHits<'_>) {
+        (self.queries).offer_query(|| SampledQuery::from_search(SearchClass::Filtered, hits, 1.0));
     }
 
     pub(super) fn get_last_step_time(&self) -> Option<Instant> {

@@ -26,7 +26,8 @@ impl Default for Curve {
 }
 
 impl Curve {
-    /// Returns the recalls of a query whose recall is 1 from `reference_level` on.
+    /// Returns the recalls of a query whose recall is 1 from `reference_level` on. That is
+    /// [`LEVEL_COUNT`] for an exact reference.
     ///
     /// Recall mostly rises with the effort, so `measure_recall(effort)` is not called for the levels
     /// between two with the same recall. That is slightly optimistic, because a low effort can cause
@@ -39,7 +40,7 @@ impl Curve {
         let current_level = (get_level(current_effort) as usize).min(reference_level - 1);
         let mut levels = vec![0, current_level, current_level + 1, reference_level];
         levels.dedup();
-        let mut recalls = [1.0; LEVEL_COUNT];
+        let mut recalls = [1.0; LEVEL_COUNT + 1];
         for &level in &levels[..levels.len() - 1] {
             recalls[level] = measure_recall(get_effort(level as f32));
         }
@@ -55,7 +56,7 @@ impl Curve {
                 ranges.extend([(low, middle), (middle, high)]);
             }
         }
-        Self(recalls)
+        Self(std::array::from_fn(|level| recalls[level]))
     }
 
     /// Returns the value at `effort`, interpolated between levels.

@@ -13,12 +13,14 @@ mod audit;
 pub(crate) mod calibrator;
 mod classes;
 mod code_scans;
+mod coverage;
 mod curve;
 mod ladder;
 mod progress;
 mod queries;
 pub(crate) mod readiness;
 mod sampler;
+mod served_recall;
 mod strata;
 
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering};
@@ -30,8 +32,10 @@ use tidegate_store::TableView;
 
 pub(crate) use self::classes::{CalibrationResults, IndexCalibration, SearchClass};
 pub(crate) use self::code_scans::CodeScanCalibration;
+pub(crate) use self::coverage::Coverage;
 use self::curve::MAX_EFFORT;
 use self::progress::Progress;
+pub(crate) use self::progress::compute_reference_effort;
 use self::queries::{MAX_QUEUED_QUERIES, QueryQueue};
 pub(crate) use self::strata::StratumEfforts;
 use crate::context::EngineOptions;
@@ -120,6 +124,8 @@ impl CalibrationResult {
 pub(crate) struct Calibration {
     effort_bits: AtomicU32,
     recall_bits: AtomicU32,
+    /// The result of [`served_recall::ServedRecall::get_missed_share`].
+    missed_share_bits: AtomicU32,
     row_count: AtomicUsize,
     has_real_queries: AtomicBool,
     stratum_efforts: ArcSwap<StratumEfforts>,
@@ -137,6 +143,13 @@ impl Calibration {
             effort: f32::from_bits(self.effort_bits.load(Ordering::Relaxed)),
             recall: f32::from_bits(self.recall_bits.load(Ordering::Relaxed)),
         }
+    }
+
+    /// Returns the recall that the result predicts, or that of recent searches if it is lower.
+    pub fn get_recall(&self) -> Option<f32> {
+        let result = self.get_result();
+        let missed_share = f32::from_bits(self.missed_share_bits.load(Ordering::Relaxed));
+        (result.row_count > 0).then_some(result.recall.min(1.0 - missed_share))
     }
 
     fn restore_result(&self, result: CalibrationResult) {

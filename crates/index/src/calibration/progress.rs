@@ -13,6 +13,7 @@ use super::curve::MAX_EFFORT;
 use super::ladder::{CONVERGED_WEIGHT, EffortLadder};
 use super::queries::MAX_QUEUED_QUERIES;
 use super::sampler::{Measurement, Sampler};
+use super::served_recall::ServedRecall;
 use super::strata::{MIN_CAPACITY, Strata};
 use super::{Calibration, CalibrationResult, SearchClass};
 use crate::pipeline::tracked_index::BATCH_ROWS;
@@ -33,7 +34,7 @@ const FADING_EXPONENT: i32 = 6;
 
 /// The effort of a reference search over the calibrated one, and the factor that raises it when
 /// references miss more than the maximum. Otherwise their misses could keep every effort from passing.
-pub(super) const REFERENCE_EFFORT_RATIO: f32 = 8.0;
+const REFERENCE_EFFORT_RATIO: f32 = 8.0;
 const REFERENCE_BOOST: f32 = 4.0;
 const MAX_MISS_RATE: f64 = 0.015;
 /// A result needs an audit that is worth this many exact answers. Until then, each sample is followed
@@ -45,8 +46,16 @@ const ALARM_EFFORT_RATIO: f32 = 2.0;
 /// A class with several values of `k` or several filters aims this far above the promised recall, so
 /// that the hardest of them reach it too.
 const MIXED_CLASS_EXTRA_RECALL: f64 = 0.015;
+/// The strata and groups of a graph aim this far above it. Its beam does not widen for distant hits,
+/// so the recall varies more within each of them.
+const MIN_GRAPH_EXTRA_RECALL: f64 = 0.02;
 /// The weight of the latest real query in the share of outliers.
 const OUTLIER_SMOOTHING: f64 = 0.2;
+
+/// Returns the least effort of a reference search in a class with `effort`.
+pub(crate) fn compute_reference_effort(effort: f32) -> f32 {
+    (REFERENCE_EFFORT_RATIO * effort.max(1.0)).min(MAX_EFFORT)
+}
 
 /// How much CPU the next step of an index deserves.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -83,6 +92,7 @@ pub(super) struct Progress {
     outlier_share: f64,
     audit: Audit,
     alarm: RecallAlarm,
+    served: ServedRecall,
     distances: ShiftDetector,
     sample_count: usize,
     remaining_audit_steps: usize,
@@ -156,11 +166,19 @@ impl Progress {
             })
         } else if has_query {
             let rate = rate.max(self.outlier_share.powi(2));
-            Some(Urgency::Rate(rate.max(self.alarm.get_sampling_rate())))
+            Some(Urgency::Rate(
+                self.iter_alarms()
+                    .map(RecallAlarm::get_sampling_rate)
+                    .fold(rate, f64::max),
+            ))
         } else {
             (unsampled_change_count * STORED_ROWS_PER_TURNOVER > row_count as u64)
                 .then_some(Urgency::Rate(0.0))
         }
+    }
+
+    fn iter_alarms(&self) -> impl Iterator<Item = &RecallAlarm> {
+        self.served.alarms.iter().chain([&self.alarm])
     }
 
     fn has_enough_evidence(&self) -> bool {
@@ -191,6 +209,7 @@ impl Progress {
     fn discard_samples(&mut self, calibration: &Calibration) {
         (self.ladder, self.audit, self.alarm, self.distances) = Default::default();
         self.strata = Strata::default();
+        self.served.alarms = Default::default();
         self.source = Source::None;
         calibration.queries.clear();
     }
@@ -244,17 +263,38 @@ impl Progress {
         let result = calibration.get_result();
         let efforts = [result.effort, self.get_reference_effort(result.effort)];
         let stratum_efforts = calibration.stratum_efforts.load_full();
+        let is_small_k = query.is_small_k;
         let Measurement {
             reference,
             curves,
-            difficulty,
+            difficulties,
+            required_effort,
+            is_outlier,
         } = sampler.measure_query(query, efforts, &stratum_efforts);
         let (curve, distance) = (curves[0], reference.distance_bounds[0]);
         self.strata
-            .add_sample(difficulty, curves, sampler.row_count);
+            .add_sample(difficulties, curves, sampler.row_count);
+        let class_effort = result.compute_effort(sampler.row_count);
         if is_real_query {
-            self.outlier_share += OUTLIER_SMOOTHING
-                * (f64::from(stratum_efforts.is_outlier(difficulty)) - self.outlier_share);
+            let recall =
+                class_effort
+                    .filter(|_| required_effort.is_finite())
+                    .map_or(1.0, |effort| {
+                        let prefix = usize::from(is_small_k);
+                        let is_audited = self.audit.get_exposure() >= MIN_EXPOSURE;
+                        let miss_rate = if is_audited {
+                            self.audit.get_miss_rates()[prefix]
+                                .compute_lower_bound(1.0)
+                                .max(0.0)
+                        } else {
+                            0.0
+                        };
+                        curves[prefix].interpolate(effort.max(required_effort)) - miss_rate
+                    });
+            self.served.add_recall(is_small_k, recall);
+            (calibration.missed_share_bits)
+                .store(self.served.get_missed_share().to_bits(), Ordering::Relaxed);
+            self.outlier_share += OUTLIER_SMOOTHING * (f64::from(is_outlier) - self.outlier_share);
         }
         // Easy stored rows would dilute the miss rate of the real queries, which decide.
         if !(is_stored_row_due && self.ladder.has_real_queries()) {
@@ -264,7 +304,7 @@ impl Progress {
             .add_curve(is_real_query, &curve, sampler.row_count);
         if is_real_query
             && self.source != Source::None
-            && let Some(effort) = result.compute_effort(sampler.row_count)
+            && let Some(effort) = class_effort
         {
             self.alarm.add_recall(curve.interpolate(effort));
             if self.distances.add_distance(distance as f32) {
@@ -274,7 +314,7 @@ impl Progress {
                 self.audit
                     .scale_weight((MIN_EXPOSURE / self.audit.get_exposure()).min(1.0));
             }
-            if self.alarm.is_raised() {
+            if self.iter_alarms().any(RecallAlarm::is_raised) {
                 let collection = &sampler.table.get_collection().name;
                 tracing::info!(%collection, effort, "recall fell: recalibrating the search effort");
                 calibration.set_result(CalibrationResult {
@@ -317,6 +357,10 @@ impl Progress {
         } else {
             choice.effort
         };
+        let extra_recall = extra_recall.max(
+            f64::from(sampler.get_structure(1.0).is_graph(sampler.indexes))
+                * MIN_GRAPH_EXTRA_RECALL,
+        );
         let efforts = [effort, self.get_reference_effort(effort)];
         if let Some(efforts) = self
             .strata
@@ -340,7 +384,110 @@ impl Progress {
 
 #[cfg(test)]
 mod tests {
+    use tidegate_core::command::{Operation, Upsert, Write};
+    use tidegate_core::{CollectionSettings, Command, Metric, Timestamp};
+    use tidegate_store::Store;
+
+    use super::super::coverage::{Coverage, create_groups};
+    use super::super::queries::SampledQuery;
+    use super::super::{PREFIX_COUNT, StratumEfforts};
     use super::*;
+    use crate::EngineOptions;
+    use crate::collection::CollectionIndexes;
+    use crate::context::EngineContext;
+    use crate::pipeline::tracked_index::DerivedIndex;
+
+    #[test]
+    fn the_reported_recall_falls_while_searches_have_too_little_effort() {
+        let (dimension, metric, row_count) = (64, Metric::Cosine, 30_000);
+        let rng = &mut StdRng::seed_from_u64(1);
+        let mut draw_vector =
+            || Vec::from_iter((0..dimension).map(|_| rng.random_range(-1.0_f32..1.0)));
+        let topics = Vec::from_iter((0..3_000).map(|_| draw_vector()));
+        let rows = Vec::from_iter((0..row_count).map(|row| {
+            let pairs = topics[row % topics.len()].iter().zip(draw_vector());
+            (
+                row.to_string(),
+                Vec::from_iter(pairs.map(|(value, noise)| value + 0.3 * noise)),
+            )
+        }));
+        let upserts = rows
+            .iter()
+            .map(|(id, vector)| Upsert::new(id, vector, "{}"));
+        let commands = [
+            Operation::CreateCollection(CollectionSettings { dimension, metric }),
+            Operation::Write(Write {
+                upserts: upserts.collect(),
+                ..Write::default()
+            }),
+        ]
+        .map(|operation| {
+            Command {
+                request_id: None,
+                collection: "rows",
+                operation,
+            }
+            .encode()
+        });
+        let (store, mut writer) = Store::open_in_memory();
+        writer.apply_batch(Timestamp(1), &commands);
+        let (snapshot, directory) = (store.pin_latest(), tempfile::tempdir().unwrap());
+        let table = snapshot.find_table("rows").unwrap();
+        let context = EngineContext::new(
+            EngineOptions::default(),
+            directory.path().into(),
+            Default::default(),
+        );
+        let indexes = &CollectionIndexes::new(
+            &Arc::new(context),
+            table.get_collection(),
+            Timestamp::ZERO,
+            None,
+            None,
+        );
+        (indexes.vectors.structure).insert(&Vec::from_iter(table.scan_slots()), table, None);
+        let sampler = Sampler {
+            table,
+            indexes,
+            partial: None,
+            class: SearchClass::Top10,
+            row_count,
+        };
+
+        for is_small_k in [false, true] {
+            // A saved result by which the least effort suffices for any search.
+            let calibration = Calibration::default();
+            calibration.restore_result(CalibrationResult {
+                effort: 0.125,
+                recall: 0.99,
+                row_count,
+                has_real_queries: true,
+            });
+            let values = Vec::from_iter((-50..50).rev().map(|value| (f64::from(value), ())));
+            let mut efforts = StratumEfforts::default();
+            efforts.coverage = Some(Coverage {
+                groups: [(); 3].map(|()| create_groups(&values, |_| [0.0; PREFIX_COUNT])),
+                max_distance: 50.0,
+            });
+            calibration.stratum_efforts.store(Arc::new(efforts));
+            let recalls = (0..200).map(|_| {
+                calibration.queries.offer_query(|| SampledQuery {
+                    vector: draw_vector().into(),
+                    k: 10,
+                    is_small_k,
+                    match_fraction: 1.0,
+                    ..SampledQuery::default()
+                });
+                calibration
+                    .progress
+                    .lock()
+                    .sample_query(&calibration, sampler, 0);
+                calibration.get_recall().unwrap()
+            });
+            let recall = recalls.fold(1.0, f32::min);
+            assert!(recall < 0.93, "is_small_k {is_small_k}: recall {recall}");
+        }
+    }
 
     #[test]
     fn only_a_large_or_often_searched_index_is_sampled() {

@@ -12,7 +12,7 @@ use tidegate_store::TableView;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::SearchClass;
-use crate::read::top_hits::Criteria;
+use crate::read::top_hits::{Criteria, TopHits};
 
 /// The most queries that wait for the calibrator.
 pub(super) const MAX_QUEUED_QUERIES: usize = 224;
@@ -26,22 +26,29 @@ pub(super) const MAX_TOTAL_FILTER_BYTES: usize = 2 << 20;
 pub(super) struct SampledQuery {
     pub vector: Box<[f32]>,
     pub k: usize,
+    /// See [`TopHits::is_small_k`].
+    pub is_small_k: bool,
     pub filter: Option<Filter>,
     /// The share of the rows of the index that pass `filter`.
     pub match_fraction: f32,
     /// The stored row that `vector` belongs to.
     pub excluded_slot: Option<u32>,
+    /// The same, unless this is a real search.
+    pub held_out_slot: Option<u32>,
 }
 
 impl SampledQuery {
     /// Copies a real search.
-    pub fn from_search(class: SearchClass, criteria: &Criteria<'_>, match_fraction: f32) -> Self {
+    pub fn from_search(class: SearchClass, hits: &TopHits<'_>, match_fraction: f32) -> Self {
+        let criteria = hits.criteria;
         Self {
+            is_small_k: hits.is_small_k,
             vector: criteria.query.get_vector().into(),
             k: class.get_sampled_k(criteria.k),
             filter: criteria.filter.cloned(),
             match_fraction,
             excluded_slot: criteria.excluded_slot,
+            held_out_slot: None,
         }
     }
 

@@ -8,7 +8,7 @@ use tidegate_kernels::ExactQuery;
 use tidegate_store::TableView;
 
 use super::audit::Reference;
-use super::curve::{Curve, LEVEL_COUNT, get_effort, get_level};
+use super::curve::{Curve, LEVEL_COUNT, MAX_EFFORT, get_effort, get_level};
 use super::queries::SampledQuery;
 use super::strata::StratumEfforts;
 use super::{MIN_SAMPLED_K, PREFIX_COUNT, SearchClass, get_prefix_length};
@@ -22,14 +22,20 @@ const MAX_DRAW_COUNT: usize = 10_000;
 
 /// A reference search has at least this many times the effort that its stratum requires.
 const STRATUM_REFERENCE_RATIO: f32 = 3.0;
+/// The same for a graph, whose recall rises more slowly. Beyond the highest effort, its reference is exact.
+const GRAPH_REFERENCE_RATIO: f32 = 16.0;
 
 /// What one query says about the index.
 pub(super) struct Measurement {
     pub reference: Reference,
     /// The recall of each prefix of the hits of the reference.
     pub curves: [Curve; PREFIX_COUNT],
-    /// What the first attempt of a real search would show.
-    pub difficulty: Difficulty,
+    /// What the first attempt of a real search would show, for all hits and for the first 10.
+    pub difficulties: [Difficulty; 2],
+    /// The effort that the strata and the groups require of that search.
+    pub required_effort: f32,
+    /// Whether too few samples are like it to justify a low effort.
+    pub is_outlier: bool,
 }
 
 /// An index in an open view.
@@ -49,6 +55,14 @@ impl Sampler<'_> {
         self.partial.map(|partial| &*partial.filter)
     }
 
+    /// Returns the index, for a search whose filter keeps `match_fraction` of its rows.
+    pub fn get_structure(&self, match_fraction: f32) -> Structure<'_> {
+        match self.partial {
+            Some(partial) => Structure::Partial(partial, match_fraction),
+            None => Structure::Full(None, match_fraction),
+        }
+    }
+
     /// Returns a search for the neighbors of a random row of the table. Queries of a partial index can
     /// come from anywhere, and those from outside are the hardest.
     pub fn draw_row(&self, rng: &mut impl Rng) -> Option<SampledQuery> {
@@ -58,9 +72,11 @@ impl Sampler<'_> {
             Some(SampledQuery {
                 vector: self.table.get_vector(slot)?.into(),
                 k: self.class.get_sampled_k(MIN_SAMPLED_K),
+                is_small_k: false,
                 filter: None,
                 match_fraction: 1.0,
                 excluded_slot: Some(slot),
+                held_out_slot: Some(slot),
             })
         })
     }
@@ -74,36 +90,56 @@ impl Sampler<'_> {
     ) -> Measurement {
         let SampledQuery {
             k,
+            is_small_k,
             excluded_slot,
             match_fraction,
             ..
         } = sample;
-        let structure = match self.partial {
-            Some(partial) => Structure::Partial(partial, match_fraction),
-            None => Structure::Full(None, match_fraction),
-        };
+        let structure = self.get_structure(match_fraction);
         let (table, filter) = (self.table, self.get_index_filter());
         let mut tail = (self.indexes.vectors.backlog).copy_tail(table.get_timestamp());
         tail.retain(|&slot| filter.is_none_or(|filter| is_match(table, slot, filter)));
         let metric = table.get_collection().settings.metric;
         let query = ExactQuery::new(metric, &sample.vector);
-        let results = [const { OnceCell::new() }; LEVEL_COUNT];
-        let search = |level: usize| -> &(Difficulty, Vec<Neighbor>) {
+        let results = [const { OnceCell::new() }; LEVEL_COUNT + 1];
+        let search = |level: usize| -> &([Difficulty; 2], Vec<Neighbor>) {
             results[level].get_or_init(|| {
                 let mut hits = TopHits::new(sample.create_criteria(table, &query));
-                structure.search(self.indexes, &tail, get_effort(level as f32), &mut hits);
-                (hits.compute_difficulty(), hits.into_neighbors())
+                hits.held_out_slot = sample.held_out_slot;
+                if level == LEVEL_COUNT {
+                    // On this thread, so that the scan counts towards the CPU share of calibration.
+                    (0..table.get_slot_count()).for_each(|slot| hits.submit(slot));
+                } else {
+                    structure.search(self.indexes, &tail, get_effort(level as f32), &mut hits);
+                }
+                (
+                    [hits.compute_difficulty(), hits.compute_top_10_difficulty()],
+                    hits.into_neighbors(),
+                )
             })
         };
         let get_distance = |level: usize, rank: usize| {
             (search(level).1.get(rank - 1)).map_or(f64::INFINITY, |hit| hit.distance)
         };
         let mut reference_level = get_level(reference_effort).ceil() as usize;
-        let initial_effort = current_effort.max(stratum_efforts.get_initial_effort(false));
-        let difficulty = search(get_level(initial_effort).round() as usize).0;
-        let required_effort = stratum_efforts.get_required_effort(false, difficulty);
-        reference_level =
-            reference_level.max(get_level(STRATUM_REFERENCE_RATIO * required_effort) as usize);
+        let initial_effort = current_effort.max(stratum_efforts.get_initial_effort(is_small_k));
+        let difficulties @ [difficulty, top_10_difficulty] =
+            search(get_level(initial_effort).round() as usize).0;
+        let group_effort = stratum_efforts.find_group_effort(is_small_k, top_10_difficulty);
+        let uncovered_effort = structure.get_uncovered_effort(self.indexes, current_effort);
+        let required_effort = (stratum_efforts.get_required_effort(is_small_k, difficulty))
+            .max(group_effort.unwrap_or(uncovered_effort))
+            .max(initial_effort);
+        let is_outlier = group_effort.is_none() || stratum_efforts.is_outlier(difficulty);
+        // The audit checks the first references, but hardly notices those of a rare kind of search.
+        if stratum_efforts.coverage.is_some() {
+            let graph_effort = GRAPH_REFERENCE_RATIO * required_effort;
+            reference_level = reference_level.max(match structure.is_graph(self.indexes) {
+                true if is_outlier || graph_effort > MAX_EFFORT => LEVEL_COUNT,
+                true => get_level(graph_effort) as usize,
+                false => get_level(STRATUM_REFERENCE_RATIO * required_effort) as usize,
+            });
+        }
         let hits = &search(reference_level).1;
         // Rows in the tail are always found, and say nothing about the main structure.
         let miss_weight = 1.0 + tail.len() as f64 / self.row_count as f64;
@@ -130,7 +166,9 @@ impl Sampler<'_> {
         Measurement {
             reference,
             curves,
-            difficulty,
+            difficulties,
+            required_effort,
+            is_outlier,
         }
     }
 }

@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use super::PREFIX_COUNT;
 use super::audit::MissRate;
-use super::curve::{Curve, LEVEL_COUNT, get_effort};
+use super::coverage::{Coverage, create_groups};
+use super::curve::{Curve, LEVEL_COUNT, MAX_EFFORT, get_effort};
 use super::ladder::PROMISED_RECALL;
 use crate::read::top_hits::Difficulty;
 
@@ -67,9 +68,12 @@ impl EffortTable {
                 .iter()
                 .zip(strata)
                 .filter(|(step, _)| step.1 > initial_effort);
+            // An infinite effort is an exact scan, whose cost is finite.
             initial_effort * sample_count as f32
                 + repeats
-                    .map(|(step, stratum)| step.1 * stratum.sample_count as f32)
+                    .map(|(step, stratum)| {
+                        step.1.min(2.0 * MAX_EFFORT) * stratum.sample_count as f32
+                    })
                     .sum::<f32>()
         };
         let initial_effort = (steps.iter().map(|step| step.1))
@@ -90,6 +94,9 @@ pub(crate) struct StratumEfforts {
     /// The first hits can be harder to find than the others, which matters to a search for fewer
     /// than 10. Only these tables use the distance of the best hit.
     first_hits: [EffortTable; 3],
+    /// Absent without samples. An index file stores it separately.
+    #[serde(skip)]
+    pub coverage: Option<Coverage>,
 }
 
 impl StratumEfforts {
@@ -118,6 +125,12 @@ impl StratumEfforts {
             .fold(0.0, |effort, step| step.1.max(effort))
     }
 
+    /// Returns the effort of the samples whose first 10 hits have a similar `difficulty`, or `None`
+    /// if there are too few.
+    pub fn find_group_effort(&self, is_small_k: bool, difficulty: Difficulty) -> Option<f32> {
+        self.coverage.as_ref()?.find_effort(is_small_k, difficulty)
+    }
+
     /// Returns whether too few samples reach `difficulty` to justify a low effort.
     pub(super) fn is_outlier(&self, difficulty: Difficulty) -> bool {
         (self.all_hits.iter().zip(difficulty))
@@ -127,6 +140,7 @@ impl StratumEfforts {
 
 struct Sample {
     difficulty: Difficulty,
+    top_10_difficulty: Difficulty,
     /// The missed share of each prefix in [`MISS_UNITS`], for each level up to the last with a miss.
     misses: Box<[[u8; PREFIX_COUNT]]>,
 }
@@ -147,7 +161,7 @@ impl Strata {
     /// Adds the recalls of each prefix, for a query in an index of `row_count` rows.
     pub fn add_sample(
         &mut self,
-        difficulty: Difficulty,
+        [difficulty, top_10_difficulty]: [Difficulty; 2],
         curves: [Curve; PREFIX_COUNT],
         row_count: usize,
     ) {
@@ -159,7 +173,11 @@ impl Strata {
         let misses = (0..last_level.map_or(0, |level| level + 1))
             .map(encode_level)
             .collect();
-        self.samples.push_back(Sample { difficulty, misses });
+        self.samples.push_back(Sample {
+            difficulty,
+            top_10_difficulty,
+            misses,
+        });
         self.new_sample_count += 1;
     }
 
@@ -185,20 +203,24 @@ impl Strata {
         self.new_sample_count = 0;
         let max_missed_shares =
             miss_rates.map(|rate| (1.0 - PROMISED_RECALL - extra_recall - rate.mean).max(0.0));
+        let find_efforts = |samples: &[(f64, &Sample)]| {
+            find_least_efforts(
+                samples.iter().map(|sample| &*sample.1.misses),
+                max_missed_shares,
+            )
+        };
+        let groups = [0, 1, 2].map(|measure| {
+            create_groups(
+                &self.sort_samples(|sample| sample.top_10_difficulty[measure]),
+                find_efforts,
+            )
+        });
         let strata = [0, 1, 2].map(|measure| {
-            let mut samples = Vec::from_iter(
-                self.samples
-                    .iter()
-                    .map(|sample| (sample.difficulty[measure], &*sample.misses)),
-            );
-            samples.sort_unstable_by(|left, right| right.0.total_cmp(&left.0));
+            let samples = self.sort_samples(|sample| sample.difficulty[measure]);
             Vec::from_iter(split_strata(&samples).into_iter().map(|samples| Stratum {
                 max_difficulty: samples[0].0,
                 sample_count: samples.len(),
-                efforts: find_least_efforts(
-                    samples.iter().map(|sample| sample.1),
-                    max_missed_shares,
-                ),
+                efforts: find_efforts(samples),
             }))
         });
         let create_table = |measure: usize, prefixes: Range<usize>| {
@@ -214,7 +236,22 @@ impl Strata {
         Some(StratumEfforts {
             all_hits: std::array::from_fn(|measure| create_table(measure, 0..1)),
             first_hits: std::array::from_fn(|measure| create_table(measure, 1..PREFIX_COUNT)),
+            coverage: Some(Coverage {
+                groups,
+                max_distance: strata[0][0].max_difficulty,
+            }),
         })
+    }
+
+    /// Returns the samples with their results of `get_value`, highest first.
+    fn sort_samples(&self, get_value: impl Fn(&Sample) -> f64) -> Vec<(f64, &Sample)> {
+        let mut samples = Vec::from_iter(
+            self.samples
+                .iter()
+                .map(|sample| (get_value(sample), sample)),
+        );
+        samples.sort_unstable_by(|left, right| right.0.total_cmp(&left.0));
+        samples
     }
 }
 
@@ -254,10 +291,13 @@ fn find_least_efforts<'a>(
             let margin = MARGIN_STANDARD_ERRORS * (variance / count).sqrt();
             mean + margin.min(MAX_MARGIN_SHARE * max_missed_share) > max_missed_share
         };
-        let level = (0..LEVEL_COUNT)
+        match (0..LEVEL_COUNT)
             .rfind(is_failing)
-            .map_or(0, |level| level + 1);
-        get_effort(level as f32)
+            .map_or(0, |level| level + 1)
+        {
+            LEVEL_COUNT => f32::INFINITY,
+            level => get_effort(level as f32),
+        }
     })
 }
 
@@ -267,6 +307,41 @@ mod tests {
 
     use super::super::ladder::tests::draw_curve;
     use super::*;
+
+    #[test]
+    fn hard_searches_between_easy_ones_have_their_own_effort_or_none() {
+        let rng = &mut StdRng::seed_from_u64(2);
+        for hard_count in [0, 3, 30, 300] {
+            let mut strata = Strata::default();
+            for index in 0..MAX_CAPACITY {
+                let (offset, difficulty) = if index < hard_count {
+                    (3.0, 4.0)
+                } else {
+                    (8.0 * (index % 2) as f64, 0.05)
+                };
+                strata.add_sample(
+                    [[offset + rng.random::<f64>(); 3]; 2],
+                    [draw_curve(rng, difficulty); PREFIX_COUNT],
+                    100_000,
+                );
+            }
+            let efforts = strata
+                .choose_efforts(Default::default(), 0.0, [0.125, 8.0])
+                .unwrap();
+            let recalls = (0..2_000).map(|_| {
+                let effort = efforts.find_group_effort(true, [3.0 + rng.random::<f64>(); 3]);
+                effort.map_or(1.0, |effort| draw_curve(rng, 4.0).interpolate(effort))
+            });
+            let recall = recalls.sum::<f64>() / 2_000.0;
+            assert!(
+                recall >= PROMISED_RECALL,
+                "{hard_count} samples: recall {recall}"
+            );
+            for value in [0.5, 8.5] {
+                assert!(efforts.find_group_effort(true, [value; 3]).unwrap() < 0.2);
+            }
+        }
+    }
 
     #[test]
     fn distant_searches_reach_the_recall_at_any_share_of_the_samples() {
@@ -280,7 +355,7 @@ mod tests {
                     (0.0, 0.05)
                 };
                 strata.add_sample(
-                    [offset + rng.random::<f64>(); 3],
+                    [[offset + rng.random::<f64>(); 3]; 2],
                     [draw_curve(rng, difficulty); PREFIX_COUNT],
                     100_000,
                 );

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidegate_core::CollectionId;
+use tidegate_core::{CollectionId, Timestamp};
 use tidegate_store::TableView;
 use tidegate_store::file::TEMPORARY_SUFFIX;
 
@@ -15,25 +15,35 @@ use crate::pipeline::Pipeline;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Passes each vector index that is still maintained to `visit`, with a snapshot of its slots.
+/// Passes each vector index that is still maintained to `visit`, with a snapshot of its slots
+/// and the timestamp through which the indexes reflect every `rebuild` request.
 fn visit_indexes(
     engine: &EngineState,
     pipeline: &Pipeline,
-    mut visit: impl FnMut(&CollectionIndexes, TableView<'_>),
+    mut visit: impl FnMut(&CollectionIndexes, TableView<'_>, Timestamp),
 ) {
     for (&id, indexes) in pipeline.feed.collections.load_full().iter() {
         let snapshot = engine.store.pin_latest();
+        // The store publishes a request before the feed receives it.
+        let timestamp = snapshot
+            .get_timestamp()
+            .min(pipeline.feed.get_received_timestamp());
         let is_current = pipeline.subscription.pin_retained().is_some()
             && (pipeline.feed.collections.load().get(&id))
                 .is_some_and(|current| Arc::ptr_eq(current, indexes));
         if let Some(table) = snapshot.get_table(id).filter(|_| is_current) {
-            visit(indexes, table);
+            visit(indexes, table, timestamp);
         }
     }
 }
 
 /// Saves the index and updates its schedule. Returns whether it succeeded.
-fn attempt_save(engine: &EngineState, indexes: &CollectionIndexes, table: TableView<'_>) -> bool {
+fn attempt_save(
+    engine: &EngineState,
+    indexes: &CollectionIndexes,
+    table: TableView<'_>,
+    timestamp: Timestamp,
+) -> bool {
     let managed = &indexes.vectors.structure;
     let (change_count, start_time) = (managed.get_change_count(), Instant::now());
     let class_count = managed.calibration.count_sampled_classes();
@@ -42,9 +52,8 @@ fn attempt_save(engine: &EngineState, indexes: &CollectionIndexes, table: TableV
         open_file(&managed.checkpoint_path)
             .and_then(|(_, header)| save(managed, table, header.timestamp))
     } else {
-        save(managed, table, table.get_timestamp()).and_then(|()| {
-            (engine.context.pending_rebuilds)
-                .record_save(table.get_collection().id, table.get_timestamp())
+        save(managed, table, timestamp).and_then(|()| {
+            (engine.context.pending_rebuilds).record_save(table.get_collection().id, timestamp)
         })
     };
     let mut schedule = managed.checkpoint_schedule.lock();
@@ -68,14 +77,15 @@ pub(crate) fn purge_files(engine: &EngineState) -> io::Result<()> {
         return Err(io::Error::other("the indexes are not ready"));
     }
     let mut outdated_paths = Vec::new();
-    visit_indexes(engine, &pipeline, |indexes, table| {
+    visit_indexes(engine, &pipeline, |indexes, table, timestamp| {
         let managed = &indexes.vectors.structure;
         let change_count = Some(managed.get_change_count());
         let is_purged = managed.checkpoint_schedule.lock().purged_change_count == change_count;
         if is_purged || engine.context.is_sharded() || !managed.checkpoint_path.exists() {
             return;
         }
-        if table.get_row_count() as u64 >= MIN_CHANGE_COUNT && attempt_save(engine, indexes, table)
+        if table.get_row_count() as u64 >= MIN_CHANGE_COUNT
+            && attempt_save(engine, indexes, table, timestamp)
         {
             managed.checkpoint_schedule.lock().purged_change_count = change_count;
         } else {
@@ -95,7 +105,7 @@ pub(crate) fn run_checkpointer(engine: &EngineState) {
         let is_final = engine.context.is_stopping();
         let pipeline = engine.pipeline.load_full();
         let collections = pipeline.feed.collections.load_full();
-        visit_indexes(engine, &pipeline, |indexes, table| {
+        visit_indexes(engine, &pipeline, |indexes, table, timestamp| {
             let managed = &indexes.vectors.structure;
             let (change_count, row_count) = (managed.get_change_count(), table.get_row_count());
             if (is_final || pipeline.is_ready())
@@ -107,7 +117,7 @@ pub(crate) fn run_checkpointer(engine: &EngineState) {
                     is_final,
                 )
             {
-                attempt_save(engine, indexes, table);
+                attempt_save(engine, indexes, table, timestamp);
             }
         });
         let indexed = collections

@@ -23,7 +23,9 @@ use tidegate_core::{CollectionId, CollectionSettings, IndexKind, RowKey, Timesta
 use tidegate_store::TableView;
 use tidegate_store::file::{FileFormat, FileReader, FileWriter, create_corruption_error};
 
-use crate::calibration::{CalibrationResult, CalibrationResults, SearchClass, StratumEfforts};
+use crate::calibration::{
+    CalibrationResult, CalibrationResults, Coverage, SearchClass, StratumEfforts,
+};
 use crate::managed_vector_index::{ManagedVectorIndex, create_index};
 use crate::slot_set::SlotSet;
 use crate::vector_index::{REMOVED_SLOT, UpdateContext, VectorIndex};
@@ -65,6 +67,9 @@ struct Header {
     #[serde(skip_deserializing)]
     stratum_efforts: [StratumEfforts; SearchClass::ALL.len()],
 }
+
+/// The coverage of each of `Header::stratum_efforts`, which follows the header. A file can end before it.
+type Coverages = [Option<Coverage>; SearchClass::ALL.len()];
 
 /// The key and commit timestamp of the row in a slot, little-endian. Zero marks an empty slot.
 type RowIdentity = [[u8; 8]; 2];
@@ -128,17 +133,21 @@ fn open_file(path: &Path) -> io::Result<(FileReader, Header)> {
         let (header, remainder) = postcard::take_from_bytes::<Header>(payload).ok()?;
         let (mut calibration, remainder) =
             postcard::take_from_bytes::<CalibrationResults>(remainder).unwrap_or_default();
-        let stratum_efforts = postcard::from_bytes(remainder).unwrap_or_else(|_| {
-            // No margin makes a graph's effort suffice for off-topic queries.
-            if header.kind == IndexKind::Graph {
-                calibration = CalibrationResults::default();
-            }
-            // Any other result keeps a margin, and is sampled again at once.
-            calibration
-                .iter_mut()
-                .for_each(|result| result.has_real_queries = false);
-            Default::default()
-        });
+        let (mut stratum_efforts, coverages): ([StratumEfforts; _], Coverages) =
+            postcard::from_bytes(remainder).unwrap_or_else(|_| {
+                // No margin makes a graph's effort suffice for off-topic queries.
+                if header.kind == IndexKind::Graph {
+                    calibration = CalibrationResults::default();
+                }
+                // Any other result keeps a margin, and is sampled again at once.
+                calibration
+                    .iter_mut()
+                    .for_each(|result| result.has_real_queries = false);
+                Default::default()
+            });
+        for (efforts, coverage) in stratum_efforts.iter_mut().zip(coverages) {
+            efforts.coverage = coverage;
+        }
         Some(Header {
             calibration,
             stratum_efforts,
@@ -179,7 +188,9 @@ fn save(
         slot_count: table.get_slot_count(),
     };
     let mut writer = FileWriter::create(&managed.checkpoint_path, FORMAT)?;
-    writer.write_frame(&postcard::to_stdvec(&header).map_err(io::Error::other)?)?;
+    let coverages: Coverages =
+        (header.stratum_efforts.each_ref()).map(|efforts| efforts.coverage.clone());
+    writer.write_frame(&postcard::to_stdvec(&(&header, coverages)).map_err(io::Error::other)?)?;
     let get_identity = |slot| -> RowIdentity {
         let row = table.get_row(slot);
         row.map_or([0; 2], |row| {

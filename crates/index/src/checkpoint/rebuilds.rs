@@ -32,12 +32,15 @@ impl PendingRebuilds {
     }
 
     /// Returns the kind of the collection's saved index, if it is from before its last request.
-    pub fn read_outdated_kind(&self, id: CollectionId) -> Option<IndexKind> {
-        if !self.get_marker_path(id).exists() {
-            return None;
-        }
+    /// Only the catalog's `rebuild_timestamp` shows a request that a state transfer has skipped.
+    pub fn read_outdated_kind(
+        &self,
+        id: CollectionId,
+        rebuild_timestamp: Option<Timestamp>,
+    ) -> Option<IndexKind> {
         let (_, header) = super::open_file(&super::get_path(&self.directory, id)).ok()?;
-        Some(header.kind)
+        (Some(header.timestamp) < rebuild_timestamp || self.get_marker_path(id).exists())
+            .then_some(header.kind)
     }
 
     /// Records a request that follows `timestamp`. It must be durable before a checkpoint of the

@@ -79,6 +79,15 @@ impl Beam {
         }
     }
 
+    /// Makes `slot` count as visited and infinitely distant, unless it has been visited.
+    pub(super) fn exclude_node(&mut self, slot: u32) {
+        if self.visited_slots.insert(slot) {
+            let mut candidate = Candidate::new(f32::INFINITY, slot);
+            candidate.mark_expanded();
+            self.visited.push(candidate);
+        }
+    }
+
     /// Returns the nodes that the last call to `search_layer` or `widen` ended with, nearest first.
     pub(super) fn get_nearest(&self) -> &[Candidate] {
         &self.nearest

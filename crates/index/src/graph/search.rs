@@ -61,8 +61,16 @@ impl GraphIndex {
         self.codes.encode_vector(query.vector, code);
         let target = self.codes.load_query(code, reranker);
         self.descend_to_layer(0, entry, &target, beam);
-        if let Some(node) = self.fingerprints.find_node(Fingerprint::new(query.vector)) {
-            beam.add_start(node, &target);
+        let own_node = self.fingerprints.find_node(Fingerprint::new(query.vector));
+        match own_node {
+            Some(node)
+                if own_node == reranker.get_held_out_slot()
+                    && self.duplicates.list_duplicates(node, None, 1).is_empty() =>
+            {
+                beam.exclude_node(node)
+            }
+            Some(node) => beam.add_start(node, &target),
+            None => {}
         }
         // A filter may match far more rows near the query than elsewhere, so start narrow.
         let mut width = compute_width(query.k, query.effort);

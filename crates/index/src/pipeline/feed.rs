@@ -80,6 +80,7 @@ impl ChangeFeed {
                 table.get_collection(),
                 timestamp,
                 Some(table.get_row_count()),
+                snapshot.get_rebuild_timestamp(table.get_collection().id),
             );
             (table.get_collection().id, Arc::new(indexes))
         });
@@ -232,7 +233,7 @@ impl ChangeFeed {
         let mut collections = CollectionMap::clone(&self.collections.load());
         for collection in &batch.created {
             let indexes =
-                CollectionIndexes::new(&self.context, collection, previous_timestamp, None);
+                CollectionIndexes::new(&self.context, collection, previous_timestamp, None, None);
             collections.insert(collection.id, Arc::new(indexes));
         }
         for collection in &batch.updated {

@@ -142,11 +142,7 @@ impl FilteredSearch<'_> {
 
     fn scan_all_codes(&self, hits: &mut TopHits<'_>) {
         self.scan_codes(&self.candidates, hits);
-        self.indexes
-            .vectors
-            .structure
-            .code_scans
-            .offer_search(&hits.criteria);
+        self.indexes.vectors.structure.code_scans.offer_search(hits);
     }
 
     fn scan_codes(&self, candidates: &Candidates<'_>, hits: &mut TopHits<'_>) {
@@ -290,7 +286,7 @@ impl FilteredSearch<'_> {
             self.record_filter_use(self.filter, fraction, hits);
         }
         if rank <= max_rank {
-            (self.get_calibration()).offer_search(SearchClass::Filtered, &hits.criteria, fraction);
+            (self.get_calibration()).offer_search(SearchClass::Filtered, hits, fraction);
         } else if (self.plan_code_scan(&self.candidates, list_length, hits)).is_some() {
             self.scan_all_codes(hits);
         } else {

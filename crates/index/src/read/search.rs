@@ -1,12 +1,13 @@
 //! Runs a search on a vector index, or chooses another way to answer it.
 
+use tidegate_core::IndexKind;
 use tidegate_kernels::MIN_ACCURATE_SQUARED_NORM;
 
 use super::exact::{ScanInput, scan_exactly};
 use super::filtered::FilteredSearch;
 use super::top_hits::TopHits;
 use crate::attribute::AttributeReader;
-use crate::calibration::SearchClass;
+use crate::calibration::{SearchClass, compute_reference_effort};
 use crate::collection::CollectionIndexes;
 use crate::partial::PartialIndex;
 use crate::slot_filter::SlotFilter;
@@ -27,14 +28,30 @@ pub(crate) enum Structure<'a> {
 impl Structure<'_> {
     pub const UNFILTERED: Self = Self::Full(None, 1.0);
 
-    /// Searches with at least `effort`, and again with more if the samples with equally distant
-    /// hits need more.
+    /// Returns the effort for a search that is unlike all samples, in a class with `effort`.
+    ///
+    /// The partitioned index ranks all of its lists, so more effort reaches every region near the
+    /// query. A graph can leave such a region unvisited at any effort, so it requires an exact scan.
+    pub fn get_uncovered_effort(self, indexes: &CollectionIndexes, effort: f32) -> f32 {
+        if self.is_graph(indexes) {
+            f32::INFINITY
+        } else {
+            compute_reference_effort(effort)
+        }
+    }
+
+    pub fn is_graph(self, indexes: &CollectionIndexes) -> bool {
+        matches!(self, Self::Full(..)) && indexes.vectors.structure.kind == IndexKind::Graph
+    }
+
+    /// Searches with at least `class_effort`, and again with more if the samples with equally distant
+    /// hits need more, or if there are none.
     pub fn search_adaptively(
         self,
         indexes: &CollectionIndexes,
         class: SearchClass,
         tail: &[u32],
-        effort: f32,
+        class_effort: f32,
         hits: &mut TopHits<'_>,
     ) {
         let managed = &indexes.vectors.structure;
@@ -43,7 +60,7 @@ impl Structure<'_> {
             Self::Partial(index, _) => &index.calibration,
         };
         let efforts = calibration.get_stratum_efforts(class);
-        let effort = effort.max(efforts.get_initial_effort(hits.is_small_k));
+        let effort = class_effort.max(efforts.get_initial_effort(hits.is_small_k));
         if effort.is_infinite() {
             return scan_exactly(ScanInput::AllSlots, hits);
         }
@@ -59,14 +76,19 @@ impl Structure<'_> {
             return scan_exactly(ScanInput::AllSlots, hits);
         }
         let difficulty = hits.compute_difficulty();
-        let mut required_effort = efforts.get_required_effort(hits.is_small_k, difficulty);
+        let top_10_difficulty = hits.compute_top_10_difficulty();
+        let mut required_effort = (efforts.find_group_effort(hits.is_small_k, top_10_difficulty))
+            .unwrap_or_else(|| self.get_uncovered_effort(indexes, class_effort))
+            .max(efforts.get_required_effort(hits.is_small_k, difficulty));
         if class == SearchClass::LargeK {
             // The class is sampled at 100 hits, which can be easier.
             let efforts = calibration.get_stratum_efforts(SearchClass::Top10);
-            required_effort = required_effort
-                .max(efforts.get_required_effort(false, hits.compute_top_10_difficulty()));
+            required_effort =
+                required_effort.max(efforts.get_required_effort(false, top_10_difficulty));
         }
-        if required_effort > effort {
+        if required_effort.is_infinite() {
+            scan_exactly(ScanInput::AllSlots, hits);
+        } else if required_effort > effort {
             self.search(indexes, &[], required_effort, hits);
         }
     }
@@ -109,6 +131,9 @@ impl Structure<'_> {
         match index {
             Some(index) => index.search(&query, hits),
             None => indexes.vectors.structure.get_index().search(&query, hits),
+        }
+        if self.is_graph(indexes) {
+            hits.record_contrast(hits.compute_hit_contrast().unwrap_or(f64::INFINITY));
         }
     }
 }
@@ -202,7 +227,7 @@ pub(super) fn search_partial_index(
     let class = SearchClass::new(hits.criteria.k, match_fraction < 1.0);
     let calibration = &partial.calibration;
     calibration.record_search(class);
-    calibration.offer_search(class, &hits.criteria, match_fraction);
+    calibration.offer_search(class, hits, match_fraction);
     let Some(effort) = partial.get_effort(class) else {
         return false;
     };

@@ -61,6 +61,8 @@ pub(crate) struct TopHits<'a> {
     pub criteria: Criteria<'a>,
     /// Whether the caller may return fewer hits than `criteria` asks for.
     pub is_small_k: bool,
+    /// See [`Reranker::get_held_out_slot`].
+    pub held_out_slot: Option<u32>,
     /// The worst hit is on top.
     hits: BinaryHeap<Neighbor>,
     /// Every slot that has been a hit, and the excluded slot.
@@ -78,6 +80,7 @@ impl<'a> TopHits<'a> {
         Self {
             criteria,
             is_small_k: false,
+            held_out_slot: None,
             hits: BinaryHeap::with_capacity(criteria.k),
             seen_slots,
             distance_bound: f64::INFINITY,
@@ -118,6 +121,28 @@ impl<'a> TopHits<'a> {
     /// Returns the difficulty of the same search for 10 hits.
     pub fn compute_top_10_difficulty(&self) -> Difficulty {
         self.create_difficulty(self.find_tenth_distance())
+    }
+
+    /// Returns the distance of the tenth hit from the nearest better one, over that from the query.
+    /// This contrast is low if the hits lie in a cluster that the query is not part of.
+    pub fn compute_hit_contrast(&self) -> Option<f64> {
+        let Criteria { table, query, .. } = self.criteria;
+        let mut hits =
+            Some(self.hits.as_slice().to_vec()).filter(|hits| hits.len() >= MIN_SAMPLED_K)?;
+        let (better_hits, tenth_hit, _) = hits.select_nth_unstable(MIN_SAMPLED_K - 1);
+        let (metric, offset) = match table.get_collection().settings.metric {
+            Metric::L2 => (Metric::L2, 0.0),
+            Metric::Cosine | Metric::Dot => (Metric::Cosine, 1.0),
+        };
+        let origin = ExactQuery::new(metric, table.get_vector(tenth_hit.slot)?);
+        let compute_distance = |vector| offset + origin.compute_precise_distance(vector);
+        let vectors = better_hits
+            .iter()
+            .filter_map(|hit| table.get_vector(hit.slot));
+        let hit_distance = vectors.map(compute_distance).reduce(f64::min)?;
+        // Identical vectors give 0 / 0, which `max` turns into zero.
+        let contrast = (hit_distance / compute_distance(query.get_vector())).max(0.0);
+        Some(if contrast.is_finite() { contrast } else { 0.0 })
     }
 
     fn create_difficulty(&self, distance: f64) -> Difficulty {
@@ -248,6 +273,10 @@ impl Reranker for TopHits<'_> {
         }
         let mut hits = self.hits.as_slice().to_vec();
         hits.select_nth_unstable(MIN_SAMPLED_K - 1).1.distance
+    }
+
+    fn get_held_out_slot(&self) -> Option<u32> {
+        self.held_out_slot
     }
 
     fn record_contrast(&mut self, contrast: f64) {

@@ -224,7 +224,7 @@ impl ReadView {
             let class = SearchClass::new(query.k, false);
             let calibration = &indexes.vectors.structure.calibration;
             calibration.record_search(class);
-            calibration.offer_search(class, &hits.criteria, 1.0);
+            calibration.offer_search(class, &hits, 1.0);
         }
         hits.submit_rows(query.own_rows);
         if !query.is_own_rows_only {

@@ -2,7 +2,8 @@
 
 use rand::prelude::*;
 use tempfile::TempDir;
-use tidegate_core::Metric;
+use tidegate_core::command::Operation;
+use tidegate_core::{IndexKind, Metric};
 use tidegate_filter::Filter;
 use tidegate_index::{EngineOptions, IndexStatus, SearchQuery};
 
@@ -253,4 +254,53 @@ fn an_isolated_second_hit_is_found_if_the_query_is_a_stored_row() {
     let [rows, queries] = generate_isolated_hits(10, 1.0);
     let fixture = load_calibrated_fixture(&[rows, queries.clone()].concat(), &queries[..300]);
     fixture.assert_recall(&queries[300..], build_query(&[], 2));
+}
+
+/// Returns a graph that has just replaced another index, and two queries whose hits no effort reaches.
+///
+/// The even and the odd rows are two clusters, each larger than any beam. A query scores one cluster
+/// high, but its hits are ten rows of the other.
+fn create_two_cluster_graph() -> (Fixture, [Vec<f32>; 2]) {
+    let mut rows = Topics::new().generate_unrelated_vectors(24_000);
+    for (index, row) in rows.iter_mut().enumerate() {
+        // A few rows stand out, which keeps the beam from widening.
+        let offset = if index % 1_000 >= 998 { 8.0 } else { 4.0 };
+        row[0] += if index % 2 == 1 { offset } else { -offset };
+        row[1] = f32::from(index % 2_400 == 1_000);
+        row[2] = f32::from(index % 2_400 == 1_001);
+    }
+    let mut fixture = Fixture::open(TempDir::new().unwrap());
+    fixture.create_from_vectors(Metric::Dot, &rows, |index| {
+        format!(r#"{{"group":{}}}"#, index % 7)
+    });
+    fixture.apply(Operation::SetIndexKind(Some(IndexKind::Graph)));
+    fixture.wait_until_indexed();
+    assert_eq!(fixture.engine.get_status().indexes[0].name, "graph");
+    let queries = [[1.0, 16.0, 0.0], [-1.0, 0.0, 16.0]];
+    (
+        fixture,
+        queries.map(|start| [&start[..], &[0.0; 61]].concat()),
+    )
+}
+
+#[test]
+fn a_rebuilt_graph_keeps_the_recall_before_it_is_calibrated() {
+    let (fixture, queries) = create_two_cluster_graph();
+    fixture.assert_recall(&queries, build_query(&[], 10));
+}
+
+#[test]
+fn off_topic_queries_keep_their_recall_on_a_calibrated_graph() {
+    let (fixture, queries) = create_two_cluster_graph();
+    fixture.wait_for_calibration();
+    let filter = Filter::parse(r#"{"group":{"$lt":6}}"#).unwrap();
+    for (filter, k) in [(Some(&filter), 10), (None, 10), (None, 1), (None, 15)] {
+        fixture.assert_recall(
+            &queries,
+            SearchQuery {
+                filter,
+                ..build_query(&[], k)
+            },
+        );
+    }
 }

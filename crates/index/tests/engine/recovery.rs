@@ -1,9 +1,13 @@
 //! Restarts, damaged index files and state transfer.
 
-use tidegate_core::command::Operation;
-use tidegate_core::{IndexKind, Metric, Timestamp};
+use std::sync::Arc;
+
+use tidegate_core::command::{MetadataUpdate, Operation};
+use tidegate_core::{ClusterVersion, IndexKind, Metric, Timestamp};
 use tidegate_filter::Filter;
+use tidegate_index::IndexEngine;
 use tidegate_index::SearchQuery;
+use tidegate_store::{ChangeBatch, ChangeListener, Store};
 
 use crate::fixture::*;
 
@@ -150,6 +154,17 @@ fn a_state_transfer_replaces_the_indexes(kind: IndexKind) {
     source.load(&rows);
     source.write(&[], &Vec::from_iter(0..500));
 
+    transfer_state(&mut source, &mut follower);
+    assert_recovery(&follower, &rows[500..], &rows[0]);
+    assert_eq!(
+        search_numbers(&old_view, &build_query(&rows[0].vector, 1)),
+        [0]
+    );
+    follower.write(&rows[..1], &[]);
+    follower.assert_rows_are_found(&rows[..1]);
+}
+
+fn transfer_state(source: &mut Fixture, follower: &mut Fixture) {
     let staging_directory = follower.directory.path().join("staging");
     std::fs::create_dir(&staging_directory).unwrap();
     for file in &source.writer.write_checkpoint(Vec::new()).unwrap().files {
@@ -159,13 +174,31 @@ fn a_state_transfer_replaces_the_indexes(kind: IndexKind) {
         .writer
         .install_checkpoint(&staging_directory)
         .unwrap();
-    assert_recovery(&follower, &rows[500..], &rows[0]);
-    assert_eq!(
-        search_numbers(&old_view, &build_query(&rows[0].vector, 1)),
-        [0]
-    );
-    follower.write(&rows[..1], &[]);
-    follower.assert_rows_are_found(&rows[..1]);
+}
+
+#[test]
+fn a_rebuild_that_a_state_transfer_skips_is_carried_out_once() {
+    let (kind, rows) = (IndexKind::default(), generate_rows(0..3_000));
+    let [mut follower, mut source] =
+        [(); 2].map(|()| Fixture::open(create_loaded_fixture(kind, &rows).close()));
+    source.apply(Operation::SetMetadata(MetadataUpdate {
+        key: ClusterVersion::METADATA_KEY,
+        expected_timestamp: Timestamp::ZERO,
+        value: Some(&ClusterVersion::V3.to_number().to_le_bytes()),
+    }));
+    source.apply(Operation::SetIndexKind(Some(kind)));
+    transfer_state(&mut Fixture::open(source.close()), &mut follower);
+    for is_rebuild_expected in [true, false] {
+        follower.open_view();
+        follower.wait_until_indexed();
+        let status = follower.engine.get_status();
+        assert_eq!(
+            status.inserted_rows >= 3_000,
+            is_rebuild_expected,
+            "{status:?}"
+        );
+        follower = Fixture::open(follower.close());
+    }
 }
 
 #[test]
@@ -229,4 +262,54 @@ fn a_purge_during_a_rebuild_keeps_both_the_saved_index_and_the_request() {
         fixture.wait_until_indexed();
         assert!(fixture.engine.get_status().inserted_rows >= 3_000);
     }
+}
+
+/// Saves the indexes of an engine during the next change batch.
+#[derive(Default)]
+struct SavingListener(std::sync::Mutex<Option<Arc<IndexEngine>>>);
+
+impl ChangeListener for SavingListener {
+    fn on_changes(&self, _: &ChangeBatch) {
+        if let Some(engine) = self.0.lock().unwrap().take() {
+            engine.purge_files().unwrap();
+        }
+    }
+
+    fn on_reset(&self) {}
+}
+
+#[test]
+fn an_index_saved_before_the_engine_receives_a_rebuild_request_is_not_its_result() {
+    let kind = IndexKind::default();
+    let directory = create_loaded_fixture(kind, &generate_rows(0..3_000)).close();
+    let (store, writer) = Store::open(&directory.path().join("rows"), Default::default()).unwrap();
+    // This listener precedes that of the engine.
+    let listener = Arc::new(SavingListener::default());
+    let subscription = store.subscribe(Arc::clone(&listener) as _).0;
+    let index_directory = directory.path().join("indexes");
+    let engine = Arc::new(
+        IndexEngine::start(Arc::clone(&store), &index_directory, get_test_options()).unwrap(),
+    );
+    let mut fixture = Fixture {
+        engine,
+        store,
+        writer,
+        directory,
+    };
+    fixture.wait_until_indexed();
+    fixture.engine.set_paused(true);
+    *listener.0.lock().unwrap() = Some(Arc::clone(&fixture.engine));
+    fixture.apply(Operation::SetIndexKind(Some(kind)));
+    drop(subscription);
+    // The timestamp of a save decides whether it removes the marker, so it must suffice by itself.
+    for path in fixture.list_index_files() {
+        if path.extension() == Some("rebuild".as_ref()) {
+            std::fs::remove_file(path).unwrap();
+        }
+    }
+
+    let mut fixture = Fixture::open(fixture.close_without_row_checkpoint());
+    fixture.apply(Operation::SetIndexKind(Some(kind)));
+    fixture.wait_until_indexed();
+    assert!(fixture.engine.get_status().inserted_rows >= 3_000);
 }

@@ -13,6 +13,7 @@ use crate::encoding::read_records;
 pub(super) fn list_catalog_changes(
     copy: &Snapshot,
     collections: &[u8],
+    rebuild_timestamps: &std::collections::HashMap<u64, u64>,
 ) -> Result<Vec<ResolvedChange<'static>>> {
     let mut definitions = BTreeMap::new();
     read_records(collections, |collection: Collection| {
@@ -26,9 +27,11 @@ pub(super) fn list_catalog_changes(
     };
     let mut changes = Vec::new();
     for collection in copy.list_tables().map(|table| &**table.get_collection()) {
+        // Repeating a definition rebuilds the index.
+        let is_rebuilt = rebuild_timestamps.get(&collection.id.0.0) >= Some(&timestamp.0);
         match definitions.get(&collection.id) {
             None => changes.push(create_change(collection.id, Effect::Drop)),
-            Some(definition) if definition == collection => {
+            Some(definition) if definition == collection && !is_rebuilt => {
                 drop(definitions.remove(&collection.id))
             }
             Some(_) => {}

@@ -1,5 +1,6 @@
 //! Applies a log node's responses to the copy's store, and keeps its files.
 
+use std::collections::HashMap;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -34,6 +35,7 @@ const CALIBRATION_TIMEOUT: Duration = Duration::from_secs(30);
 struct PendingBatch {
     /// The definitions of all collections, in the first batch of a snapshot.
     collections: Option<Bytes>,
+    rebuild_timestamps: HashMap<u64, u64>,
     changes: Vec<Bytes>,
     retained_rows: Vec<Bytes>,
     guest_changes: Vec<Bytes>,
@@ -163,6 +165,7 @@ impl ShardWriter {
                 }
                 self.snapshot_base = self.reader.store.get_applied_timestamp();
                 self.pending.collections = Some(page.collections);
+                self.pending.rebuild_timestamps = page.rebuild_timestamps;
             }
             self.pending.retained_rows.push(page.retained_rows);
             if timestamp == Timestamp::ZERO {
@@ -240,7 +243,11 @@ impl ShardWriter {
                 )?;
             }
             if let Some(collections) = &batch.collections {
-                changes.extend(list_catalog_changes(snapshot, collections)?);
+                changes.extend(list_catalog_changes(
+                    snapshot,
+                    collections,
+                    &batch.rebuild_timestamps,
+                )?);
             }
         }
         for bytes in &batch.changes {

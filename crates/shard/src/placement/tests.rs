@@ -275,9 +275,7 @@ fn off_topic_queries_do_not_inherit_the_limit_of_the_others() {
     assert!(recall >= 0.98, "recall {recall}");
 }
 
-/// Expected to fail; see `journal/bug-two-topic-queries-skip-shards.md`.
 #[test]
-#[should_panic(expected = "two-topic queries have recall")]
 fn queries_between_two_topics_do_not_inherit_the_limit_of_the_others() {
     let rng = &mut SmallRng::seed_from_u64(1);
     let fixture = Fixture::train(Metric::L2, generate_topics(rng, 4000, 200));
@@ -294,6 +292,26 @@ fn queries_between_two_topics_do_not_inherit_the_limit_of_the_others() {
     }
     let recall = recall_sum / 10.0;
     assert!(recall >= 0.98, "two-topic queries have recall {recall}");
+}
+
+#[test]
+fn rare_sums_of_two_rows_keep_their_recall_at_other_values_of_k() {
+    for (metric, k) in [(Metric::Dot, 30), (Metric::L2, 5)] {
+        let mut fixture = Fixture::train(metric, generate_clusters(5, 4000, 0.0));
+        fixture.k = k;
+        let mut recall_sum = 0.0;
+        for round in 0..10 {
+            fixture.run_searches(&generate_clusters(5, 1000 + round, 0.0), None);
+            let mut queries = generate_clusters(5, 10 + round, 0.0);
+            let others = generate_clusters(5, 100 + round, 0.0);
+            for (value, other) in queries.values.iter_mut().zip(&others.values) {
+                *value = 0.55 * *value + 0.45 * other;
+            }
+            recall_sum += fixture.run_searches(&queries, None).1;
+        }
+        let recall = recall_sum / 10.0;
+        assert!(recall >= 0.98, "{metric}, k {k}: recall {recall}");
+    }
 }
 
 #[test]

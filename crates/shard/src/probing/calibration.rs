@@ -19,11 +19,20 @@ const TOLERATED_MISSED_SHARE: f32 = 0.04;
 const MAX_EXCESS_MISSES: f32 = 2.0;
 /// A node with few searches has the time to sample more of them.
 const MAX_SAMPLING_INTERVAL: Duration = Duration::from_secs(1);
+/// The searches that come nearest to asking another shard may miss this share of their hits.
+const MAX_CONDITIONAL_MISSED_SHARE: f32 = 0.015;
 
 /// The calibration of one class of searches.
 pub(super) struct Calibration {
     histogram: Histogram,
     max_missed_share: f32,
+    /// Suffices for the mean of all searches. The shards beyond it count as *skipped*.
+    mean_limit: ShardDistance,
+    /// The nearest skipped shard of each sample.
+    nearest_skipped: Histogram,
+    /// The hits of those samples. The ones that were not skipped are at the least distance.
+    skipped_hits: Histogram,
+    /// Also suffices for the searches whose skipped shards are nearest, such as those between two topics.
     limit: ShardDistance,
     sample_count: f32,
     /// A cumulative sum of the samples' missed shares above the tolerated one.
@@ -38,13 +47,16 @@ pub(super) struct Calibration {
 impl Calibration {
     pub(super) fn new(prior: Option<&Histogram>, max_missed_share: f32, now: Instant) -> Self {
         let mut histogram = prior.cloned().unwrap_or_default();
-        let limit = histogram.find_limit(max_missed_share);
+        let mean_limit = histogram.find_limit(max_missed_share);
         histogram.limit_searches(MAX_SAMPLE_COUNT / 3.0);
         Self {
             sample_count: histogram.count_searches().min(MIN_SAMPLE_COUNT),
             histogram,
             max_missed_share,
-            limit,
+            mean_limit,
+            nearest_skipped: Histogram::default(),
+            skipped_hits: Histogram::default(),
+            limit: ShardDistance::MAX,
             excess_misses: 0.0,
             mean_probe_count: 1.0,
             searches_until_sample: 0,
@@ -61,6 +73,7 @@ impl Calibration {
         let probe_count = shards.iter().filter(|&&shard| shard <= self.limit).count();
         self.mean_probe_count += 0.05 * (probe_count as f32 - self.mean_probe_count);
         if self.sample_count >= MIN_SAMPLE_COUNT
+            && self.limit < ShardDistance::MAX
             && self.searches_until_sample > 0
             && now.saturating_duration_since(self.sampled_at) < MAX_SAMPLING_INTERVAL
         {
@@ -77,7 +90,8 @@ impl Calibration {
         None
     }
 
-    pub(super) fn record_sample(&mut self, hits: &[ShardDistance]) {
+    /// Adds a search with the distances of all `shards`, and of the shard of each of its `hits`.
+    pub(super) fn record_sample(&mut self, shards: &[ShardDistance], hits: &[ShardDistance]) {
         if hits.is_empty() {
             return;
         }
@@ -90,6 +104,23 @@ impl Calibration {
         self.sample_count += 1.0;
         self.histogram.add_search(hits.iter().copied());
         self.histogram.limit_searches(MAX_SAMPLE_COUNT);
-        self.limit = self.histogram.find_limit(self.max_missed_share);
+        self.mean_limit = self.histogram.find_limit(self.max_missed_share);
+
+        // Every search asks its nearest shard.
+        let asked_limit =
+            (shards.iter().min()).map_or(self.mean_limit, |&shard| shard.max(self.mean_limit));
+        let is_skipped = |shard: &ShardDistance| *shard > asked_limit;
+        if let Some(shard) = shards.iter().copied().filter(is_skipped).min() {
+            self.nearest_skipped.add_search([shard].into_iter());
+            self.skipped_hits.add_search(
+                (hits.iter())
+                    .map(|&hit| Some(hit).filter(is_skipped).unwrap_or(ShardDistance::MIN)),
+            );
+            self.nearest_skipped.limit_searches(MAX_SAMPLE_COUNT);
+            self.skipped_hits.limit_searches(MAX_SAMPLE_COUNT);
+        }
+        self.limit = (self.skipped_hits)
+            .find_conditional_limit(&self.nearest_skipped, MAX_CONDITIONAL_MISSED_SHARE)
+            .max(self.mean_limit);
     }
 }

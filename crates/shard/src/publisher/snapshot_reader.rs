@@ -95,8 +95,12 @@ impl SnapshotReader {
         for table in self.snapshot.list_tables() {
             append_record(&mut collections, &**table.get_collection());
         }
+        let rebuild_timestamps = self.snapshot.list_rebuild_timestamps();
         self.create_response(SnapshotPage {
             collections: collections.into(),
+            rebuild_timestamps: rebuild_timestamps
+                .map(|(id, timestamp)| (id.0.0, timestamp.0))
+                .collect(),
             ..Default::default()
         })
     }

@@ -130,6 +130,45 @@ async fn an_interrupted_snapshot_resumes_and_a_restart_sends_only_the_difference
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_copy_carries_out_a_rebuild_that_its_snapshot_skips() {
+    use tidegate_core::ClusterVersion;
+    use tidegate_core::command::{MetadataUpdate, Operation};
+
+    let mut cluster = Cluster::new(1, get_small_options(), History::default());
+    let update = MetadataUpdate {
+        key: ClusterVersion::METADATA_KEY,
+        expected_timestamp: Timestamp::ZERO,
+        value: Some(&ClusterVersion::V3.to_number().to_le_bytes()),
+    };
+    cluster.commit(encode("", Operation::SetMetadata(update)));
+    cluster.commit(encode_creation(DIMENSION));
+    cluster.commit(encode_upserts(0..10_000, DIMENSION, 1));
+    let key = cluster.add_layout(Layout::new(1, 1))[0];
+    for (step, is_build_expected) in [true, true, false].into_iter().enumerate() {
+        if step == 1 {
+            cluster.commit(encode(NOTES, Operation::SetIndexKind(None)));
+        }
+        cluster.commit(encode_upserts(0..1, DIMENSION, 1));
+        cluster.restart_publisher(0);
+        cluster.start_copy(key);
+        cluster.check_all_copies(NOTES).await;
+        assert!(std::mem::take(&mut *cluster.network.traffic.lock()).snapshot_count > 0);
+        let status = wait_until("all rows are indexed", || {
+            (cluster.copies[&key].get_engine_status()).filter(|status| {
+                status.is_ready && status.backlog_rows == 0 && status.indexes.len() == 2
+            })
+        })
+        .await;
+        assert_eq!(
+            status.inserted_rows >= 9_999,
+            is_build_expected,
+            "step {step}: {status:?}"
+        );
+        cluster.stop_copy(key).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn memory_stays_bounded_when_80_copies_start_at_once() {
     let options = PublisherOptions {
         snapshot_bytes: 256 << 10,

@@ -87,6 +87,7 @@ pub(super) fn load_checkpoint(
             .metadata
             .insert_mut(record.key.clone(), metadata);
     }
+    state.catalog.rebuild_timestamps = manifest.rebuild_timestamps.iter().copied().collect();
     for table in tables.into_values() {
         let (collection, id_index) = (table.collection.clone(), table.id_index.into_inner());
         let table = TableWriter::from_loader(collection, table.slots, id_index);

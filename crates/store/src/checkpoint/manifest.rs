@@ -115,6 +115,9 @@ pub(super) struct Manifest {
     /// Follows the metadata in the file, from cluster version 2 on.
     #[serde(skip)]
     pub request_expiry: Option<Expiry>,
+    /// Follows `request_expiry` in the file, from cluster version 3 on, unless it is empty.
+    #[serde(skip)]
+    pub rebuild_timestamps: Vec<(CollectionId, Timestamp)>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -127,6 +130,9 @@ pub(super) struct MetadataRecord {
 impl Manifest {
     pub fn write(&self, path: &Path) -> io::Result<FileSummary> {
         let content = match (&self.metadata[..], &self.request_expiry) {
+            (metadata, Some(expiry)) if !self.rebuild_timestamps.is_empty() => {
+                postcard::to_stdvec(&(self, metadata, expiry, &self.rebuild_timestamps))
+            }
             (metadata, Some(expiry)) => postcard::to_stdvec(&(self, metadata, expiry)),
             ([], None) => postcard::to_stdvec(self),
             (metadata, None) => postcard::to_stdvec(&(self, metadata)),
@@ -143,7 +149,12 @@ impl Manifest {
             (manifest.metadata, rest) = postcard::take_from_bytes(rest).map_err(create_error)?;
         }
         if !rest.is_empty() {
-            manifest.request_expiry = Some(postcard::from_bytes(rest).map_err(create_error)?);
+            let expiry;
+            (expiry, rest) = postcard::take_from_bytes(rest).map_err(create_error)?;
+            manifest.request_expiry = Some(expiry);
+        }
+        if !rest.is_empty() {
+            manifest.rebuild_timestamps = postcard::from_bytes(rest).map_err(create_error)?;
         }
         Ok(manifest)
     }

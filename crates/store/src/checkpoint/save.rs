@@ -95,6 +95,7 @@ impl SavedState {
             })
             .collect();
         let cluster_version = snapshot.get_cluster_version();
+        let rebuild_timestamps = snapshot.list_rebuild_timestamps().collect();
         drop(snapshot);
         let (new_segments, vector_moves) = writer.finish()?;
 
@@ -109,6 +110,7 @@ impl SavedState {
             timestamp,
             log_state,
             collections,
+            rebuild_timestamps,
             segments: retained_segments
                 .iter()
                 .chain(&new_segments)

@@ -306,6 +306,7 @@ impl State {
         let collection = Arc::clone(&table.collection);
         self.table_keys.remove(&collection.name);
         self.catalog.remove(&collection);
+        self.catalog.rebuild_timestamps.remove_mut(&collection.id);
         self.record_event(
             Arc::clone(&collection),
             CatalogChange::Dropped(table.take_changes()),
@@ -325,6 +326,7 @@ impl State {
     fn set_index_kind(&mut self, key: usize, index_kind: Option<IndexKind>) {
         let table = &mut self.tables[key];
         Arc::make_mut(&mut table.collection).index_kind = index_kind;
+        (self.catalog.rebuild_timestamps).insert_mut(table.collection.id, self.timestamp);
         self.catalog.insert(create_catalog_entry(table));
         let ChangeBatch {
             created, updated, ..
