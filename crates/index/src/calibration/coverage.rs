@@ -4,6 +4,10 @@
 //! missed its best hits in another topic can look easier than most samples. So the samples are also
 //! divided into *groups* of similar values of each measure, without any order of difficulty. A kind
 //! of search that differs in one measure then has either its own group or none.
+//!
+//! No measure shows that a search has missed one isolated row beside a topic, which costs a small
+//! `k` all of its recall. So such a search also takes the effort of similar *mixtures*: sampled
+//! queries between two random rows, which often have such a hit.
 
 use serde::{Deserialize, Serialize};
 
@@ -68,6 +72,8 @@ pub(super) fn create_groups<T>(
 pub(crate) struct Coverage {
     /// For each measure of the difficulty of the first 10 hits.
     pub(super) groups: [Vec<Group>; 3],
+    /// The same for the mixtures.
+    pub(super) mixture_groups: [Vec<Group>; 3],
     /// The highest distance of a sample's last hit.
     pub(super) max_distance: f64,
 }
@@ -80,25 +86,29 @@ impl Coverage {
         if difficulty[2] == f64::NEG_INFINITY {
             return (difficulty[0] <= self.max_distance).then_some(0.0);
         }
-        let measures = self.groups.iter().zip(difficulty);
-        (measures.take(2 + usize::from(is_small_k))).try_fold(0.0, |effort, (groups, value)| {
-            let find_group_effort = |margin: f64| {
-                let covering_groups = groups.iter().filter(
-                    |&&Group {
-                         range: [min, max], ..
-                     }| {
-                        (min - value).max(value - max) <= margin * (max - min)
-                    },
-                );
-                (covering_groups.map(|group| group.efforts[usize::from(is_small_k)]))
-                    .reduce(f32::max)
+        (0..2 + usize::from(is_small_k)).try_fold(0.0, |effort: f32, measure| {
+            let find_effort = |groups: &[Vec<Group>; 3]| {
+                find_covering_effort(&groups[measure], is_small_k, difficulty[measure])
             };
+            let mixture_effort = is_small_k
+                .then(|| find_effort(&self.mixture_groups))
+                .flatten();
             Some(
-                [0.0, RANGE_MARGIN]
-                    .into_iter()
-                    .find_map(find_group_effort)?
-                    .max(effort),
+                effort
+                    .max(find_effort(&self.groups)?)
+                    .max(mixture_effort.unwrap_or(0.0)),
             )
         })
     }
+}
+
+/// Returns the effort of the group that contains `value`, or else the highest of those that cover it.
+fn find_covering_effort(groups: &[Group], is_small_k: bool, value: f64) -> Option<f32> {
+    [0.0, RANGE_MARGIN].into_iter().find_map(|margin| {
+        let covering_groups = groups.iter().filter(|group| {
+            let [min, max] = group.range;
+            (min - value).max(value - max) <= margin * (max - min)
+        });
+        (covering_groups.map(|group| group.efforts[usize::from(is_small_k)])).reduce(f32::max)
+    })
 }

@@ -263,6 +263,16 @@ impl Progress {
         let result = calibration.get_result();
         let efforts = [result.effort, self.get_reference_effort(result.effort)];
         let stratum_efforts = calibration.stratum_efforts.load_full();
+        if is_stored_row_due
+            && sampler.class != SearchClass::LargeK
+            && self.source != Source::None
+            && let Some(mixture) =
+                sampler.draw_mixture(&mut SmallRng::seed_from_u64(self.sample_count as u64))
+        {
+            let measurement = sampler.measure_query(mixture, efforts, &stratum_efforts);
+            self.strata
+                .add_mixture(measurement.difficulties, measurement.curves);
+        }
         let is_small_k = query.is_small_k;
         let Measurement {
             reference,
@@ -467,6 +477,7 @@ mod tests {
             let mut efforts = StratumEfforts::default();
             efforts.coverage = Some(Coverage {
                 groups: [(); 3].map(|()| create_groups(&values, |_| [0.0; PREFIX_COUNT])),
+                mixture_groups: Default::default(),
                 max_distance: 50.0,
             });
             calibration.stratum_efforts.store(Arc::new(efforts));

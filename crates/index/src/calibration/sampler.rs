@@ -4,7 +4,7 @@ use std::cell::OnceCell;
 
 use rand::prelude::*;
 use tidegate_filter::Filter;
-use tidegate_kernels::ExactQuery;
+use tidegate_kernels::{ExactQuery, compute_dot};
 use tidegate_store::TableView;
 
 use super::audit::Reference;
@@ -19,6 +19,9 @@ use crate::read::top_hits::{Difficulty, Neighbor, TopHits, is_match};
 
 /// Most slots of a table can be unused after many deletes.
 const MAX_DRAW_COUNT: usize = 10_000;
+
+/// The least weight of the second row of a mixture, relative to the first.
+const MIN_MIXTURE_WEIGHT: f32 = 0.7;
 
 /// A reference search has at least this many times the effort that its stratum requires.
 const STRATUM_REFERENCE_RATIO: f32 = 3.0;
@@ -78,6 +81,26 @@ impl Sampler<'_> {
                 excluded_slot: Some(slot),
                 held_out_slot: Some(slot),
             })
+        })
+    }
+
+    /// Returns a search in a direction between two random rows, with the norm of the first.
+    pub fn draw_mixture(&self, rng: &mut impl Rng) -> Option<SampledQuery> {
+        let (first, second) = (self.draw_row(rng)?, self.draw_row(rng)?);
+        let compute_norm = |vector: &[f32]| compute_dot(vector, vector).sqrt();
+        let norm = compute_norm(&first.vector);
+        let weight =
+            rng.random_range(MIN_MIXTURE_WEIGHT..1.0) * norm / compute_norm(&second.vector);
+        let pairs = first.vector.iter().zip(&second.vector);
+        let mut vector: Box<[f32]> = pairs.map(|(value, other)| value + weight * other).collect();
+        let factor = norm / compute_norm(&vector);
+        vector.iter_mut().for_each(|value| *value *= factor);
+        factor.is_normal().then_some(SampledQuery {
+            vector,
+            is_small_k: true,
+            excluded_slot: None,
+            held_out_slot: None,
+            ..first
         })
     }
 

@@ -20,6 +20,9 @@ use crate::read::top_hits::Difficulty;
 const ROWS_PER_SAMPLE: usize = 8;
 pub(super) const MIN_CAPACITY: usize = 512;
 const MAX_CAPACITY: usize = 3_072;
+const MAX_MIXTURE_COUNT: usize = 512;
+/// Mixtures may have this share of the permitted misses, because only some have an isolated hit.
+const MIXTURE_MISS_RATIO: f64 = 0.4;
 /// The samples of the hardest stratum. Each further one has twice as many.
 const FIRST_STRATUM_LENGTH: usize = 8;
 /// The margin of a stratum's mean recall, in its standard errors.
@@ -145,10 +148,32 @@ struct Sample {
     misses: Box<[[u8; PREFIX_COUNT]]>,
 }
 
+impl Sample {
+    fn new(
+        [difficulty, top_10_difficulty]: [Difficulty; 2],
+        curves: [Curve; PREFIX_COUNT],
+    ) -> Self {
+        let encode_recall = |recall: f64| ((1.0 - recall) * MISS_UNITS).round() as u8;
+        let encode_level =
+            |level: usize| curves.each_ref().map(|curve| encode_recall(curve.0[level]));
+        let last_level = (0..LEVEL_COUNT).rfind(|&level| encode_level(level) != [0; PREFIX_COUNT]);
+        let misses = (0..last_level.map_or(0, |level| level + 1))
+            .map(encode_level)
+            .collect();
+        Self {
+            difficulty,
+            top_10_difficulty,
+            misses,
+        }
+    }
+}
+
 /// The latest samples, oldest first.
 #[derive(Default)]
 pub(super) struct Strata {
     samples: VecDeque<Sample>,
+    /// See [`super::coverage`].
+    mixtures: VecDeque<Sample>,
     /// The samples that were added since the efforts were last chosen.
     new_sample_count: usize,
 }
@@ -161,28 +186,25 @@ impl Strata {
     /// Adds the recalls of each prefix, for a query in an index of `row_count` rows.
     pub fn add_sample(
         &mut self,
-        [difficulty, top_10_difficulty]: [Difficulty; 2],
+        difficulties: [Difficulty; 2],
         curves: [Curve; PREFIX_COUNT],
         row_count: usize,
     ) {
         self.retain_latest((row_count / ROWS_PER_SAMPLE).clamp(MIN_CAPACITY, MAX_CAPACITY) - 1);
-        let encode_recall = |recall: f64| ((1.0 - recall) * MISS_UNITS).round() as u8;
-        let encode_level =
-            |level: usize| curves.each_ref().map(|curve| encode_recall(curve.0[level]));
-        let last_level = (0..LEVEL_COUNT).rfind(|&level| encode_level(level) != [0; PREFIX_COUNT]);
-        let misses = (0..last_level.map_or(0, |level| level + 1))
-            .map(encode_level)
-            .collect();
-        self.samples.push_back(Sample {
-            difficulty,
-            top_10_difficulty,
-            misses,
-        });
+        self.samples.push_back(Sample::new(difficulties, curves));
         self.new_sample_count += 1;
     }
 
-    /// Drops all but the latest `count` samples.
+    /// Does the same for a query between two rows.
+    pub fn add_mixture(&mut self, difficulties: [Difficulty; 2], curves: [Curve; PREFIX_COUNT]) {
+        self.mixtures.push_back(Sample::new(difficulties, curves));
+    }
+
+    /// Drops all but the latest `count` samples, and keeps no more mixtures than that.
     pub fn retain_latest(&mut self, count: usize) {
+        let mixture_count = count.min(MAX_MIXTURE_COUNT);
+        self.mixtures
+            .drain(..self.mixtures.len().saturating_sub(mixture_count));
         self.samples
             .drain(..self.samples.len().saturating_sub(count));
     }
@@ -203,24 +225,25 @@ impl Strata {
         self.new_sample_count = 0;
         let max_missed_shares =
             miss_rates.map(|rate| (1.0 - PROMISED_RECALL - extra_recall - rate.mean).max(0.0));
-        let find_efforts = |samples: &[(f64, &Sample)]| {
+        let find_efforts = |samples: &[(f64, &Sample)], miss_ratio: f64| {
             find_least_efforts(
                 samples.iter().map(|sample| &*sample.1.misses),
-                max_missed_shares,
+                max_missed_shares.map(|share| miss_ratio * share),
             )
         };
-        let groups = [0, 1, 2].map(|measure| {
-            create_groups(
-                &self.sort_samples(|sample| sample.top_10_difficulty[measure]),
-                find_efforts,
-            )
-        });
+        let [groups, mixture_groups] = [(&self.samples, 1.0), (&self.mixtures, MIXTURE_MISS_RATIO)]
+            .map(|(samples, miss_ratio)| {
+                [0, 1, 2].map(|measure| {
+                    let samples = sort_samples(samples, |sample| sample.top_10_difficulty[measure]);
+                    create_groups(&samples, |group| find_efforts(group, miss_ratio))
+                })
+            });
         let strata = [0, 1, 2].map(|measure| {
-            let samples = self.sort_samples(|sample| sample.difficulty[measure]);
+            let samples = sort_samples(&self.samples, |sample| sample.difficulty[measure]);
             Vec::from_iter(split_strata(&samples).into_iter().map(|samples| Stratum {
                 max_difficulty: samples[0].0,
                 sample_count: samples.len(),
-                efforts: find_efforts(samples),
+                efforts: find_efforts(samples, 1.0),
             }))
         });
         let create_table = |measure: usize, prefixes: Range<usize>| {
@@ -238,21 +261,21 @@ impl Strata {
             first_hits: std::array::from_fn(|measure| create_table(measure, 1..PREFIX_COUNT)),
             coverage: Some(Coverage {
                 groups,
+                mixture_groups,
                 max_distance: strata[0][0].max_difficulty,
             }),
         })
     }
+}
 
-    /// Returns the samples with their results of `get_value`, highest first.
-    fn sort_samples(&self, get_value: impl Fn(&Sample) -> f64) -> Vec<(f64, &Sample)> {
-        let mut samples = Vec::from_iter(
-            self.samples
-                .iter()
-                .map(|sample| (get_value(sample), sample)),
-        );
-        samples.sort_unstable_by(|left, right| right.0.total_cmp(&left.0));
-        samples
-    }
+/// Returns `samples` with their results of `get_value`, highest first.
+fn sort_samples(
+    samples: &VecDeque<Sample>,
+    get_value: impl Fn(&Sample) -> f64,
+) -> Vec<(f64, &Sample)> {
+    let mut samples = Vec::from_iter(samples.iter().map(|sample| (get_value(sample), sample)));
+    samples.sort_unstable_by(|left, right| right.0.total_cmp(&left.0));
+    samples
 }
 
 /// Divides `samples` into parts of doubling length. The last part also takes a shorter remainder.
@@ -307,6 +330,31 @@ mod tests {
 
     use super::super::ladder::tests::draw_curve;
     use super::*;
+
+    #[test]
+    fn only_a_small_k_takes_the_effort_of_mixtures_that_look_like_the_real_queries() {
+        let rng = &mut StdRng::seed_from_u64(3);
+        let mut strata = Strata::default();
+        for index in 0..1_000 {
+            strata.add_sample(
+                [[rng.random(); 3]; 2],
+                [draw_curve(rng, 0.05); PREFIX_COUNT],
+                100_000,
+            );
+            if index % 5 == 0 {
+                strata.add_mixture([[rng.random(); 3]; 2], [draw_curve(rng, 4.0); PREFIX_COUNT]);
+            }
+        }
+        let efforts = strata
+            .choose_efforts(Default::default(), 0.0, [0.125, 8.0])
+            .unwrap();
+        let [effort, small_k_effort] = [false, true]
+            .map(|is_small_k| efforts.find_group_effort(is_small_k, [0.5; 3]).unwrap());
+        assert!(
+            effort < 0.2 && small_k_effort > 3.0,
+            "{effort} and {small_k_effort}"
+        );
+    }
 
     #[test]
     fn hard_searches_between_easy_ones_have_their_own_effort_or_none() {
