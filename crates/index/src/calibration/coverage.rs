@@ -21,7 +21,7 @@ const MIN_QUARTER_SHARE: f64 = 1.0 / 16.0;
 /// A group also covers the values within this share of its range beyond either end.
 const RANGE_MARGIN: f64 = 0.5;
 
-/// Samples that are spread evenly over a range of one measure.
+/// The samples within a range of one measure.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Group {
     range: [f64; 2],
@@ -29,8 +29,18 @@ pub(super) struct Group {
     efforts: [f32; 2],
 }
 
-/// Returns the groups of `samples`, which are sorted by descending value. `find_efforts` returns
-/// the effort for each prefix of the hits.
+impl Group {
+    /// Creates the group of `samples`, which are sorted by descending value, with `efforts` for each prefix.
+    pub(super) fn new<T>(samples: &[(f64, T)], efforts: [f32; PREFIX_COUNT]) -> Self {
+        Self {
+            range: [samples[samples.len() - 1].0, samples[0].0],
+            efforts: [efforts[0], efforts.into_iter().fold(0.0, f32::max)],
+        }
+    }
+}
+
+/// Returns evenly spread groups of `samples`, which are sorted by descending value.
+/// `find_efforts` returns the effort for each prefix of the hits.
 pub(super) fn create_groups<T>(
     samples: &[(f64, T)],
     find_efforts: impl Fn(&[(f64, T)]) -> [f32; PREFIX_COUNT],
@@ -57,11 +67,7 @@ pub(super) fn create_groups<T>(
         if is_uneven && (1..part.len()).contains(&offsets[2]) {
             parts.extend(<[_; 2]>::from(part.split_at(offsets[2])));
         } else {
-            let efforts = find_efforts(part);
-            groups.push(Group {
-                range: [min, max],
-                efforts: [efforts[0], efforts.into_iter().fold(0.0, f32::max)],
-            });
+            groups.push(Group::new(part, find_efforts(part)));
         }
     }
     groups

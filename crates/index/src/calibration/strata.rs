@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::PREFIX_COUNT;
 use super::audit::MissRate;
-use super::coverage::{Coverage, create_groups};
+use super::coverage::{Coverage, Group, create_groups};
 use super::curve::{Curve, LEVEL_COUNT, MAX_EFFORT, get_effort};
 use super::ladder::PROMISED_RECALL;
 use crate::read::top_hits::Difficulty;
@@ -21,6 +21,8 @@ const ROWS_PER_SAMPLE: usize = 8;
 pub(super) const MIN_CAPACITY: usize = 512;
 const MAX_CAPACITY: usize = 3_072;
 const MAX_MIXTURE_COUNT: usize = 512;
+/// A shorter group often has no missed best hit by chance.
+const MIXTURE_GROUP_LENGTH: usize = 96;
 /// Mixtures may have this share of the permitted misses, because only some have an isolated hit.
 const MIXTURE_MISS_RATIO: f64 = 0.4;
 /// The samples of the hardest stratum. Each further one has twice as many.
@@ -231,13 +233,17 @@ impl Strata {
                 max_missed_shares.map(|share| miss_ratio * share),
             )
         };
-        let [groups, mixture_groups] = [(&self.samples, 1.0), (&self.mixtures, MIXTURE_MISS_RATIO)]
-            .map(|(samples, miss_ratio)| {
-                [0, 1, 2].map(|measure| {
-                    let samples = sort_samples(samples, |sample| sample.top_10_difficulty[measure]);
-                    create_groups(&samples, |group| find_efforts(group, miss_ratio))
-                })
-            });
+        let groups = [0, 1, 2].map(|measure| {
+            let samples = sort_samples(&self.samples, |sample| sample.top_10_difficulty[measure]);
+            create_groups(&samples, |group| find_efforts(group, 1.0))
+        });
+        let mixture_groups = [0, 1, 2].map(|measure| {
+            let samples = sort_samples(&self.mixtures, |sample| sample.top_10_difficulty[measure]);
+            let group_count = (samples.len() / MIXTURE_GROUP_LENGTH).max(1);
+            (samples.chunks(samples.len().div_ceil(group_count).max(1)))
+                .map(|group| Group::new(group, find_efforts(group, MIXTURE_MISS_RATIO)))
+                .collect()
+        });
         let strata = [0, 1, 2].map(|measure| {
             let samples = sort_samples(&self.samples, |sample| sample.difficulty[measure]);
             Vec::from_iter(split_strata(&samples).into_iter().map(|samples| Stratum {
