@@ -8,4 +8,5 @@ Found by an independent tester of files (a model): 0.75 to 0.82 for the first se
 
 **Cost.** Exact scans for those seconds.
 
-**Test.** `a_graph_is_not_searched_before_it_is_calibrated`, which failed before. It checks the plan, because four data sets of up to 20,000 rows did not show the low recall.
+**Test.** `a_graph_is_not_searched_before_it_is_calibrated`, which failed before. It checks the plan.
+`a_rebuilt_graph_keeps_the_recall_before_it_is_calibrated` checks the recall, which is 0 if the uncalibrated graph is searched.

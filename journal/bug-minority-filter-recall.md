@@ -10,4 +10,5 @@ The [strata](bug-rare-unfiltered-query-recall.md) raise that further for distant
 **Cost.** The review measured 35% to 60% more engine CPU for filtered searches from the floor alone.
 
 **Test.** `a_correlated_filter_keeps_its_recall_after_searches_with_an_easy_one`: 0.92 before.
-`an_unknown_effort_is_never_assumed_to_be_low` now expects the higher effort.
+`an_unknown_effort_is_never_assumed_to_be_low` now expects the higher effort. Since that floor hid whether a filtered search takes the
+effort for a large `k`, the test also has efforts above it.

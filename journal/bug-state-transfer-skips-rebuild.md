@@ -1,11 +1,15 @@
-# Bug: a replica that catches up by a state transfer skips a `rebuild`
+# Bug: a replica that caught up by a state transfer skipped a `rebuild`
 
-Status: open
+Found by an independent tester of the recall fixes (a model). It kept its old index if the kind was unchanged.
+So did a copy of a shard that caught up by a snapshot.
 
-Found by an independent tester of the recall fixes (a model). It keeps its old index if the kind is unchanged.
+**Cause.** Only applying the request started a rebuild.
 
-**Cause.** Only applying the request starts a rebuild. This is a remaining case of bug 128.
+**Fix.** The catalog has the timestamp of each collection's last request. From cluster version 3 on, so do a checkpoint's manifest and
+the first page of a shard's snapshot. An index that is older than the request is replaced. No checksum covers the timestamps,
+because a replica that loads an older checkpoint lacks them.
 
-**State.** No fix was tried. The request's timestamp would have to be in the replicated catalog.
+**Cost.** About 20 bytes for each rebuilt collection.
 
-**Test.** `tests/known_bugs/timing_dependent/state_transfer_skips_rebuild.py`, as an expected failure.
+**Tests.** `a_rebuild_that_a_state_transfer_skips_is_carried_out_once` and `a_copy_carries_out_a_rebuild_that_its_snapshot_skips`.
+Both fail without the fix.
