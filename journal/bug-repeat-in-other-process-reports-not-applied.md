@@ -12,8 +12,15 @@ millisecond. A caller who passes a marked id repeats a write, in any process. On
 marker by chance, and then gets `OUTCOME_UNKNOWN` in place of a refused key or token.
 
 **Still open.** An id that the application created has no marker, so another process cannot tell its repeat from a
-first call, which [must report the refusal](bug-own-request-id-hides-invalid-token.md). The Rust client is
-unchanged.
+first call, which [must report the refusal](bug-own-request-id-hides-invalid-token.md). The same holds in Rust.
+
+**No client can fix it.** Take two histories. In A, one process sends a write with the id X and the key K, the write
+applies, its response is lost, and K is revoked. In B, that write is never sent, and K is revoked. In both, a new process
+on another machine then sends X with K. It has the same arguments and no state. It also gets the same answers, because a
+node must tell a caller without a valid key nothing about stored writes. So it returns the same code in A and B.
+`UNAUTHENTICATED` is this bug in A. `OUTCOME_UNKNOWN` in B hides every wrong key from an application with its own ids,
+which was tried and is the bug linked above. Only the application knows that it repeats a write, so
+docs/clients.md tells it to keep the outcome open.
 
 **Test.** `test_repeat_of_a_generated_id_is_recognized_without_process_state` failed before the fix. The tester's
 script passes.

@@ -9,11 +9,11 @@ its text and `retry_after_ms`. `REQUEST_EXPIRED` stays: it leaves the outcome op
 cost is that a first call with one's own id gets the less precise code too. That includes the checker's writes
 through the Rust client, but not those through HTTP or gRPC.
 
-The Rust client converts only retryable errors. It still returns a refused key or token as such, which speaks only
-of that call's copies: `import` sets its own ids, and would retry a wrong key until its timeout. An index node
-relays single copies, so its errors are unchanged.
+An index node relays single copies, so its errors are unchanged.
 
 **Test.** `test_repeat_accounts_for_the_earlier_call` and `refusal_of_a_repeat_leaves_the_earlier_call_open` failed
 before the fix. The tester's script passes.
 
 **Later.** Python [hides a refused key or token only in a known repeat](bug-own-request-id-hides-invalid-token.md).
+The Rust client, which at first converted only retryable errors, now has that rule too
+(`refused_key_or_token_is_reported_unless_the_outcome_was_unknown`). `import` stops at such a refusal.

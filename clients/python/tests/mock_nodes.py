@@ -33,6 +33,10 @@ class Node:
     watermark: int = 0
     is_ready: bool = True
     is_paused: bool = False
+    is_key_refused: bool = False
+    may_finish_frame: Callable[[], bool] = lambda: True
+    """While it is false, a frame of over 1 MB keeps arriving."""
+    aborted_frame_count: int = 0
     on_request: Callable[[messages.Request, messages.Response], None] = lambda *_: None
     """Runs last for each read and write, and may change the response."""
 
@@ -64,6 +68,15 @@ class Node:
                 self.on_request(request, response)
         return answer.SerializeToString()
 
+    def transmit_frame(self, frame: bytes, record_part: Callable[[memoryview], None]) -> None:
+        try:
+            while len(frame) > 10**6 and not self.may_finish_frame():
+                record_part(memoryview(frame)[:1000])
+                time.sleep(0.005)
+        except StreamError:
+            self.aborted_frame_count += 1
+            raise
+
 
 Network = dict[str, Node]
 
@@ -83,14 +96,21 @@ def create_network(monkeypatch: pytest.MonkeyPatch) -> Network:
         def close(self) -> None:
             self._is_open.put(False)
 
-        def exchange_messages(self, take_message: Callable[[], bytes | None]) -> Iterator[bytes]:
+        def exchange_messages(
+            self,
+            take_message: Callable[[], bytes | None],
+            record_partial_message: Callable[[memoryview], None] = lambda _: None,
+        ) -> Iterator[bytes]:
             node = nodes.get(self._url)
+            if node is not None and node.is_key_refused:
+                raise StreamError("key", messages.Error(code="UNAUTHENTICATED").SerializeToString())
             frame: bytes | None = b""
             while frame is not None or self._is_open.get():
                 if node is None or node is not nodes.get(self._url):
                     raise StreamError("the node has stopped")
                 if frame is not None:
                     answer = node.answer_frame(frame)
+                    node.transmit_frame(answer, record_partial_message)
                     if not node.is_paused:
                         yield answer
                 frame = take_message()

@@ -1,12 +1,15 @@
 """Clients and sessions that a process inherits, as under `gunicorn --preload`."""
 
 import multiprocessing
+import os
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from conftest import DIMENSION, RunningCluster
+from mock_nodes import URLS, Network, start_nodes
 
-from tidegate import Client, Session, _token
+from tidegate import Client, Session, TidegateError, _token
 
 CHILD_COUNT = 32
 TIMEOUT_MS = 60_000
@@ -69,5 +72,26 @@ def test_a_child_merges_tokens_after_a_fork_during_a_merge(session: Session) -> 
     child = context.Process(target=session.merge_token, args=[None], daemon=True)
     with _token._merge_lock:
         child.start()
+    child.join(TIMEOUT_MS / 1000)
+    assert child.exitcode == 0
+
+
+def test_a_fork_without_hooks_is_detected_by_the_process_id(
+    network: Network, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    start_nodes(network, 7, URLS[:1])
+
+    def read_after_native_fork() -> None:
+        # As in a worker of uWSGI, the connection's thread does not exist.
+        session = Client(URLS[0]).create_session()
+        with monkeypatch.context() as patch:
+            patch.setattr(threading.Thread, "start", lambda _: None)
+            with pytest.raises(TidegateError):
+                session.count("notes", timeout_ms=1)
+        monkeypatch.setattr(os, "getpid", lambda: -1)
+        assert session.count("notes", timeout_ms=20_000).served_by == "r0"
+
+    child = multiprocessing.get_context("fork").Process(target=read_after_native_fork, daemon=True)
+    child.start()
     child.join(TIMEOUT_MS / 1000)
     assert child.exitcode == 0

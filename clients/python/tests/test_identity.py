@@ -70,3 +70,20 @@ def test_older_release_at_version_1_gets_no_conditional_delete(network: Network)
     node.max_cluster_version, node.cluster_version = 2, 1
     with Client(URLS[0]) as client, pytest.raises(TidegateError, match="FAILED_PRECONDITION"):
         client.create_session().delete("notes", ["a"], filter={"a": 1}, timeout_ms=TIMEOUT_MS)
+
+
+def test_seed_that_refuses_the_key_fails_no_request(network: Network) -> None:
+    start_nodes(network, 7, URLS[:3])[2].is_key_refused = True
+    # A new client sends its first request to a random seed.
+    for _ in range(40):
+        with Client(URLS[:3]) as client:
+            assert client.create_session().count("notes", timeout_ms=TIMEOUT_MS).served_by
+
+
+@pytest.mark.parametrize("node_count", [1, 2, 3])
+def test_key_that_no_seed_accepts_is_reported(network: Network, node_count: int) -> None:
+    for node in start_nodes(network, 7, URLS[:node_count]):
+        node.is_key_refused = True
+    with Client(URLS[:3]) as client, pytest.raises(TidegateError) as caught:
+        client.create_session().count("notes", timeout_ms=TIMEOUT_MS)
+    assert caught.value.code == ErrorCode.UNAUTHENTICATED

@@ -7,8 +7,10 @@ from unittest.mock import MagicMock
 import pytest
 from langchain_core.documents import Document
 from langchain_core.embeddings import DeterministicFakeEmbedding
+from mock_nodes import TIMEOUT_MS, URLS, Network, start_nodes
 
-from tidegate import GetResult, Session, TidegateError
+from tidegate import Client, GetResult, Session, TidegateError
+from tidegate import _messages_pb2 as messages
 from tidegate._encoding import _create_uuid7
 from tidegate.langchain import TidegateVectorStore
 
@@ -104,3 +106,33 @@ def test_arguments_of_a_retriever_are_accepted(store: TidegateVectorStore) -> No
     with pytest.raises(TypeError, match="conditions"):
         store.add_texts(["printer"], ids=ids, conditions={ids[0]: 1})
     assert store.get_by_ids(ids)[0].page_content == "refund"
+
+
+def test_asynchronous_session_is_refused(store: TidegateVectorStore) -> None:
+    session: Any = store.session.to_async()
+    with pytest.raises(TypeError, match="AsyncSession"):
+        TidegateVectorStore(EMBEDDING, session=session)
+    with pytest.raises(TypeError, match="AsyncSession"):
+        store.session = session
+
+
+@pytest.mark.parametrize(
+    ("last_id", "expected_code", "expected_write_count"),
+    [("a", "OUTCOME_UNKNOWN", 2), ("", "INVALID_ARGUMENT", 0), ("é" * 257, "INVALID_ARGUMENT", 0)],
+    ids=["valid", "empty", "long"],
+)
+def test_partly_applied_delete_is_not_reported_as_refused(
+    network: Network, last_id: str, expected_code: str, expected_write_count: int
+) -> None:
+    [node] = start_nodes(network, 7, URLS[:1])
+
+    def refuse_second_write(_: messages.Request, response: messages.Response) -> None:
+        if len(node.writes) > 1:
+            response.error.code = "PERMISSION_DENIED"
+
+    node.on_request = refuse_second_write
+    with Client(URLS[0]) as client:
+        store = TidegateVectorStore(EMBEDDING, session=client.create_session())
+        with pytest.raises(TidegateError) as caught:
+            store.delete([*map(str, range(10_000)), last_id], timeout_ms=TIMEOUT_MS)
+    assert (caught.value.code.value, len(node.writes)) == (expected_code, expected_write_count)

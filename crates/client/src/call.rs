@@ -44,11 +44,14 @@ const MAX_BACKOFF: Duration = Duration::from_millis(320);
 /// One more than the usual limit, for a read whose other attempts are all on silent nodes. It is
 /// exceeded only once those are unreachable.
 const MAX_READ_ATTEMPTS: usize = 4;
+const MAX_DOWNLOAD_STALL: Duration = Duration::from_secs(1);
 
 /// The node of an attempt, whose `reads_in_flight` counts it if it is routed like a read.
 struct Target {
     node: Arc<Node>,
     is_counted: bool,
+    /// The id of the attempt on the node's connection, once it is sent.
+    attempt_id: Option<u64>,
 }
 
 impl Deref for Target {
@@ -169,6 +172,13 @@ impl<'a, O: Operation> Call<'a, O> {
                     }
                     return Ok(response);
                 }
+                Some((attempt, Err(error)))
+                    if self.may_be_foreign_refusal(&attempt.target, &error) =>
+                {
+                    let url = attempt.target.connection.get_url();
+                    let error = Error::unavailable(format!("cannot connect to {url}: {error}"));
+                    self.handle_failure(&attempt.target, error, now)
+                }
                 Some((_, Err(error))) if !error.code.is_retryable() => {
                     return Err(self.convert_refusal(error));
                 }
@@ -195,6 +205,14 @@ impl<'a, O: Operation> Call<'a, O> {
         self.has_uncertain_attempt || !self.attempts.is_empty()
     }
 
+    /// Returns whether `node` refused the key before it showed its cluster, and another may accept it.
+    fn may_be_foreign_refusal(&self, node: &Node, error: &Error) -> bool {
+        !error.code.is_retryable()
+            && node.connection.get_connect_error_code() == Some(error.code)
+            && !matches!(self.settings.route, Route::Only(_))
+            && !self.cluster.lock().is_key_refused()
+    }
+
     fn limit_wait(&self, time: Instant) -> tokio::time::Instant {
         let is_before_deadline = time + Duration::from_millis(2) < self.deadline;
         let final_time = self.deadline + RESPONSE_GRACE;
@@ -214,10 +232,39 @@ impl<'a, O: Operation> Call<'a, O> {
         let node = cluster.select_node(self.settings.kind, self.settings.route, excluded, now)?;
         let is_counted = self.is_read() || *self.settings.route == Route::Balanced;
         (node.reads_in_flight).fetch_add(is_counted.into(), Ordering::Relaxed);
-        Some(Target { node, is_counted })
+        Some(Target {
+            node,
+            is_counted,
+            attempt_id: None,
+        })
+    }
+
+    /// Returns whether a response is arriving. Cancels later ones, which share the link with it.
+    fn keep_first_download(&mut self, now: Instant) -> bool {
+        // If the node has paused, a hedge still has most of the timeout.
+        let stall_limit = MAX_DOWNLOAD_STALL.min((self.deadline - self.started_at) / 4);
+        let get_start_time = |target: &Target| {
+            let download = target.connection.get_download()?;
+            (Some(download.id) == target.attempt_id && now < download.received_at + stall_limit)
+                .then_some(download.started_at)
+        };
+        let Some(first_time) = self
+            .attempts
+            .iter_targets()
+            .filter_map(get_start_time)
+            .min()
+        else {
+            return false;
+        };
+        (self.attempts).retain_targets(|target| get_start_time(target) <= Some(first_time));
+        self.forget_ended_attempts();
+        true
     }
 
     fn select_hedge_target(&mut self, cluster: &mut Cluster, now: Instant) -> Option<Target> {
+        if self.keep_first_download(now) {
+            return None;
+        }
         let delay = cluster.retry_policy.get_hedge_delay();
         // A node that has answered later searches is waiting for another shard, and hedges that itself.
         let is_coordinated = matches!(self.settings.kind, RequestKind::ShardSearch(..))
@@ -273,9 +320,10 @@ impl<'a, O: Operation> Call<'a, O> {
         }
     }
 
-    fn send_to(&mut self, target: Target, request: O, now: Instant) {
+    fn send_to(&mut self, mut target: Target, request: O, now: Instant) {
         self.tried_nodes.push(Arc::clone(&target.node));
         let response = target.connection.call(request);
+        target.attempt_id = Some(response.id);
         self.attempts.push(target, response, now);
     }
 
@@ -360,9 +408,16 @@ impl<'a, O: Operation> Call<'a, O> {
         } else if self.is_read() {
             self.select_hedge_target(&mut cluster, now)
         } else if cluster.should_fail_over(self.settings.route, &self.tried_nodes, now) {
-            // A new leader gets a copy however many are pending on paused nodes.
-            self.select_node(&mut cluster, now)
-                .filter(|target| !self.attempts.is_full() || cluster.is_leader(&target.node))
+            // The limit on attempts must not leave the write on paused nodes.
+            self.select_node(&mut cluster, now).filter(|target| {
+                !self.attempts.is_full()
+                    || cluster.is_leader(&target.node)
+                    || (cluster.is_serving(&target.node)
+                        && !self
+                            .tried_nodes
+                            .iter()
+                            .any(|node| cluster.is_reachable(node)))
+            })
         } else {
             None
         };

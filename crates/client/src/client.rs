@@ -6,17 +6,17 @@ use std::time::{Duration, Instant, SystemTime};
 use futures::future::select_ok;
 use parking_lot::Mutex;
 use tidegate_core::limits::{DEFAULT_READ_TIMEOUT_MS, DEFAULT_WRITE_TIMEOUT_MS};
-use tidegate_core::{Error, ErrorCode, Result, SessionToken, Timestamp};
+use tidegate_core::{Error, Result, SessionToken, Timestamp};
 use tidegate_proto::{
     Consistency, GetPlacementRequest, MemberStatus, Operation, ReadOperation, StatusRequest,
     StatusResponse, WriteOperation, WriteResponse,
 };
 use uuid::Uuid;
 
-use crate::call::{Call, CallSettings, convert_to_unknown_outcome};
+use crate::call::{Call, CallSettings};
 use crate::cluster::{Cluster, RequestKind};
-use crate::peer::is_local_refusal;
 use crate::placements::Placements;
+use crate::repeats::account_for_earlier_calls;
 use crate::subset::RingArc;
 use crate::{ClusterBinding, Connection, ConnectionOptions, FleetPosition, Session};
 
@@ -334,7 +334,8 @@ impl Client {
     ///
     /// `OUTCOME_UNKNOWN` and `REQUEST_EXPIRED` leave open whether the write applied. After any
     /// other error, no copy that this call sent has applied or will apply. A request with its own
-    /// `request_id` may be a repeat, so its retryable errors become `OUTCOME_UNKNOWN`.
+    /// `request_id` may be a repeat, so its retryable errors become `OUTCOME_UNKNOWN`. So does a
+    /// refused key or token, if this process has returned `OUTCOME_UNKNOWN` for that id.
     pub async fn write<O: WriteOperation>(
         &self,
         request: O,
@@ -368,15 +369,11 @@ impl Client {
         };
         // A proxy relays one copy, and its caller accounts for the others.
         let may_be_repeat = !is_id_generated && !self.get_connection_options().is_proxy;
-        match Call::new(&self.cluster, request, settings).run().await {
-            Err(error)
-                if may_be_repeat
-                    && (error.code.is_retryable() || is_local_refusal(&error))
-                    && error.code != ErrorCode::OutcomeUnknown =>
-            {
-                Err(convert_to_unknown_outcome(&error))
-            }
-            result => result,
+        let request_id = may_be_repeat.then(|| options.request_id.clone());
+        let result = Call::new(&self.cluster, request, settings).run().await;
+        match (result, request_id) {
+            (Err(error), Some(request_id)) => Err(account_for_earlier_calls(request_id, error)),
+            (result, _) => result,
         }
     }
 

@@ -455,6 +455,20 @@ impl Cluster {
         Some(Arc::clone(&self.members[index?].node))
     }
 
+    /// Returns whether the cluster refuses the API key. One refusal may be another cluster's.
+    pub fn is_key_refused(&self) -> bool {
+        let mut connections = self.members.iter().map(|member| &member.node.connection);
+        let codes = connections.clone().map(Connection::get_connect_error_code);
+        let binding = self.options.connection.cluster.as_ref();
+        let is_bound = binding.is_some_and(|binding| binding.get_cluster_id().is_some());
+        if !is_bound && codes.clone().all(|code| code.is_some()) {
+            return true;
+        }
+        let refusals = codes.filter(|code| code.is_some_and(|code| !code.is_retryable()));
+        2 * refusals.count() > self.members.len()
+            && connections.all(|connection| connection.get_health().report.is_none())
+    }
+
     /// Returns whether the cluster has more members than `tried_nodes`.
     pub fn has_untried_node(&self, tried_nodes: &[Arc<Node>]) -> bool {
         self.members.len() > tried_nodes.len()

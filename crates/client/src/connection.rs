@@ -9,27 +9,33 @@ use std::collections::HashMap;
 use std::marker::PhantomData;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
+use http_body_util::BodyExt;
 use parking_lot::Mutex;
 use tidegate_core::limits::MAX_REQUEST_BYTES;
 use tidegate_core::{Error, ErrorCode, Result};
 use tidegate_proto::{
     CancelReadsRequest, MAX_PROXIED_REQUEST_BYTES, NodeState, Operation, Request, RequestFrame,
-    ResponseFrame, StatusRequest, convert_status_to_error, request, response,
+    ResponseFrame, StatusRequest, UPLOAD_REPORTS_METADATA_KEY, convert_status_to_error, request,
+    response,
 };
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio_stream::wrappers::ReceiverStream;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Streaming;
-use tonic::metadata::MetadataMap;
+use tonic::body::Body;
+use tonic::codegen::http;
+use tonic::metadata::{AsciiMetadataValue, MetadataMap};
 use tonic::transport::Endpoint;
+use tower::ServiceExt;
 
 use crate::ClusterBinding;
 use crate::cancellable_call::{is_cancellable, send_cancellable_request};
 use crate::channel_pool::ChannelPool;
+use crate::download::{Download, DownloadScanner};
 use crate::endpoint::{
     CONNECT_TIMEOUT, ConnectionOptions, build_endpoint, connect_endpoint, create_grpc_client,
     describe_root_cause,
@@ -65,9 +71,23 @@ struct Shared {
     write_bytes: AtomicUsize,
     is_proxy: bool,
     foreign_cluster_id: Mutex<Option<u64>>,
+    connect_error_code: Mutex<Option<ErrorCode>>,
+    download: Mutex<Option<Download>>,
+    next_request_id: AtomicU64,
 }
 
 impl Shared {
+    /// Makes the response body `body` update `download` as it is read.
+    fn track_downloads(self: Arc<Self>, body: Body) -> Body {
+        let mut scanner = DownloadScanner::default();
+        Body::new(body.map_frame(move |frame| {
+            if let Some(chunk) = frame.data_ref() {
+                *self.download.lock() = scanner.scan_chunk(chunk, Instant::now());
+            }
+            frame
+        }))
+    }
+
     async fn wait_for_work(&self) {
         while !self.queue.lock().has_work() {
             self.work_available.notified().await;
@@ -97,11 +117,19 @@ impl Connection {
             write_bytes: AtomicUsize::new(0),
             is_proxy: options.is_proxy,
             foreign_cluster_id: Mutex::default(),
+            connect_error_code: Mutex::default(),
+            download: Mutex::default(),
+            next_request_id: AtomicU64::new(1),
         });
+        let mut metadata = options.build_metadata()?;
+        metadata.insert(
+            UPLOAD_REPORTS_METADATA_KEY,
+            AsciiMetadataValue::from_static("true"),
+        );
         let driver = Driver {
             shared: Arc::clone(&shared),
             endpoint: build_endpoint(url, options)?,
-            metadata: options.build_metadata()?,
+            metadata,
             cluster: (options.cluster.clone())
                 .unwrap_or_else(|| ClusterBinding::from_seeds(&[url.to_owned()], None)),
             options: options.clone(),
@@ -109,7 +137,6 @@ impl Connection {
             pacer: Pacer::new(options.linger, Instant::now()),
             in_flight: HashMap::new(),
             awaiting_status: HashMap::new(),
-            next_request_id: 0,
         };
         Ok(Self {
             shared,
@@ -130,6 +157,16 @@ impl Connection {
     /// Returns the id of the other cluster that the last attempt to connect has found at the URL.
     pub(crate) fn get_foreign_cluster_id(&self) -> Option<u64> {
         *self.shared.foreign_cluster_id.lock()
+    }
+
+    /// Returns why the last attempt to connect failed, unless it succeeded.
+    pub(crate) fn get_connect_error_code(&self) -> Option<ErrorCode> {
+        *self.shared.connect_error_code.lock()
+    }
+
+    /// Returns the large response that is arriving.
+    pub(crate) fn get_download(&self) -> Option<Download> {
+        *self.shared.download.lock()
     }
 
     /// Returns the size of the writes since the last call.
@@ -162,6 +199,7 @@ impl Connection {
     /// that is not yet sent, except with [`ConnectionOptions::is_proxy`].
     pub fn call<O: Operation>(&self, request: O) -> PendingResponse<O> {
         let (responder, receiver) = oneshot::channel();
+        let id = self.shared.next_request_id.fetch_add(1, Ordering::Relaxed);
         let body = request.into_body();
         let byte_count = body.encoded_len() + MAX_ID_FIELD_BYTES;
         if matches!(body, request::Body::Write(_)) {
@@ -178,12 +216,14 @@ impl Connection {
             let _ = responder.send(Err(Error::invalid_argument(message)));
         } else {
             self.enqueue_request(QueuedRequest {
+                id,
                 body,
                 byte_count,
                 responder,
             });
         }
         PendingResponse {
+            id,
             receiver,
             operation: PhantomData,
         }
@@ -203,6 +243,7 @@ impl Connection {
 /// The future returned by [`Connection::call`].
 #[must_use = "dropping the future cancels a request that is not yet sent"]
 pub struct PendingResponse<O> {
+    pub(crate) id: u64,
     receiver: oneshot::Receiver<Result<response::Body>>,
     operation: PhantomData<fn() -> O>,
 }
@@ -229,6 +270,7 @@ struct SentRequest {
     responder: Responder,
     is_search: bool,
     is_read: bool,
+    is_status: bool,
 }
 
 /// The task that owns the stream.
@@ -244,7 +286,6 @@ struct Driver {
     in_flight: HashMap<u64, SentRequest>,
     /// Requests that `peer` refuses, by the id of the status request that will update its version.
     awaiting_status: HashMap<u64, QueuedRequest>,
-    next_request_id: u64,
 }
 
 impl Driver {
@@ -257,6 +298,7 @@ impl Driver {
                 (self.peer.cluster_id).filter(|_| !matches!(opened, Ok(Ok(_))));
             let connect_error = match opened {
                 Ok(Ok(stream)) => {
+                    *self.shared.connect_error_code.lock() = None;
                     let cause = self.exchange_frames(stream).await;
                     self.fail_in_flight_requests(&cause);
                     continue;
@@ -267,6 +309,7 @@ impl Driver {
             self.cluster
                 .record_report(&self.shared.url, self.peer.cluster_id)
                 .await;
+            *self.shared.connect_error_code.lock() = Some(connect_error.code);
             self.shared.queue.lock().fail_requests(&connect_error);
             tokio::time::sleep(RECONNECT_DELAY).await;
         }
@@ -289,7 +332,10 @@ impl Driver {
                 _ => self.create_connect_error(&describe_root_cause(&status)),
             })
         };
-        let mut client = create_grpc_client(channel.clone());
+        let shared = Arc::clone(&self.shared);
+        let track_downloads =
+            |response: http::Response<Body>| response.map(|body| shared.track_downloads(body));
+        let mut client = create_grpc_client(channel.clone().map_response(track_downloads));
         let response = client.multiplex(request).await.map_err(convert_status)?;
         let mut inbound = response.into_inner();
         let mut receive_frame = async || {
@@ -357,6 +403,10 @@ impl Driver {
                 if let Some(time) = earliest_send_time.filter(|&time| time > Instant::now()) {
                     tokio::time::sleep_until(time.into()).await;
                 }
+                if stream.outbound.capacity() == 0 {
+                    // A node that pauses during an upload keeps later frames from being sent.
+                    (shared.health.lock().unanswered_since).get_or_insert_with(Instant::now);
+                }
                 stream.outbound.reserve().await
             };
             tokio::select! {
@@ -372,6 +422,9 @@ impl Driver {
                     Err(status) => return describe_root_cause(&status),
                 },
                 () = &mut cancellation_timer, if !self.in_flight.is_empty() => {
+                    if self.has_abandoned_download() {
+                        return "the client stopped the download of an abandoned response".to_owned();
+                    }
                     abandoned_ids = self.list_abandoned_reads();
                     cancellation_timer.set(tokio::time::sleep(CANCELLATION_INTERVAL));
                 }
@@ -400,6 +453,19 @@ impl Driver {
         }
     }
 
+    /// Only closing the stream stops a response that has begun. Other reads can then be retried.
+    fn has_abandoned_download(&self) -> bool {
+        let download = *self.shared.download.lock();
+        download.is_some_and(|download| {
+            download.started_at.elapsed() >= CANCELLATION_INTERVAL
+                && (self.in_flight.get(&download.id)).is_some_and(|sent| sent.responder.is_closed())
+                && self
+                    .in_flight
+                    .values()
+                    .all(|sent| sent.is_read || sent.is_status)
+        })
+    }
+
     fn list_abandoned_reads(&self) -> Vec<u64> {
         let abandoned = (self.in_flight.iter()).filter(|(_, sent)| {
             self.peer.can_cancel_reads() && sent.is_read && sent.responder.is_closed()
@@ -414,26 +480,26 @@ impl Driver {
         drop(queue);
         let mut requests = Vec::with_capacity(taken.len());
         for queued in taken {
+            let id = queued.id;
             if self.peer.check_request(&queued.body).is_err() {
-                self.next_request_id += 1;
-                self.awaiting_status.insert(self.next_request_id, queued);
+                self.awaiting_status.insert(id, queued);
                 requests.push(Request {
-                    id: self.next_request_id,
+                    id,
                     body: Some(StatusRequest {}.into_body()),
                 });
             } else if self.shared.is_proxy && is_cancellable(&queued.body) {
                 let (channels, metadata) = (Arc::clone(channels), self.metadata.clone());
                 tokio::spawn(send_cancellable_request(channels, metadata, queued));
             } else {
-                self.next_request_id += 1;
                 let sent = SentRequest {
                     is_search: queued.is_search(),
                     is_read: queued.body.is_read(),
+                    is_status: matches!(queued.body, request::Body::Status(_)),
                     responder: queued.responder,
                 };
-                self.in_flight.insert(self.next_request_id, sent);
+                self.in_flight.insert(id, sent);
                 requests.push(Request {
-                    id: self.next_request_id,
+                    id,
                     body: Some(queued.body),
                 });
             }

@@ -11,6 +11,8 @@ use tidegate_core::{Error, Result};
 use tidegate_proto::StatusRequest;
 use tidegate_proto::tidegate_client::TidegateClient;
 use tokio::net::TcpStream;
+use tonic::body::Body;
+use tonic::client::GrpcService;
 use tonic::metadata::{AsciiMetadataValue, MetadataMap};
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
 use tower::{BoxError, ServiceExt};
@@ -167,7 +169,10 @@ async fn fetch_cluster_id(channel: Channel, metadata: MetadataMap) -> tonic::Res
     Ok(response.get_ref().parse_cluster_id())
 }
 
-pub(crate) fn create_grpc_client(channel: Channel) -> TidegateClient<Channel> {
+pub(crate) fn create_grpc_client<T>(channel: T) -> TidegateClient<T>
+where
+    T: GrpcService<Body, ResponseBody = Body>,
+{
     TidegateClient::new(channel).max_decoding_message_size(usize::MAX)
 }
 

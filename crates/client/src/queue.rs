@@ -20,6 +20,7 @@ const QUEUE_FULL_RETRY_AFTER_MS: u32 = 50;
 pub(crate) type Responder = oneshot::Sender<Result<response::Body>>;
 
 pub(crate) struct QueuedRequest {
+    pub id: u64,
     pub body: request::Body,
     pub byte_count: usize,
     pub responder: Responder,
@@ -139,6 +140,7 @@ mod tests {
     fn push_body(queue: &mut Queue, body: request::Body) -> Receiver {
         let (responder, receiver) = oneshot::channel();
         queue.push_request(QueuedRequest {
+            id: 1,
             body,
             byte_count: 300,
             responder,

@@ -10,7 +10,7 @@ use openraft::storage::{ApplyResponder, EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, LogIdOptionExt, RaftSnapshotBuilder, alias};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidegate_core::ClusterVersion;
+use tidegate_core::{ClusterVersion, Watermark};
 use tidegate_store::file::create_corruption_error;
 use tidegate_store::{Checksum, Store, StoreWriter};
 
@@ -255,7 +255,8 @@ impl Applier {
                 let commands: Vec<&[u8]> = batch.iter().collect();
                 let started_at = read_boot_time();
                 (self.context.pacer).record_applied(started_at, &batch);
-                let results = writer.apply_commands(timestamp, &commands);
+                let mut results = writer.apply_commands(timestamp, &commands);
+                self.attach_refusal_watermarks(&mut results);
                 let finished_at = read_boot_time();
                 policy.record_apply(started_at, finished_at);
                 let apply_us = (finished_at - started_at).as_micros();
@@ -274,6 +275,20 @@ impl Applier {
             | EntryPayload::Blank => {}
         }
         Vec::new()
+    }
+
+    /// A refusal is an answer from the applied state, which its session's later reads must cover.
+    fn attach_refusal_watermarks(&self, results: &mut CommandResults) {
+        for error in results
+            .iter_mut()
+            .filter_map(|result| result.as_mut().err())
+        {
+            if !error.code.is_retryable()
+                && self.context.required_version.get() >= ClusterVersion::V3
+            {
+                error.watermark = Some(Watermark(self.context.store.get_applied_timestamp()));
+            }
+        }
     }
 
     /// Replaces all state with the checkpoint in `directory`. The directory is removed, so that a

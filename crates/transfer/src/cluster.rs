@@ -154,6 +154,7 @@ async fn retry_until_timeout<T, F: Future<Output = tidegate_core::Result<T>>>(
     let deadline = Instant::now() + RETRY_TIMEOUT;
     loop {
         let delay_ms = match send().await {
+            Err(error) if tidegate_client::is_refused_repeat(&error) => return Err(error),
             Err(error) if error.code.is_retryable() && Instant::now() < deadline => {
                 error.retry_after_ms
             }

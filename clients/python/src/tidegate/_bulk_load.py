@@ -1,6 +1,5 @@
 """Loads many rows as concurrent batches."""
 
-import os
 import threading
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
@@ -12,6 +11,7 @@ from tqdm.std import TqdmDefaultWriteLock  # type: ignore[attr-defined]
 from tidegate import _encoding as encoding
 from tidegate._call import Call
 from tidegate._errors import ErrorCode, TidegateError, create_argument_error
+from tidegate._fork import register_child_handler
 from tidegate._json import encode_attributes
 from tidegate._task import Context, Done, Task
 from tidegate._types import Attributes, RowId, WriteResult
@@ -33,8 +33,7 @@ def _replace_progress_lock() -> None:
 
 
 _ProgressBar.set_lock(TqdmDefaultWriteLock.th_lock)
-if hasattr(os, "register_at_fork"):
-    os.register_at_fork(after_in_child=_replace_progress_lock)
+register_child_handler(_replace_progress_lock)
 
 
 def _is_outcome_unknown(error: Exception) -> bool:

@@ -15,6 +15,7 @@ from tidegate import _messages_pb2 as messages
 from tidegate._connection import Outcome
 from tidegate._encoding import has_generated_id_marker, renew_old_request_id
 from tidegate._errors import (
+    ACCESS_CODES,
     RETRYABLE_CODES,
     ErrorCode,
     TidegateError,
@@ -31,6 +32,7 @@ _FAILOVER_CHECK_INTERVAL_SECONDS = 0.05
 _INITIAL_BACKOFF_SECONDS = 0.02
 _MAX_BACKOFF_SECONDS = 0.32
 _MAX_CONCURRENT_ATTEMPTS = 3
+_MAX_DOWNLOAD_STALL_SECONDS = 1.0
 _NEWEST_TIMESTAMP = 2**64 - 1
 _MAX_ID_GROWTH_BYTES = 9
 """A retry has another frame id, which takes 1 to 10 bytes."""
@@ -113,8 +115,10 @@ class Call(Generic[T]):
             self._prepare_request(context, now)
         while self._outcomes:
             id, outcome = self._outcomes.popleft()
-            member = self._attempts.pop(id)
+            if (member := self._attempts.pop(id, None)) is None:
+                continue
             if isinstance(outcome, TidegateError):
+                outcome = self._convert_connect_error(context, member, outcome)
                 if outcome.code not in RETRYABLE_CODES:
                     raise self._convert_final_error(outcome, is_node_local=True)
                 self._handle_failure(context, member, outcome, now)
@@ -154,8 +158,37 @@ class Call(Generic[T]):
                 _NEWEST_TIMESTAMP if is_strong else get_token_timestamp(self._options.token)
             )
 
+    def _convert_connect_error(
+        self, context: Context, member: Member, error: TidegateError
+    ) -> TidegateError:
+        """Treat a refused key as a failed connection while another node may accept it."""
+        is_refusal = error.code in ACCESS_CODES
+        if is_refusal and self._node_id is None and not context.cluster.is_key_refused():
+            message = f"cannot connect to {member.connection.url}: {error}"
+            return TidegateError(ErrorCode.UNAVAILABLE, message)
+        return error
+
+    def _keep_first_download(self, now: float) -> bool:
+        """Return whether a response is arriving. Cancel later ones, which share its link."""
+        # If the node has paused, a hedge still has most of the timeout.
+        stall_limit = min(self._timeout_ms / 1000 / 4, _MAX_DOWNLOAD_STALL_SECONDS)
+        downloads = sorted(
+            download
+            for id, member in self._attempts.items()
+            if (download := member.connection.download)
+            and download.id == id
+            and now - download.received_at < stall_limit
+        )
+        for download in downloads[1:]:
+            member = self._attempts.pop(download.id)
+            member.connection.cancel_request(download.id)
+            self._tried_members = [other for other in self._tried_members if other is not member]
+        return bool(downloads)
+
     def _select_member(self, context: Context, now: float) -> Member | None:
         """Return the member for a first attempt, a retry, a hedge or a failover copy, if any."""
+        if self._is_read and self._attempts and self._keep_first_download(now):
+            return None
         cluster, pending = context.cluster, list(self._attempts.values())
         if not self._is_read:
             self._tried_members = pending
@@ -222,7 +255,11 @@ class Call(Generic[T]):
             self._attempts[id] = member
             self._tried_members.append(member)
             member.connection.send_request(
-                id, frame, receive_outcome, needs_version_2=self._needs_version_2
+                id,
+                frame,
+                receive_outcome,
+                needs_version_2=self._needs_version_2,
+                is_write=not self._is_read,
             )
         self._next_attempt_time = now + self._get_check_delay(context)
 

@@ -1,7 +1,6 @@
 """The client's view of the cluster. Requests drive all updates, so an idle client sends nothing."""
 
 import itertools
-import os
 import random
 import threading
 import weakref
@@ -11,7 +10,8 @@ from tidegate import _messages_pb2 as messages
 from tidegate import _routing as routing
 from tidegate._binding import ClusterBinding
 from tidegate._connection import Connection, Outcome
-from tidegate._errors import TidegateError, create_argument_error
+from tidegate._errors import ACCESS_CODES, TidegateError, create_argument_error
+from tidegate._fork import register_child_handler, reset_if_forked
 from tidegate._routing import Member
 from tidegate._stream import Credentials
 
@@ -38,6 +38,7 @@ class Cluster:
     ) -> None:
         if not urls:
             raise create_argument_error("urls must not be empty")
+        reset_if_forked()
         self._credentials = credentials
         self._binding = ClusterBinding(urls)
         self._connections: weakref.WeakSet[Connection] = weakref.WeakSet()
@@ -74,6 +75,7 @@ class Cluster:
 
     def close(self) -> None:
         """Close all connections."""
+        reset_if_forked()
         with self._lock:
             self._is_closed = True
         for member in self.members + self._index_nodes:
@@ -126,6 +128,15 @@ class Cluster:
         """Select the coordinator of a search, if the cluster is sharded and one is ready."""
         self.maintain_members(now)
         return routing.select_index_node([m for m in self._index_nodes if m not in excluded], now)
+
+    def is_key_refused(self) -> bool:
+        """Return whether the cluster refuses the API key. One refusal may be another cluster's."""
+        errors = [member.connection.connect_error for member in self.members]
+        if self._binding.cluster_id is None and all(errors):
+            return True
+        refusals = [error for error in errors if error and error.code in ACCESS_CODES]
+        is_connected = any(member.connection.state for member in self.members)
+        return 2 * len(refusals) > len(errors) and not is_connected
 
     def should_fail_over(self, pending: Collection[Member], now: float) -> bool:
         """Return whether a write that is pending on some members should also be sent elsewhere."""
@@ -266,5 +277,4 @@ def _reset_inherited_clusters() -> None:
         cluster.reset_after_fork()
 
 
-if hasattr(os, "register_at_fork"):
-    os.register_at_fork(after_in_child=_reset_inherited_clusters)
+register_child_handler(_reset_inherited_clusters)

@@ -16,10 +16,13 @@ from urllib.parse import urlsplit
 
 from tidegate import _messages_pb2 as messages
 from tidegate._binding import ClusterBinding
+from tidegate._download import Download, find_incomplete_response_id
 from tidegate._errors import ErrorCode, TidegateError, convert_error, create_argument_error
 from tidegate._stream import Credentials, Stream, StreamError
 
 _MAX_FRAME_BYTES = 256 << 10
+_ABANDONED_DOWNLOAD_SECONDS = 0.1
+"""A response that nobody awaits may occupy the link for this long."""
 _STATUS_FRAME = messages.RequestFrame(requests=[{"status": {}}]).SerializeToString()
 
 Outcome: TypeAlias = messages.Response | TidegateError
@@ -55,6 +58,8 @@ class Connection:
         received_at: When `state` arrived.
         unanswered_since: When the first frame after the node's last one was sent.
         foreign_cluster_id: The other cluster that the last attempt to connect has found at `url`.
+        connect_error: Why the last attempt to connect failed, or `None` if it succeeded.
+        download: The large response that is arriving.
     """
 
     def __init__(
@@ -70,6 +75,8 @@ class Connection:
         self.received_at = 0.0
         self.unanswered_since: float | None = None
         self.foreign_cluster_id: int | None = None
+        self.connect_error: TidegateError | None = None
+        self.download: Download | None = None
         self._credentials = credentials
         self._binding = binding or ClusterBinding()
         self._peer = _Peer()
@@ -77,6 +84,7 @@ class Connection:
         self._queue: deque[tuple[int, bytes]] = deque()
         self._callbacks: dict[int, Callable[[Outcome], None]] = {}
         self._version_2_ids: set[int] = set()
+        self._write_ids: set[int] = set()
         self._stream: Stream | None = None
         self._is_closed = False
 
@@ -87,6 +95,7 @@ class Connection:
         callback: Callable[[Outcome], None],
         *,
         needs_version_2: bool = False,
+        is_write: bool = False,
     ) -> None:
         """Enqueue an encoded frame with the one request `id`. Any thread may run `callback`."""
         with self._lock:
@@ -100,6 +109,8 @@ class Connection:
             else:
                 if needs_version_2:
                     self._version_2_ids.add(id)
+                if is_write:
+                    self._write_ids.add(id)
                 self._callbacks[id] = callback
                 self._enqueue_frame(id, frame)
                 return
@@ -108,6 +119,9 @@ class Connection:
     def send_ping(self) -> None:
         """Ask the node for its state, connecting if necessary."""
         with self._lock:
+            if self._queue and self.state and self.unanswered_since is None:
+                # A node that pauses during an upload keeps later frames from being sent.
+                self.unanswered_since = time.monotonic()
             if not self._queue and not self._is_closed and self._start_stream() is None:
                 self._enqueue_frame(0, b"")
 
@@ -115,6 +129,7 @@ class Connection:
         """Forget the request `id`. It is not sent if it is still queued."""
         with self._lock:
             self._callbacks.pop(id, None)
+            self._write_ids.discard(id)
             self._queue = deque(entry for entry in self._queue if entry[0] != id)
 
     def count_pending_requests(self) -> int:
@@ -179,7 +194,7 @@ class Connection:
     def _run_stream(self, stream: Stream) -> None:
         cause, refusal = "the stream was closed", None
         try:
-            for message in stream.exchange_messages(self._take_frame):
+            for message in stream.exchange_messages(self._take_frame, self._record_partial_frame):
                 frame = messages.ResponseFrame.FromString(message)
                 if self._identify_node(frame):
                     self._dispatch_frame(frame)
@@ -191,6 +206,18 @@ class Connection:
         finally:
             self._binding.record_report(self.url, None)
             self._fail_requests(cause, refusal)
+
+    def _record_partial_frame(self, prefix: memoryview) -> None:
+        """Update `download`. Only closing the stream stops one. Other reads are then retried."""
+        id, now, previous = find_incomplete_response_id(prefix), time.monotonic(), self.download
+        if id is None:
+            self.download = None
+            return
+        started_at = previous.started_at if previous and previous.id == id else now
+        self.download = Download(started_at, now, id)
+        is_abandoned = id not in self._callbacks and not self._write_ids
+        if is_abandoned and now - started_at >= _ABANDONED_DOWNLOAD_SECONDS:
+            raise StreamError("the client stopped the download of an abandoned response")
 
     def _identify_node(self, frame: messages.ResponseFrame) -> bool:
         """Return whether the node is known by now. Raise `StreamError` if it must not be used."""
@@ -205,11 +232,13 @@ class Connection:
         with self._lock:
             self.received_at, self.unanswered_since = time.monotonic(), None
             self.state, self.foreign_cluster_id = frame.state, None
+            self.connect_error, self.download = None, None
             outcomes: list[tuple[int, Outcome]] = [(item.id, item) for item in frame.responses]
             if self._version_2_ids and self._peer.max_cluster_version == 1:
                 self._queue = deque(e for e in self._queue if e[0] not in self._version_2_ids)
                 outcomes += [(id, self._create_version_error()) for id in self._version_2_ids]
             self._version_2_ids.clear()
+            self._write_ids.difference_update(id for id, _ in outcomes)
             answers = [(self._callbacks.pop(id, None), outcome) for id, outcome in outcomes]
         for callback, response in answers:
             if callback is not None:
@@ -223,11 +252,18 @@ class Connection:
         )
 
     def _fail_requests(self, cause: str, refusal: messages.Error | None) -> None:
+        def create_unsent_error() -> TidegateError:
+            return self._create_connect_error(cause) if refusal is None else convert_error(refusal)
+
         with self._lock:
             unsent_ids = {id for id, _ in self._queue}
             callbacks, self._callbacks = self._callbacks, {}
             self._queue.clear()
             self._version_2_ids.clear()
+            self._write_ids.clear()
+            self.download = None
+            if self.state is None:
+                self.connect_error = create_unsent_error()
             self.foreign_cluster_id = self._peer.cluster_id if self.state is None else None
             self._peer = _Peer()
             self._stream, self.state, self.unanswered_since = None, None, None
@@ -235,7 +271,5 @@ class Connection:
             if id not in unsent_ids:
                 message = f"lost the connection to {self.url}: {cause}"
                 callback(TidegateError(ErrorCode.OUTCOME_UNKNOWN, message))
-            elif refusal is not None:
-                callback(convert_error(refusal))
             else:
-                callback(self._create_connect_error(cause))
+                callback(create_unsent_error())

@@ -23,6 +23,8 @@ from h2.connection import H2Connection
 from h2.exceptions import H2Error
 from h2.settings import SettingCodes
 
+from tidegate._fork import register_child_handler
+
 _MULTIPLEX_METHOD = "/tidegate.v1.Tidegate/Multiplex"
 _ERROR_METADATA_KEY = b"tidegate-error-bin"
 _STREAM_ID = 1
@@ -43,18 +45,18 @@ _sockets: weakref.WeakSet[socket.socket] = weakref.WeakSet()
 
 
 def _close_inherited_sockets() -> None:
-    _fork_lock.release()
+    global _fork_lock
+    _fork_lock = threading.RLock()
     for inherited_socket in list(_sockets):
         # The parent still uses the connection, so this must send nothing.
         with contextlib.suppress(OSError):
             os.close(inherited_socket.detach())
 
 
+register_child_handler(_close_inherited_sockets)
 if hasattr(os, "register_at_fork"):
     os.register_at_fork(
-        before=_fork_lock.acquire,
-        after_in_parent=_fork_lock.release,
-        after_in_child=_close_inherited_sockets,
+        before=lambda: _fork_lock.acquire(), after_in_parent=lambda: _fork_lock.release()
     )
 
 
@@ -127,8 +129,14 @@ class Stream:
         self._is_closed = True
         self.wake_thread()
 
-    def exchange_messages(self, take_message: Callable[[], bytes | None]) -> Iterator[bytes]:
+    def exchange_messages(
+        self,
+        take_message: Callable[[], bytes | None],
+        record_partial_message: Callable[[memoryview], None] = lambda _: None,
+    ) -> Iterator[bytes]:
         """Connect, send an empty message and then those of `take_message`, and yield the node's.
+
+        `record_partial_message` gets the start of an incomplete message whenever it has grown.
 
         Raises:
             StreamError: The connection failed or the node ended the call.
@@ -137,7 +145,7 @@ class Stream:
             with contextlib.ExitStack() as resources:
                 self._open_connection(resources)
                 self._start_call()
-                yield from self._run_event_loop(take_message)
+                yield from self._run_event_loop(take_message, record_partial_message)
         except ssl.SSLCertVerificationError as error:
             advice = "set tls_ca or TIDEGATE_TLS_CA to the cluster's certificate authority"
             raise StreamError(f"{error}; {advice}") from None
@@ -186,13 +194,18 @@ class Stream:
             (":path", _MULTIPLEX_METHOD),
             ("content-type", "application/grpc"),
             ("te", "trailers"),
+            ("tidegate-upload-reports", "true"),
         ]
         if api_key := self._credentials.api_key:
             headers.append(("authorization", f"Bearer {api_key}"))
         self._http.send_headers(_STREAM_ID, headers)
         self._request_body += _MESSAGE_HEADER.pack(0)
 
-    def _run_event_loop(self, take_message: Callable[[], bytes | None]) -> Iterator[bytes]:
+    def _run_event_loop(
+        self,
+        take_message: Callable[[], bytes | None],
+        record_partial_message: Callable[[memoryview], None],
+    ) -> Iterator[bytes]:
         deadline, is_response_due = time.monotonic() + _CONNECT_TIMEOUT_SECONDS, True
         has_answered = False
         while not self._is_closed:
@@ -203,7 +216,7 @@ class Stream:
                 if key.fileobj is self._wakeup_receiver:
                     self._wakeup_receiver.recv(_READ_BYTES)
                 elif data := self._read_socket():
-                    for message in self._parse_messages(data):
+                    for message in self._parse_messages(data, record_partial_message):
                         has_answered = True
                         yield message
                     if has_answered:
@@ -257,12 +270,15 @@ class Stream:
             raise StreamError("the node closed the connection")
         return data
 
-    def _parse_messages(self, data: bytes) -> Iterator[bytes]:
-        body = self._response_body
+    def _parse_messages(
+        self, data: bytes, record_partial_message: Callable[[memoryview], None]
+    ) -> Iterator[bytes]:
+        body, has_grown = self._response_body, False
         for event in self._http.receive_data(data):
             if isinstance(event, events.DataReceived):
                 self._http.acknowledge_received_data(event.flow_controlled_length, _STREAM_ID)
                 body += event.data
+                has_grown = True
                 while len(body) >= _MESSAGE_HEADER.size:
                     end = _MESSAGE_HEADER.size + _MESSAGE_HEADER.unpack_from(body)[0]
                     if len(body) < end:
@@ -275,3 +291,6 @@ class Stream:
                 event, events.StreamEnded | events.StreamReset | events.ConnectionTerminated
             ):
                 raise StreamError(f"the node ended the stream with {event}")
+        if has_grown and body:
+            with memoryview(body)[_MESSAGE_HEADER.size :] as prefix:
+                record_partial_message(prefix)

@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from typing import Generic, Protocol, TypeVar
 
 from tidegate._cluster import Cluster
+from tidegate._fork import reset_if_forked
 from tidegate._token import TokenCell
 
 T_co = TypeVar("T_co", covariant=True)
@@ -46,6 +47,7 @@ class Task(Protocol[T_co]):
 
 def run_task(task: Task[T], cluster: Cluster, token: TokenCell) -> T:
     """Block until `task` has finished."""
+    reset_if_forked()
     wakeups: queue.SimpleQueue[None] = queue.SimpleQueue()
     context = Context(cluster, token, lambda: wakeups.put(None))
     with contextlib.closing(task):
@@ -57,6 +59,7 @@ def run_task(task: Task[T], cluster: Cluster, token: TokenCell) -> T:
 
 async def run_task_async(task: Task[T], cluster: Cluster, token: TokenCell) -> T:
     """Suspend until `task` has finished."""
+    reset_if_forked()
     loop, event = asyncio.get_running_loop(), asyncio.Event()
 
     def wake_task() -> None:

@@ -1,13 +1,13 @@
 """Session tokens. The format and the merge rule are those of crates/core/src/token.rs."""
 
 import base64
-import os
 import struct
 import threading
 import zlib
 from typing import NamedTuple
 
 from tidegate._errors import ErrorCode, TidegateError
+from tidegate._fork import register_child_handler, reset_if_forked
 
 COUNTER_BITS = 20
 """The low bits of a timestamp that hold the logical counter. The rest are Unix milliseconds."""
@@ -90,8 +90,7 @@ def _replace_merge_lock() -> None:
     _merge_lock = threading.Lock()
 
 
-if hasattr(os, "register_at_fork"):
-    os.register_at_fork(after_in_child=_replace_merge_lock)
+register_child_handler(_replace_merge_lock)
 
 
 class TokenCell:
@@ -102,6 +101,7 @@ class TokenCell:
 
     def merge_token(self, token: str | None, *, covered_token: str | None = None) -> None:
         """Make the held token cover `token`, which is known to cover `covered_token`."""
+        reset_if_forked()
         with _merge_lock:
             if token:
                 is_covered = self.token == covered_token

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import math
 import sys
 import uuid
@@ -15,6 +16,7 @@ from langchain_core.vectorstores import VectorStore
 from langchain_core.vectorstores.utils import maximal_marginal_relevance
 
 from tidegate import (
+    AsyncSession,
     Client,
     ErrorCode,
     Filter,
@@ -27,7 +29,9 @@ from tidegate import (
     TidegateError,
 )
 from tidegate._encoding import check_id_sequence, convert_ids
+from tidegate._errors import create_argument_error
 
+_MAX_ID_BYTES = 512
 _IDS_PER_REQUEST = 10_000
 _IDS_PER_GET = 3000
 """This many rows of the largest size fit one response."""
@@ -97,6 +101,17 @@ class TidegateVectorStore(VectorStore):
         self._metric: Metric | None = metric
         self._text_key = text_key
         self._is_metric_checked = metric is None
+
+    @property
+    def session(self) -> Session:
+        """The session of all requests, including those of the asynchronous methods."""
+        return self._session
+
+    @session.setter
+    def session(self, session: Session) -> None:
+        if isinstance(session, AsyncSession):
+            raise TypeError("session must be from Client.create_session, got an AsyncSession")
+        self._session = session
 
     @property
     def embeddings(self) -> Embeddings:
@@ -202,9 +217,27 @@ class TidegateVectorStore(VectorStore):
             if ids is None:
                 self.session.delete(self.collection, filter=filter, **kwargs)
             else:
-                for batch in _split_ids(ids, sys.maxsize if is_single_write else _IDS_PER_REQUEST):
-                    self.session.delete(self.collection, batch, filter=filter, **kwargs)
+                batch_size = sys.maxsize if is_single_write else _IDS_PER_REQUEST
+                self._delete_batches(list(_split_ids(ids, batch_size)), filter=filter, **kwargs)
         return True
+
+    def _delete_batches(self, batches: list[list[str]], **options: Any) -> None:
+        # The node would refuse such an id only after the first batch has applied.
+        for id in itertools.chain.from_iterable(batches[1:]):
+            if not 1 <= (length := len(id.encode())) <= _MAX_ID_BYTES:
+                raise create_argument_error(
+                    f"ids must have 1 to {_MAX_ID_BYTES} bytes, got {length}"
+                )
+        processed_count = 0
+        for batch in batches:
+            try:
+                self.session.delete(self.collection, batch, **options)
+            except TidegateError as error:
+                if processed_count == 0 or error.code == ErrorCode.NOT_FOUND:
+                    raise
+                message = f"the delete applied to the first {processed_count} ids, then got {error}"
+                raise TidegateError(ErrorCode.OUTCOME_UNKNOWN, message) from error
+            processed_count += len(batch)
 
     def get_by_ids(self, ids: Sequence[str], /) -> list[Document]:
         """Return the documents `ids`, leaving out absent ones."""

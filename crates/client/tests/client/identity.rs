@@ -6,7 +6,7 @@ use tidegate_client::proto::{ConditionalDelete, MemberStatus, WriteRequest};
 use tidegate_client::{Client, ClientOptions, ErrorCode, Route};
 
 use crate::mock::{Behavior, MockCluster};
-use crate::{LONG_TIMEOUT_MS, create_write, search_for_node_id};
+use crate::{LONG_TIMEOUT_MS, create_search, create_write, search_for_node_id};
 
 #[tokio::test]
 async fn node_of_another_cluster_gets_no_request() {
@@ -95,5 +95,21 @@ async fn log_nodes_get_the_searches_while_no_index_node_is_ready() {
         cluster.nodes[1].lock().state.is_ready = is_ready;
         let wait = async { while search_for_node_id(&client, &Route::Any).await != expected {} };
         (tokio::time::timeout(Duration::from_secs(30), wait).await).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn key_is_reported_as_refused_only_if_no_other_seed_accepts_it() {
+    for (refusal_count, expected) in [(1, None), (3, Some(ErrorCode::Unauthenticated))] {
+        let cluster = MockCluster::start(3).await;
+        for node in &cluster.nodes[3 - refusal_count..] {
+            node.lock().is_key_refused = true;
+        }
+        // A new client sends its first request to a random seed.
+        for _ in 0..30 {
+            let client = Client::new(&cluster.urls, ClientOptions::default()).unwrap();
+            let result = client.read(create_search(), &Route::Any).await;
+            assert_eq!(result.err().map(|error| error.code), expected);
+        }
     }
 }

@@ -5,6 +5,7 @@ mod limits;
 mod mock;
 mod proxy;
 mod recovery;
+mod slow_link;
 
 use futures::future::join_all;
 use mock::{Behavior, MockCluster, WATERMARK, create_token};

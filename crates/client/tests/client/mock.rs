@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use futures::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
@@ -22,6 +23,8 @@ pub enum Behavior {
     Fail(Error),
     /// Sends no frame at all, like a paused process.
     Ignore,
+    /// Becomes `Ignore` at the next request, unless this many nodes already have.
+    PauseUpTo(usize),
     /// Ends the stream after receiving the request.
     Disconnect,
 }
@@ -36,6 +39,8 @@ pub struct NodeScript {
     pub received: Vec<request::Body>,
     /// Each call holds a clone until the client resets it.
     pub open_calls: Arc<()>,
+    /// Whether new calls get `UNAUTHENTICATED`.
+    pub is_key_refused: bool,
 }
 
 pub struct MockCluster {
@@ -47,6 +52,7 @@ pub struct MockCluster {
     pub cluster_version: Mutex<u32>,
     /// The nodes from this index on are listed as index nodes.
     member_count: usize,
+    pause_count: AtomicUsize,
 }
 
 pub const WATERMARK: u64 = Timestamp::from_unix_millis(1_000_000).0;
@@ -81,6 +87,7 @@ impl MockCluster {
             cluster_id: Some(7),
             received: Vec::new(),
             open_calls: Arc::default(),
+            is_key_refused: false,
         };
         let get_url = |listener: &TcpListener| format!("http://{}", listener.local_addr().unwrap());
         let cluster = Arc::new(Self {
@@ -89,6 +96,7 @@ impl MockCluster {
             old_members: Mutex::default(),
             cluster_version: Mutex::default(),
             member_count,
+            pause_count: AtomicUsize::new(0),
         });
         for (index, listener) in listeners.into_iter().enumerate() {
             tokio::spawn(Arc::clone(&cluster).serve_node(index, listener));
@@ -100,7 +108,10 @@ impl MockCluster {
         let multiplex =
             tower::service_fn(move |request: tonic::Request<Streaming<RequestFrame>>| {
                 let frames = Arc::clone(&self).answer_frames(index, request.into_inner());
-                async { Ok::<_, Status>(tonic::Response::new(frames)) }
+                std::future::ready(match self.nodes[index].lock().is_key_refused {
+                    true => Err(Status::unauthenticated("wrong key")),
+                    false => Ok(tonic::Response::new(frames)),
+                })
             });
         let service = tower::service_fn(move |request: http::Request<tonic::body::Body>| {
             let multiplex = multiplex.clone();
@@ -146,7 +157,13 @@ impl MockCluster {
             } else {
                 node.received.push(body.clone());
                 match node.next_behaviors.pop().unwrap_or(node.behavior.clone()) {
-                    Behavior::Answer => create_answer(&node.state, &body),
+                    Behavior::PauseUpTo(limit)
+                        if self.pause_count.fetch_add(1, Ordering::Relaxed) < limit =>
+                    {
+                        node.behavior = Behavior::Ignore;
+                        continue;
+                    }
+                    Behavior::Answer | Behavior::PauseUpTo(_) => create_answer(&node.state, &body),
                     Behavior::Fail(error) => response::Body::Error(error.into()),
                     Behavior::Ignore => continue,
                     Behavior::Disconnect => return Err(Status::internal("scripted")),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidegate_client::proto::{ConditionalDelete, MemberStatus, WriteOperation};
-use tidegate_client::{Client, ClientOptions, Error, ErrorCode, Route};
+use tidegate_client::{Client, ClientOptions, Error, ErrorCode, Route, is_refused_repeat};
 
 use crate::mock::{Behavior, MockCluster};
 use crate::{LONG_TIMEOUT_MS, create_write, search_for_node_id};
@@ -84,4 +84,36 @@ async fn member_list_of_a_node_that_catches_up_removes_no_member() {
     };
     (tokio::time::timeout(Duration::from_secs(60), wait).await).unwrap();
     assert!(is_member("r0") && is_member("r1"));
+}
+
+#[tokio::test]
+async fn write_continues_after_three_attempts_on_paused_nodes() {
+    let cluster = MockCluster::start(4).await;
+    let client = cluster.connect().await;
+    cluster.set_behavior(&Behavior::PauseUpTo(3));
+    let write = create_write(LONG_TIMEOUT_MS);
+    client.write(write, &Route::Any).await.unwrap();
+    assert_eq!(cluster.count_received(), [1; 4]);
+}
+
+#[tokio::test]
+async fn refused_key_or_token_is_reported_unless_the_outcome_was_unknown() {
+    use ErrorCode::{InvalidToken, OutcomeUnknown, PermissionDenied, Unauthenticated};
+    let cluster = MockCluster::start(1).await;
+    for code in [InvalidToken, PermissionDenied, Unauthenticated] {
+        for (node_code, expected) in [
+            (code, code),
+            (OutcomeUnknown, OutcomeUnknown),
+            (code, OutcomeUnknown),
+        ] {
+            let refusal = Error::new(node_code, "refused").with_retry_after_ms(2 * LONG_TIMEOUT_MS);
+            cluster.set_behavior(&Behavior::Fail(refusal));
+            let mut write = create_write(LONG_TIMEOUT_MS);
+            write.get_options_mut().request_id = code.to_string();
+            let client = cluster.connect().await;
+            let error = client.write(write, &Route::Any).await.unwrap_err();
+            assert_eq!(error.code, expected, "{error}");
+            assert_eq!(is_refused_repeat(&error), node_code != expected);
+        }
+    }
 }

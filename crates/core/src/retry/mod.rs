@@ -120,6 +120,11 @@ impl<T: Deref<Target: AsRef<TargetLatency>>, F: Future + Unpin> Attempts<T, F> {
         self.0.iter().map(|(attempt, _)| &attempt.target)
     }
 
+    /// Cancels the attempts whose target fails `is_retained`.
+    pub fn retain_targets(&mut self, mut is_retained: impl FnMut(&T) -> bool) {
+        self.0.retain(|(attempt, _)| is_retained(&attempt.target));
+    }
+
     /// Returns whether no attempt is pending.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()

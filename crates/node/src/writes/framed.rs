@@ -80,7 +80,7 @@ impl LogNode {
                     node.defer_write(id, write, &mut output);
                     continue;
                 }
-                match outcome.and_then(|outcome| node.build_write_response(write, outcome)) {
+                match node.build_write_response(write, outcome) {
                     Ok(response) => output.push_body(id, response::Body::Write(response)),
                     Err(error) => output.push_error(id, error),
                 }

@@ -97,10 +97,10 @@ impl LogNode {
         self.check_space(&write.command)?;
         let outcome = if write.may_be_costly {
             // Boxed, so that the future of a single-row write stays small.
-            Box::pin(self.commit_rows(&write)).await?
+            Box::pin(self.commit_rows(&write)).await
         } else {
             self.propose_with_backpressure(&write.command, &write, Backpressure::Indexes)
-                .await?
+                .await
         };
         self.build_write_response(write, outcome)
     }
@@ -108,8 +108,12 @@ impl LogNode {
     fn build_write_response(
         &self,
         write: PreparedWrite,
-        outcome: CommandOutcome,
+        outcome: Result<CommandOutcome>,
     ) -> Result<WriteResponse> {
+        let outcome = match outcome {
+            Ok(outcome) => outcome,
+            Err(error) => return Err(self.attach_refusal_token(error, write.sent_token)),
+        };
         let commit_timestamp = outcome.timestamp;
         let identity = self.replica.log.get_cluster_identity().ok_or_else(|| {
             Error::outcome_unknown("this node left the cluster while the write was in progress")
@@ -121,6 +125,16 @@ impl LogNode {
             token: token.encode(),
             deleted_count: outcome.deleted_count.map(u64::from),
         })
+    }
+
+    /// Gives a refusal that the log decided a token that covers its watermark.
+    fn attach_refusal_token(&self, mut error: Error, sent_token: Option<SessionToken>) -> Error {
+        if let Some(watermark) = error.watermark.filter(|_| !error.code.is_retryable())
+            && let Some(identity) = self.replica.log.get_cluster_identity()
+        {
+            error.token = Some(SessionToken::extend(sent_token, identity, watermark.0).encode());
+        }
+        error
     }
 
     /// Returns `OVERLOADED` if most replicas' indexes are behind, unless this replica's own show that

@@ -60,10 +60,10 @@ struct ErrorDetail {
     code: &'static str,
     /// Names the field and the value.
     message: String,
-    /// The node's watermark, or the watermark at which `NOT_FOUND` holds.
+    /// The node's watermark, or the watermark at which an answer such as `NOT_FOUND` holds.
     #[serde(skip_serializing_if = "Option::is_none")]
     watermark: Option<Timestamp>,
-    /// With `NOT_FOUND`, the session token that covers `watermark`.
+    /// With such an answer, the session token that covers `watermark`.
     #[serde(skip_serializing_if = "Option::is_none")]
     token: Option<String>,
     /// The suggested delay before a retry.

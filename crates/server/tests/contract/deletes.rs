@@ -1,7 +1,9 @@
 //! What a write deletes and reports, and writes that are too costly for one log entry.
 
+use reqwest::Method;
 use serde_json::{Value, json};
-use tidegate_proto::{ConditionalDelete, WriteRequest};
+use tidegate_core::{ErrorCode, SessionToken};
+use tidegate_proto::{Condition, ConditionalDelete, WriteRequest};
 
 use crate::harness::*;
 
@@ -131,5 +133,37 @@ async fn a_write_of_many_entries_applies_whole_or_not_at_all() {
             written["commit_timestamp"]
         );
         assert_eq!(read["rows"][index]["attributes"]["seen"], true);
+    }
+}
+
+#[tokio::test]
+async fn the_token_of_a_refused_write_covers_the_cause() {
+    let node = start_node_with_rows().await;
+    let request = |is_conditional: bool| WriteRequest {
+        collection: "notes".into(),
+        deletes: vec!["0".into()],
+        conditions: Vec::from_iter(is_conditional.then(|| Condition {
+            id: "0".into(),
+            commit_timestamp: 1,
+        })),
+        ..WriteRequest::default()
+    };
+    let check_refusal = async |request: WriteRequest, expected_code, cause: Value| {
+        let error = node.connect_stream().call(request).await.unwrap_err();
+        assert_eq!(error.code, expected_code);
+        let token: SessionToken = error.token.expect("a token").parse().unwrap();
+        assert!(token.get_timestamp().0 >= parse_timestamp(&cause["commit_timestamp"]));
+    };
+    let deletion = node.post(WRITE, json!({"deletes": ["0"]})).await;
+    let code = ErrorCode::FailedPrecondition;
+    check_refusal(request(true), code, deletion.expect_success()).await;
+    let deletion = node.send(Method::DELETE, NOTES, "").await.expect_success();
+    for is_conditional in [false, true] {
+        check_refusal(
+            request(is_conditional),
+            ErrorCode::NotFound,
+            deletion.clone(),
+        )
+        .await;
     }
 }
