@@ -18,7 +18,10 @@ groups:
           summary: The cluster has no leader, so it accepts no writes.
 
       - alert: TidegateQuorumAtRisk
-        expr: (sum(tidegate_voter * (1 - tidegate_space_alarm)) <= floor(max(tidegate_members) / 2) + 1) < max(tidegate_members)
+        # Index nodes, removed nodes and nodes that catch up do not know the current voters.
+        expr: >
+          (sum(tidegate_voter * (1 - tidegate_space_alarm)) <= floor(max(tidegate_members and tidegate_voter == 1) / 2) + 1)
+          < max(tidegate_members and tidegate_voter == 1)
         for: 1m
         labels: { severity: critical }
         annotations:
@@ -73,9 +76,10 @@ groups:
           summary: "Search p99 is {{ $value | humanizeDuration }}."
 
       - alert: TidegateRequestFailures
+        # The other operations are between nodes, or a client's background requests.
         expr: >
-          sum(rate(tidegate_request_errors_total{code=~"NOT_READY|OVERLOADED|UNAVAILABLE|OUTCOME_UNKNOWN"}[5m]))
-          / sum(rate(tidegate_request_duration_seconds_count[5m])) > 0.001
+          sum(rate(tidegate_request_errors_total{operation=~"Search|BatchSearch|Get|Count|Scan|GetCollection|ListCollections|Write|CreateCollection|DeleteCollection|CommitRestore|RebuildIndex",code=~"NOT_READY|OVERLOADED|UNAVAILABLE|OUTCOME_UNKNOWN"}[5m]))
+          / sum(rate(tidegate_request_duration_seconds_count{operation=~"Search|BatchSearch|Get|Count|Scan|GetCollection|ListCollections|Write|CreateCollection|DeleteCollection|CommitRestore|RebuildIndex"}[5m])) > 0.001
         for: 5m
         labels: { severity: critical }
         annotations:

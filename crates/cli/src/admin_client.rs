@@ -1,10 +1,9 @@
 //! HTTP calls to one node, for the administrative commands.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, bail, ensure};
+use anyhow::{Context, anyhow, bail};
 use clap::Args;
 use futures::future::join_all;
 use reqwest::{Method, RequestBuilder};
@@ -12,9 +11,9 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 use tidegate_client::CredentialArgs;
 use tidegate_server::NodeStatus;
+use tidegate_transfer::{STATUS_TIMEOUT, find_single_cluster};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A node did not answer, but may do so later.
 #[derive(Debug, thiserror::Error)]
@@ -37,8 +36,8 @@ pub struct NodeArgs {
 }
 
 impl NodeArgs {
-    /// Returns a client of the only node in `url`, or of the first that answers. It fails if
-    /// nodes of different clusters answer.
+    /// Returns a client of the only node in `url`, or of the first that has a leader, or else of
+    /// the first that answers. It fails if nodes of different clusters answer.
     pub async fn select_node(&self) -> anyhow::Result<AdminClient> {
         if let [url] = self.url.as_slice() {
             return AdminClient::new(url, &self.credentials);
@@ -50,23 +49,25 @@ impl NodeArgs {
             .map(create_client)
             .collect::<Result<_, _>>()?;
         let statuses = join_all(clients.iter().map(AdminClient::get_status)).await;
-        let (mut selected, mut urls_by_cluster, mut errors) = (None, BTreeMap::new(), Vec::new());
+        let (mut answers, mut errors) = (Vec::new(), Vec::new());
         for (client, status) in clients.into_iter().zip(statuses) {
             match status {
-                Ok(status) => {
-                    urls_by_cluster.extend(status.cluster_id.map(|id| (id, client.url.clone())));
-                    selected.get_or_insert(client);
-                }
+                Ok(status) => answers.push((client, status)),
                 Err(error) => errors.push(format!("{error:#}")),
             }
         }
-        ensure!(
-            urls_by_cluster.len() <= 1,
-            "--url names nodes of different clusters: {urls_by_cluster:?}"
-        );
+        let reports = (answers.iter())
+            .filter_map(|(client, status)| Some((status.cluster_id.clone()?, client.url.as_str())));
+        find_single_cluster(reports)?;
         errors.dedup();
-        selected.with_context(|| errors.join("; "))
+        let selected = (answers.into_iter()).min_by_key(|(_, status)| !has_leader(status));
+        Ok(selected.with_context(|| errors.join("; "))?.0)
     }
+}
+
+/// An index node that is cut off still reports its last `leader_id`, but is not ready.
+pub fn has_leader(status: &NodeStatus) -> bool {
+    status.leader_id.is_some() && (status.is_voter || status.is_ready)
 }
 
 /// Sends requests to one node.

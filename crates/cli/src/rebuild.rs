@@ -1,8 +1,9 @@
 //! `tidegate rebuild`.
 
 use clap::Args;
+use tidegate_client::Route;
 use tidegate_client::proto::RebuildIndexRequest;
-use tidegate_client::{Client, ClientOptions, Route};
+use tidegate_transfer::connect_to_cluster;
 
 use crate::admin_client::NodeArgs;
 
@@ -18,16 +19,12 @@ pub struct RebuildArgs {
 }
 
 pub async fn run(args: RebuildArgs) -> anyhow::Result<()> {
-    let options = ClientOptions {
-        connection: args.node.credentials.load_options()?,
-        ..ClientOptions::default()
-    };
     let request = RebuildIndexRequest {
         collection: args.collection,
         index: args.index.unwrap_or_default(),
         options: None,
     };
-    let client = Client::connect(args.node.url, options).await?;
+    let client = connect_to_cluster(&args.node.url, &args.node.credentials).await?;
     client.write(request, &Route::Any).await?;
     println!("every replica is building the new index; `tidegate status` shows the progress");
     Ok(())

@@ -8,10 +8,10 @@ use comfy_table::{Table, presets};
 use futures::future::join_all;
 use serde_json::Value;
 use tidegate_core::Timestamp;
-use tidegate_log::format_node_id;
-use tidegate_server::{BuildVersion, MemberStatus, NodeStatus, Progress};
+use tidegate_log::{RecoveryCause, format_node_id};
+use tidegate_server::{BuildVersion, NodeStatus, Progress};
 
-use crate::admin_client::{AdminClient, NodeArgs};
+use crate::admin_client::{AdminClient, NodeArgs, has_leader};
 
 #[derive(Args)]
 pub struct StatusArgs {
@@ -22,7 +22,7 @@ pub struct StatusArgs {
     json: bool,
 }
 
-/// Asks one node for the members, and then each member for its own state.
+/// Asks one node for the members and index nodes, and then each of them for its own state.
 pub async fn run(args: StatusArgs) -> anyhow::Result<()> {
     let client = args.node.select_node().await?;
     if args.json {
@@ -30,24 +30,29 @@ pub async fn run(args: StatusArgs) -> anyhow::Result<()> {
         return Ok(());
     }
     let status = client.get_status().await?;
-    let get_member_status = async |member: &MemberStatus| {
-        if member.node_id == status.node_id {
+    // A removed node can list its successor, which has the same id at another URL.
+    let is_member = (status.members.iter()).any(|member| member.node_id == status.node_id)
+        && status.recovery_cause != Some(RecoveryCause::NotMember.to_string());
+    let get_node_status = async |node_id: &str, url: &str| {
+        if node_id == status.node_id && (is_member || is_index_node(&status)) {
             return client.get_status().await;
         }
-        let client = AdminClient::new(&member.url, &args.node.credentials)?;
+        let client = AdminClient::new(url, &args.node.credentials)?;
         let own = client.get_status().await?;
         // A member that refills an empty disk has no cluster yet.
         let cluster_id = own.cluster_id.as_ref().or(status.cluster_id.as_ref());
         ensure!(
-            own.node_id == member.node_id
-                && status.cluster_id.as_ref().or(cluster_id) == cluster_id,
+            own.node_id == node_id && status.cluster_id.as_ref().or(cluster_id) == cluster_id,
             "node {} of cluster {} answers at this URL",
             own.node_id,
             own.cluster_id.as_deref().unwrap_or("not founded")
         );
         Ok(own)
     };
-    let member_statuses = join_all(status.members.iter().map(get_member_status)).await;
+    let member_statuses = join_all(
+        (status.members.iter()).map(|member| get_node_status(&member.node_id, &member.url)),
+    )
+    .await;
 
     let mut output = io::stdout();
     writeln!(
@@ -95,19 +100,26 @@ pub async fn run(args: StatusArgs) -> anyhow::Result<()> {
             &state,
         ]);
     }
-    let is_member = (status.members.iter()).any(|member| member.node_id == status.node_id);
     if !is_member {
         writeln!(output, "{}: {}\n", status.node_id, describe_state(&status))?;
     }
     writeln!(output, "{}", members.trim_fmt())?;
 
     // Only log nodes hear from the index nodes.
-    let mut statuses = is_member
+    let statuses = is_member
         .then_some(&status)
         .into_iter()
         .chain(member_statuses.iter().flatten());
-    if let Some(log_status) = statuses.find(|status| !status.index_nodes.is_empty()) {
-        writeln!(output, "\n{}", format_index_nodes(log_status))?;
+    let statuses = statuses.filter(|status| !status.index_nodes.is_empty());
+    if let Some(log_status) = statuses.min_by_key(|status| !has_leader(status)) {
+        let nodes = log_status.index_nodes.iter();
+        let own_statuses =
+            join_all(nodes.map(|node| get_node_status(&node.node_id, &node.url))).await;
+        writeln!(
+            output,
+            "\n{}",
+            format_index_nodes(log_status, &own_statuses)
+        )?;
     }
 
     if !status.indexes.is_empty() {
@@ -143,8 +155,9 @@ pub async fn run(args: StatusArgs) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// The lag includes the age of each node's last report.
-fn format_index_nodes(status: &NodeStatus) -> String {
+/// The lag includes the age of each node's last report. That report can be from a previous
+/// process, so a node is ready only if its entry in `own_statuses` agrees.
+fn format_index_nodes(status: &NodeStatus, own_statuses: &[anyhow::Result<NodeStatus>]) -> String {
     let mut table = create_table([
         "INDEX NODE",
         "ZONE",
@@ -155,7 +168,16 @@ fn format_index_nodes(status: &NodeStatus) -> String {
         "LAG",
         "STATE",
     ]);
-    for node in &status.index_nodes {
+    for (node, own_status) in status.index_nodes.iter().zip(own_statuses) {
+        let state = match own_status {
+            Ok(own) => {
+                // `own.is_ready` is also false while a shard of other nodes is unavailable.
+                let is_ready = (own.index_nodes.iter())
+                    .any(|entry| entry.node_id == node.node_id && entry.is_ready);
+                describe_readiness(node.is_ready && is_ready).to_owned()
+            }
+            Err(error) => format!("not ready: {error}"),
+        };
         table.add_row([
             &node.node_id,
             &node.zone,
@@ -164,7 +186,7 @@ fn format_index_nodes(status: &NodeStatus) -> String {
             &format_node_id(node.replica),
             &node.watermark.0.to_string(),
             &format_lag(status.applied_timestamp.0, node.watermark.0),
-            describe_readiness(node.is_ready),
+            &state,
         ]);
     }
     table.trim_fmt()
@@ -205,8 +227,14 @@ fn get_role(status: &NodeStatus) -> &'static str {
     }
 }
 
+fn is_index_node(status: &NodeStatus) -> bool {
+    status.role == "index"
+}
+
+/// A log node counts as ready once it also votes, because only then may the next one restart.
 pub fn describe_state(status: &NodeStatus) -> String {
-    let readiness = describe_readiness(status.is_ready);
+    let readiness =
+        describe_readiness(status.is_ready && (status.is_voter || is_index_node(status)));
     let details = status.catch_up.as_ref().map(describe_progress);
     let checksum_problem = status
         .checksum
@@ -215,14 +243,18 @@ pub fn describe_state(status: &NodeStatus) -> String {
     let shards = &status.unavailable_shards;
     let shard_problem =
         (!shards.is_empty()).then(|| format!("shards {shards:?} have no ready copy"));
-    match checksum_problem
-        .or(details)
-        .or(status.recovery_cause.clone())
-        .or(shard_problem)
-    {
-        Some(details) => format!("{readiness}: {details}"),
-        None => readiness.to_owned(),
+    let causes = [
+        checksum_problem,
+        status.space_alarm.clone(),
+        details,
+        status.recovery_cause.clone(),
+        shard_problem,
+    ];
+    let causes = Vec::from_iter(causes.into_iter().flatten());
+    if causes.is_empty() {
+        return readiness.to_owned();
     }
+    format!("{readiness}: {}", causes.join("; "))
 }
 
 fn describe_progress(progress: &Progress) -> String {

@@ -190,7 +190,8 @@ async fn append_entry(context: &Context, batch: CommandBatch) -> Outcome {
         return Outcome::Refused;
     };
     let membership = context.view.borrow().membership.clone();
-    let timestamp = context.clock.propose_timestamp(membership.voter_ids());
+    let timestamp =
+        (context.clock).propose_timestamp(membership.voter_ids(), &batch, &context.store);
     let write = (consensus.raft).client_write(Proposal::Commands { timestamp, batch });
     tokio::select! {
         biased;

@@ -134,7 +134,27 @@ pub(crate) fn remove_quarantines(
 impl LogNode {
     /// Removes from every node's disk what was deleted before this call. Returns each node's id and
     /// result.
+    ///
+    /// A slow or paused node can forward the duplicate of an earlier write after the others have
+    /// purged, and the log then holds its rows again. So the members purge a second time, after
+    /// every node has answered.
     pub async fn purge_cluster(&self) -> Result<Vec<(String, Result<()>)>> {
+        let mut results = self.purge_remaining_nodes(Vec::new()).await?;
+        let members = self.replica.log.list_members();
+        let member_ids =
+            Vec::from_iter(members.iter().map(|member| format_node_id(member.replica)));
+        let node_ids = Vec::from_iter(results.iter().map(|(node_id, _)| node_id.clone()));
+        results.retain(|(node_id, result)| result.is_err() || !member_ids.contains(node_id));
+        let mut results = self.purge_remaining_nodes(results).await?;
+        results.sort_by_cached_key(|(node_id, _)| node_ids.iter().position(|id| id == node_id));
+        Ok(results)
+    }
+
+    /// Purges the nodes that are not in `results` through the current commit timestamp, and adds them.
+    async fn purge_remaining_nodes(
+        &self,
+        mut results: Vec<(String, Result<()>)>,
+    ) -> Result<Vec<(String, Result<()>)>> {
         let log = &self.replica.log;
         let confirmation = log.confirm_commit_timestamp(Instant::now() + CATCH_UP_TIMEOUT);
         let request = PurgeNodeRequest {
@@ -152,7 +172,6 @@ impl LogNode {
             (node_id, result.map(drop))
         };
         // This node catches up in its own purge, and can learn of further nodes by that.
-        let mut results: Vec<(String, _)> = Vec::new();
         loop {
             let members = log.list_members().into_iter();
             let index_nodes = self.sharding.list_index_nodes().1.into_iter();

@@ -83,6 +83,7 @@ impl LogNode {
             watermark,
             index_inserted_rows: engine_status.inserted_rows,
             recovery_cause: log_status.recovery_cause.as_ref().map(ToString::to_string),
+            space_alarm: (self.get_space_status().alarm).map(|(_, description)| description),
             catch_up: describe_catch_up(&log_status, *self.replay.lock(), engine_status.catch_up),
             role: role.into(),
             build: Some(BuildVersion::get_current()),

@@ -114,10 +114,27 @@ impl From<BatchKind> for OperationKind {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use prost::Message;
     use prost_types::FileDescriptorSet;
 
     use super::*;
+
+    #[test]
+    fn the_failure_alert_counts_exactly_the_operations_of_applications() {
+        let descriptors = FileDescriptorSet::decode(tidegate_proto::FILE_DESCRIPTOR_SET).unwrap();
+        let services = descriptors.file.iter().flat_map(|file| &file.service);
+        let methods = (services.flat_map(|service| &service.method))
+            .filter(|method| !method.server_streaming() && method.name() != "Status");
+        let expected = BTreeSet::from_iter(methods.map(|method| method.name()));
+        let rules = include_str!("../../../deploy/alerts.yml");
+        for metric in ["request_errors_total", "request_duration_seconds_count"] {
+            let (_, rest) = (rules.split_once(&format!("{metric}{{operation=~\""))).expect(metric);
+            let (pattern, _) = rest.split_once('"').unwrap();
+            assert_eq!(BTreeSet::from_iter(pattern.split('|')), expected);
+        }
+    }
 
     #[test]
     fn every_unary_method_of_the_schema_is_served() {

@@ -49,7 +49,7 @@ pub use changes::{
 pub use checkpoint::{Checkpoint, CheckpointFile};
 pub use checksum::{Checksum, ChecksumHistory, ChecksumSample};
 pub use cluster_version::exit_on_uninterpretable_entry;
-pub use deduplication::DEDUPLICATION_WINDOW;
+pub use deduplication::{DEDUPLICATION_WINDOW, is_request_id_in_window};
 pub use error::StoreError;
 pub use metadata::Metadata;
 pub use resolved::{Effect, ResolvedChange};

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use tidegate_client::{Client, ClientOptions, ConnectionOptions, CredentialArgs, Route};
+use tidegate_client::{Client, ConnectionOptions, CredentialArgs, Route};
 use tidegate_core::CollectionSettings;
 use tidegate_proto::{
     Collection, Consistency, ListCollectionsRequest, ReadOperation, ReadOptions, WriteOperation,
@@ -14,6 +14,8 @@ use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::Notify;
 use uuid::Uuid;
+
+use crate::connect_to_cluster;
 
 const REQUEST_TIMEOUT_MS: u32 = 20_000;
 /// Retries end before their `request_id` leaves the deduplication window.
@@ -49,11 +51,7 @@ impl Cluster {
             .worker_threads(2)
             .enable_all()
             .build()?;
-        let options = ClientOptions {
-            connection: args.credentials.load_options()?,
-            ..ClientOptions::default()
-        };
-        let client = runtime.block_on(Client::connect(&args.url, options))?;
+        let client = runtime.block_on(connect_to_cluster(&args.url, &args.credentials))?;
         Ok(Self {
             connection_options: client.get_connection_options().clone(),
             client,

@@ -6,6 +6,7 @@
 
 mod backup;
 mod cluster;
+mod connection;
 mod dump;
 mod export;
 mod formats;
@@ -20,6 +21,7 @@ mod upload;
 mod upload_window;
 
 pub use backup::{BackupArgs, run_backup};
+pub use connection::{STATUS_TIMEOUT, connect_to_cluster, find_single_cluster};
 pub use export::{ExportArgs, run_export};
 pub use import::{ImportArgs, run_import};
 pub use restore::{RestoreArgs, run_restore};

@@ -54,3 +54,35 @@ fn restarted_index_node_does_not_join_another_cluster_at_a_seed() {
     let _log_nodes = Vec::from_iter(commands[1..3].iter_mut().map(Process::spawn));
     wait_until(|| get_status(index_url)["cluster_id"] == expected);
 }
+
+#[tokio::test]
+async fn data_commands_refuse_urls_of_two_clusters() {
+    let directory = tempfile::tempdir().unwrap();
+    let port = find_free_ports(3);
+    let mut command = create_command(&format!("cluster up --replicas 2 --base-port {port}"));
+    let (_cluster, nodes) = start_cluster(&mut command, &directory.path().join("cluster"));
+    let [url, second_url] = [0, 1].map(|index| nodes[index]["url"].as_str().unwrap());
+    let urls = format!("http://127.0.0.1:{},{url},{second_url}", port + 2);
+    let create_data_command = |arguments: &str| {
+        let mut command = create_command(&format!("{arguments} --url {urls}"));
+        command.current_dir(&directory);
+        command
+    };
+    save_note(&connect(url, Default::default()).await).await;
+    // A URL at which no node answers is no reason for a refusal.
+    expect_success(&mut create_data_command("backup first.backup"));
+    expect_success(&mut create_data_command(
+        "export first.jsonl --collection notes",
+    ));
+
+    let _other_node = start_other_cluster(port + 2, directory.path());
+    for arguments in [
+        "restore first.backup --replace",
+        "import first.jsonl --collection notes",
+        "backup second.backup",
+        "export second.jsonl --collection notes",
+        "rebuild notes",
+    ] {
+        expect_failure(&mut create_data_command(arguments), "different clusters");
+    }
+}

@@ -5,6 +5,7 @@ use serde_json::json;
 use tidegate_check::transport::{Method, Reply};
 use tidegate_check::wait::wait_until;
 use tidegate_core::{SessionToken, Timestamp};
+use uuid::Uuid;
 
 use crate::fixture::*;
 
@@ -205,4 +206,32 @@ async fn row_is_searchable_whenever_the_watermark_covers_it() -> Result<()> {
         Ok(())
     };
     tokio::try_join!(write_rows, search_rows).map(drop)
+}
+
+#[tokio::test]
+async fn one_slow_clock_of_two_running_voters_refuses_no_write_after_an_outage() -> Result<()> {
+    const OUTAGE_MS: u64 = 3_600_000;
+    let mut fixture = Fixture::start(3).await?;
+    fixture.cluster.kill_nodes(&[0, 1, 2]).await?;
+    for node in &mut fixture.cluster.nodes[..2] {
+        node.restart()?;
+    }
+    for client in &fixture.clients[..2] {
+        client.load_rows(0..1).await?;
+    }
+    // The offsets simulate the elapsed time. The slow clock is first behind the log, then ahead of it.
+    for (elapsed_ms, error_ms) in [(OUTAGE_MS, 2 * OUTAGE_MS), (2 * OUTAGE_MS, 600_000)] {
+        for (node, error_ms) in fixture.cluster.nodes.iter_mut().zip([0, error_ms]) {
+            let offset_ms = elapsed_ms as i64 - error_ms as i64;
+            (node.inject_faults(json!({"clock_offset_ms": offset_ms}))).await?;
+        }
+        wait_until("a write with the correct time", async || {
+            let request_id = Uuid::now_v7().as_u128() + (u128::from(elapsed_ms) << 80);
+            let mut body = build_upserts([(1, 1)]);
+            body["request_id"] = Uuid::from_u128(request_id).to_string().into();
+            fixture.clients[0].write(body).await
+        })
+        .await?;
+    }
+    Ok(())
 }

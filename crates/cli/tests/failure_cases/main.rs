@@ -14,4 +14,5 @@ mod restarts;
 mod shard_copies;
 mod shards;
 mod space;
+mod status;
 mod vectors;

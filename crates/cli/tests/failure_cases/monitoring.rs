@@ -29,3 +29,26 @@ async fn a_replica_that_is_cut_off_or_out_of_space_is_not_counted_as_a_voter() -
     fixture.cluster.nodes[2].inject_faults(fault).await?;
     wait_for_metric(client, "tidegate_voter", |value| value == 0.0).await
 }
+
+#[tokio::test]
+async fn a_member_without_a_vote_does_not_raise_the_quorum_size() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let mut new_node = fixture.cluster.start_spare_node(0)?;
+    wait_until("the new node's fault", async || {
+        new_node
+            .inject_faults(json!({"log_delay_ms": 600_000}))
+            .await
+    })
+    .await?;
+    let client = &fixture.clients[0];
+    let learner = wait_until("a fourth member", async || {
+        ensure!(get_array(&client.0.get_status().await?, "members").len() == 4);
+        Ok(())
+    });
+    tokio::select! {
+        result = fixture.cluster.add_member(&new_node) => panic!("the addition ended: {result:?}"),
+        result = learner => result?,
+    }
+    assert_eq!(client.get_metric("tidegate_members").await?, 3.0);
+    Ok(())
+}

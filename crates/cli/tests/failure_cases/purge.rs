@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::process::Command;
+use std::process::{Child, Command, Stdio};
 
 use anyhow::{Result, ensure};
 use serde_json::json;
@@ -11,6 +11,7 @@ use tidegate_check::faults::disk::{copy_directory, empty_directory, list_files};
 use tidegate_check::rows::{Key, generate_vector};
 use tidegate_check::transport::Method;
 use tidegate_check::wait::wait_until;
+use uuid::Uuid;
 
 use crate::fixture::*;
 
@@ -66,8 +67,17 @@ async fn delete_marked_rows(fixture: &mut Fixture) -> Result<Commit> {
 
 /// Returns whether `tidegate purge` succeeded, and its output.
 fn run_purge(node: &Node) -> Result<(bool, String)> {
-    let arguments = ["purge", "--url", &node.description.url];
-    let output = Command::new(BINARY).args(arguments).output()?;
+    finish_purge(start_purge(node)?)
+}
+
+fn start_purge(node: &Node) -> Result<Child> {
+    let mut command = Command::new(BINARY);
+    command.args(["purge", "--url", &node.description.url]);
+    Ok((command.stdout(Stdio::piped()).stderr(Stdio::piped())).spawn()?)
+}
+
+fn finish_purge(process: Child) -> Result<(bool, String)> {
+    let output = process.wait_with_output()?;
     let text = String::from_utf8([output.stdout, output.stderr].concat())?;
     Ok((output.status.success(), text))
 }
@@ -149,4 +159,48 @@ async fn a_purge_through_a_lagging_replica_includes_a_new_member() -> Result<()>
     let (is_success, output) = run_purge(&fixture.cluster.nodes[lagging])?;
     assert!(!is_success || output.contains("r3: purged"), "{output}");
     Ok(())
+}
+
+#[tokio::test]
+async fn a_purge_removes_a_duplicate_that_is_logged_while_it_waits_for_a_node() -> Result<()> {
+    let mut fixture = Fixture::start_with(&ClusterOptions::new(BINARY, 3)).await?;
+    // A purge fails if its connection to the paused node times out, and then promises nothing.
+    wait_until("a successful purge", async || {
+        let (leader, follower) = fixture.find_roles().await?;
+        let (client, nodes) = (&fixture.clients[leader], &mut fixture.cluster.nodes);
+        let upsert = json!({"id": "ticket", "vector": vec![COMPONENT_MARKER; DIMENSION]});
+        let write = json!({"request_id": Uuid::now_v7().to_string(), "upserts": [upsert]});
+        client.write(write.clone()).await?;
+        client.write(json!({"deletes": ["ticket"]})).await?;
+        nodes[follower].pause();
+        let purge = start_purge(&nodes[leader])?;
+        wait_until("the leader's purge", async || {
+            ensure!(find_markers(&nodes[leader])?.is_empty());
+            Ok(())
+        })
+        .await?;
+        client.write(write).await?;
+        nodes[follower].resume();
+        let (is_success, output) = finish_purge(purge)?;
+        ensure!(is_success, "{output}");
+        Ok(())
+    })
+    .await?;
+    check_no_markers(&fixture)
+}
+
+#[tokio::test]
+async fn a_purge_succeeds_for_a_copy_that_was_built_on_a_full_disk() -> Result<()> {
+    let mut fixture =
+        Fixture::start_with(&ClusterOptions::new(BINARY, 1).with_shards(1, 1)).await?;
+    delete_marked_rows(&mut fixture).await?;
+    let cluster = &mut fixture.cluster;
+    (cluster.nodes[1].inject_faults(json!({"is_disk_full": true}))).await?;
+    cluster.start_resharding(json!({"shards": 2})).await?;
+    cluster.wait_until_settled().await?;
+    assert!(cluster.nodes[1].read_log().contains("only in memory"));
+    fixture.recover().await?;
+    let (is_success, output) = run_purge(&fixture.cluster.nodes[0])?;
+    assert!(is_success, "{output}");
+    check_no_markers(&fixture)
 }

@@ -139,7 +139,12 @@ pub(crate) fn run_checkpointer(engine: &EngineState) {
 /// Removes the files of dropped indexes, and those that a crash left unfinished.
 fn remove_orphaned_files(engine: &EngineState) -> io::Result<()> {
     let snapshot = engine.store.pin_latest();
-    for entry in std::fs::read_dir(&engine.context.directory)? {
+    let entries = match std::fs::read_dir(&engine.context.directory) {
+        // An engine that started on a full disk has no directory.
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        entries => entries?,
+    };
+    for entry in entries {
         let path = entry?.path();
         let is_dropped = |id: CollectionId| {
             engine.context.is_sharded()

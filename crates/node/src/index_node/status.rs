@@ -216,6 +216,7 @@ impl IndexNode {
             members: membership.log_nodes.iter().map(describe_member).collect(),
             cluster_id: self.cluster.identity.get().map(format_cluster_id),
             recovery_cause: None,
+            space_alarm: None,
             catch_up: (engines.iter())
                 .find_map(|(_, engine)| engine.catch_up.map(describe_indexing)),
             index_inserted_rows: engines.iter().map(|(_, engine)| engine.inserted_rows).sum(),

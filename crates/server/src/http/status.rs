@@ -35,6 +35,8 @@ pub struct NodeStatus {
     pub is_ready: bool,
     /// Why the node does not vote.
     pub recovery_cause: Option<String>,
+    /// Describes the lack of memory or disk space while a log node has a space alarm.
+    pub space_alarm: Option<String>,
     /// Null unless the node is catching up.
     pub catch_up: Option<Progress>,
     /// The newest commit in the node's row store.
@@ -211,6 +213,7 @@ impl From<proto::StatusResponse> for NodeStatus {
             is_voter: status.is_voter,
             is_ready: status.is_ready,
             recovery_cause: status.recovery_cause,
+            space_alarm: status.space_alarm,
             catch_up: status.catch_up.map(Progress::from),
             applied_timestamp: Timestamp(status.applied_timestamp),
             watermark: Timestamp(status.watermark),

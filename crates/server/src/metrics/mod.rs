@@ -49,6 +49,7 @@ pub(crate) fn encode_metrics(service: &Service) -> String {
 
 fn register_node_gauges(registry: &mut Registry, service: &Service, status: &StatusResponse) {
     let is_leader = status.leader_id.as_ref() == Some(&status.node_id);
+    let voters = status.members.iter().filter(|member| !member.is_learner);
     let gauges: [(&str, &str, f64); _] = [
         (
             "ready",
@@ -63,8 +64,8 @@ fn register_node_gauges(registry: &mut Registry, service: &Service, status: &Sta
         ),
         (
             "members",
-            "Replicas in the cluster",
-            status.members.len() as f64,
+            "Replicas in the cluster, except new ones that have no vote yet",
+            voters.count() as f64,
         ),
         (
             "watermark_lag_seconds",

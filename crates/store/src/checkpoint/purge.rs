@@ -22,23 +22,30 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 pub(crate) struct StorageHandle(pub(super) Weak<Shared>);
 
 impl StorageHandle {
-    /// Calls `poll` until it returns a value. `cause` says why it might not.
+    /// Like [`poll_until_timeout`], but fails once the writer is dropped.
     fn wait_for<T>(
         &self,
         cause: &str,
         mut poll: impl FnMut(Arc<Shared>) -> Option<T>,
     ) -> io::Result<T> {
-        let deadline = Instant::now() + Store::PURGE_WAIT_TIMEOUT;
-        while Instant::now() < deadline {
-            let shared = self.0.upgrade();
-            match poll(shared.ok_or_else(|| io::Error::other("the row store is closed"))?) {
-                Some(value) => return Ok(value),
-                None => std::thread::sleep(POLL_INTERVAL),
-            }
-        }
-        let message = format!("timeout after {:?}: {cause}", Store::PURGE_WAIT_TIMEOUT);
-        Err(io::Error::new(io::ErrorKind::TimedOut, message))
+        poll_until_timeout(cause, || match self.0.upgrade() {
+            Some(shared) => poll(shared).map(Ok),
+            None => Some(Err(io::Error::other("the row store is closed"))),
+        })?
     }
+}
+
+/// Calls `poll` until it returns a value. `cause` says why it might not.
+fn poll_until_timeout<T>(cause: &str, mut poll: impl FnMut() -> Option<T>) -> io::Result<T> {
+    let deadline = Instant::now() + Store::PURGE_WAIT_TIMEOUT;
+    while Instant::now() < deadline {
+        match poll() {
+            Some(value) => return Ok(value),
+            None => std::thread::sleep(POLL_INTERVAL),
+        }
+    }
+    let message = format!("timeout after {:?}: {cause}", Store::PURGE_WAIT_TIMEOUT);
+    Err(io::Error::new(io::ErrorKind::TimedOut, message))
 }
 
 impl Store {
@@ -65,6 +72,11 @@ impl Store {
     ///
     /// The writer must write a checkpoint when one is due.
     pub fn purge_expired_rows(&self, timestamp: Timestamp) -> io::Result<()> {
+        if self.get_directory().is_none() {
+            // The caller's saved indexes can be purged only after the deletes are applied.
+            let poll = || (self.get_applied_timestamp() >= timestamp).then_some(());
+            return poll_until_timeout("the deletes have not been applied", poll);
+        }
         let is_old_part = |key: &str, stored_at| is_staged_part(key) && stored_at <= timestamp;
         let metadata = self.erase_expired_rows(timestamp)?.metadata;
         if (metadata.into_iter()).any(|record| is_old_part(&record.key, record.timestamp)) {

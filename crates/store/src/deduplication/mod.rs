@@ -121,6 +121,11 @@ impl RequestId {
     }
 }
 
+/// Returns whether `request_id` is a UUIDv7 within [`DEDUPLICATION_WINDOW`] of `timestamp`.
+pub fn is_request_id_in_window(request_id: [u8; 16], timestamp: Timestamp) -> bool {
+    RequestId::parse(request_id).is_ok_and(|id| id.check_window(timestamp).is_ok())
+}
+
 /// A request's key and outcome. Its layout is part of the stored format.
 #[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
 #[repr(C)]

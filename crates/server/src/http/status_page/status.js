@@ -193,6 +193,7 @@ function describeProblems(status) {
   const problems = [
     shards.length && `Searches fail, because these shards have no ready copy: ${shards.join(", ")}.`,
     status.checksum.problem && `Checksum mismatch: ${status.checksum.problem}.`,
+    status.space_alarm && `Space alarm: ${status.space_alarm}.`,
     status.recovery_cause && `${status.node_id} does not vote: ${status.recovery_cause}.`,
   ];
   return problems.filter(Boolean).join(" ");
