@@ -43,6 +43,14 @@ fn check_no_markers(fixture: &Fixture) -> Result<()> {
     Ok(())
 }
 
+async fn wait_until_purged(node: &Node) -> Result<()> {
+    wait_until("the node's purge", async || {
+        ensure!(find_markers(node)?.is_empty());
+        Ok(())
+    })
+    .await
+}
+
 /// Stores two rows with markers in every node's files, and then deletes one and overwrites the other.
 async fn delete_marked_rows(fixture: &mut Fixture) -> Result<Commit> {
     let client = fixture.clients[0].clone();
@@ -174,11 +182,7 @@ async fn a_purge_removes_a_duplicate_that_is_logged_while_it_waits_for_a_node() 
         client.write(json!({"deletes": ["ticket"]})).await?;
         nodes[follower].pause();
         let purge = start_purge(&nodes[leader])?;
-        wait_until("the leader's purge", async || {
-            ensure!(find_markers(&nodes[leader])?.is_empty());
-            Ok(())
-        })
-        .await?;
+        wait_until_purged(&nodes[leader]).await?;
         client.write(write).await?;
         nodes[follower].resume();
         let (is_success, output) = finish_purge(purge)?;
@@ -201,6 +205,22 @@ async fn a_purge_succeeds_for_a_copy_that_was_built_on_a_full_disk() -> Result<(
     assert!(cluster.nodes[1].read_log().contains("only in memory"));
     fixture.recover().await?;
     let (is_success, output) = run_purge(&fixture.cluster.nodes[0])?;
+    assert!(is_success, "{output}");
+    check_no_markers(&fixture)
+}
+
+#[tokio::test]
+async fn a_purge_succeeds_for_a_copy_that_is_removed_meanwhile() -> Result<()> {
+    let mut fixture =
+        Fixture::start_with(&ClusterOptions::new(BINARY, 1).with_shards(1, 1)).await?;
+    delete_marked_rows(&mut fixture).await?;
+    let cluster = &mut fixture.cluster;
+    // Without a checkpoint, the purge of the first copy waits until its layout is retired.
+    (cluster.nodes[1].inject_faults(json!({"is_disk_full": true}))).await?;
+    let purge = start_purge(&cluster.nodes[0])?;
+    wait_until_purged(&cluster.nodes[0]).await?;
+    cluster.start_resharding(json!({"shards": 2})).await?;
+    let (is_success, output) = finish_purge(purge)?;
     assert!(is_success, "{output}");
     check_no_markers(&fixture)
 }

@@ -191,8 +191,14 @@ impl Hosting {
             true => self.remove_unassigned_directories().await,
             false => Err(io::Error::other("the node has no active layout")),
         };
-        for entry in self.assignments.load_full().iter() {
-            result = result.and(entry.copy.shard.purge_files(timestamp).await);
+        for Assignment { copy, .. } in self.assignments.load_full().iter() {
+            let mut copy_result = copy.shard.purge_files(timestamp).await;
+            if self.find_copy(copy.key).is_none() {
+                // A new map has dropped the copy meanwhile, so only its removal must succeed.
+                copy.shard.remove().await;
+                copy_result = self.remove_unassigned_directories().await;
+            }
+            result = result.and(copy_result);
         }
         result
     }
@@ -263,7 +269,11 @@ impl Hosting {
         while let Some(entry) = entries.next_entry().await? {
             let key = entry.file_name().to_str().and_then(parse_directory_name);
             if key.is_some_and(|key| self.find_copy(key).is_none()) {
-                tokio::fs::remove_dir_all(entry.path()).await?;
+                match tokio::fs::remove_dir_all(entry.path()).await {
+                    // The copy's own task has removed it first.
+                    Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                    result => result?,
+                }
             }
         }
         Ok(())
