@@ -1,12 +1,14 @@
 # Bug 60: one stalled reader makes half of another key's large reads fail
 
-Status: open
-
 Found by an independent tester of the documented limits (a model). The first client needs a read key.
 
-**Cause.** All callers share one budget of unsent responses.
+**Cause.** All callers shared one budget of unsent responses.
 
-**State.** No fix was tried. It needs a share for each key; a budget for each size class could be filled in the same
-way.
+**Fix.** Each response is also charged to its API key, which a task-local `ResponseAccount` carries. A quarter of the
+budget is added to it and divided evenly among the keys. A read is refused only if it exceeds both the budget and its
+key's share, so a sole caller keeps the whole budget.
 
-**Test.** `tests/known_bugs/timing_dependent/stalled_reader_blocks_large_responses.py`, as an expected failure.
+**Costs and limits.** With many keys, the limit approaches 5/32 of the memory instead of 4/32. Each request's key is
+looked up once more. Clients that use one key, or none, still compete with each other.
+
+**Test.** `unsent_responses_of_one_key_leave_another_key_its_share` failed while connections set no account.

@@ -39,5 +39,5 @@ pub use dump::Dump;
 pub use index_node::IndexNode;
 pub use log_node::LogNode;
 pub use node::{Node, NodeFaults, wrap_result};
-pub use response_memory::ResponseCharge;
+pub use response_memory::{ResponseAccount, ResponseCharge};
 pub use space::{SpaceFaults, SpaceStatus};

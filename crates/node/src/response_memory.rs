@@ -1,18 +1,23 @@
 //! Accounts for large responses that have not been sent, so that a client that reads slowly or
 //! not at all cannot exhaust the process's memory.
 
+use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use parking_lot::Mutex;
 use tidegate_core::limits::MAX_RESPONSE_BYTES;
 use tidegate_core::{Error, Result};
+use tokio::task::futures::TaskLocalFuture;
 
 use crate::space::measure_memory;
 
 /// Smaller responses are not counted, so ordinary searches touch no shared counter.
 const MIN_CHARGED_BYTES: usize = 64 << 10;
 const RETRY_AFTER_MS: u32 = 200;
+/// The shares of all API keys together are [`MAX_UNSENT_BYTES`] divided by this, in addition to it.
+const RESERVE_DIVISOR: usize = 4;
 
 /// At most an eighth of the memory limit, of which the space alarm leaves a fifth.
 static MAX_UNSENT_BYTES: LazyLock<usize> = LazyLock::new(|| {
@@ -23,16 +28,67 @@ static MAX_UNSENT_BYTES: LazyLock<usize> = LazyLock::new(|| {
 /// Memory belongs to the process, so all of its nodes share this count.
 static UNSENT_BYTES: AtomicUsize = AtomicUsize::new(0);
 
-/// Counts the bytes of one response until it is dropped.
+/// The part of [`UNSENT_BYTES`] of each account.
+static ACCOUNT_BYTES: Mutex<BTreeMap<ResponseAccount, usize>> = Mutex::new(BTreeMap::new());
+
+tokio::task_local! {
+    static CURRENT_ACCOUNT: ResponseAccount;
+}
+
+/// The API key to which responses are charged. The default stands for no key, and has no share.
+///
+/// Code that continues a request in another task or thread must pass its account on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ResponseAccount {
+    /// Identifies the key.
+    pub key_index: usize,
+    /// The number of keys that the node accepts.
+    pub key_count: usize,
+}
+
+impl ResponseAccount {
+    /// Returns the account of the running request.
+    pub fn get_current() -> Self {
+        CURRENT_ACCOUNT
+            .try_with(|account| *account)
+            .unwrap_or_default()
+    }
+
+    /// Calls `function` with this account as the current one.
+    pub fn run_function<T>(self, function: impl FnOnce() -> T) -> T {
+        CURRENT_ACCOUNT.sync_scope(self, function)
+    }
+
+    /// Makes this account the current one whenever `future` is polled.
+    pub fn wrap_future<F: Future>(self, future: F) -> TaskLocalFuture<Self, F> {
+        CURRENT_ACCOUNT.scope(self, future)
+    }
+
+    /// Returns whether the account has no more unsent bytes than are reserved for it.
+    fn is_within_share(self) -> bool {
+        let share_bytes = MAX_UNSENT_BYTES.checked_div(RESERVE_DIVISOR * self.key_count);
+        share_bytes.is_some_and(|bytes| *ACCOUNT_BYTES.lock().entry(self).or_default() <= bytes)
+    }
+}
+
+/// Counts the bytes of one response for the current [`ResponseAccount`] until it is dropped.
 #[derive(Debug)]
-pub struct ResponseCharge(usize);
+pub struct ResponseCharge {
+    byte_count: usize,
+    account: ResponseAccount,
+}
 
 impl ResponseCharge {
     /// Counts `byte_count` bytes that exist already. Returns `None` if they are too few to count.
     pub fn record(byte_count: usize) -> Option<Self> {
         (byte_count >= MIN_CHARGED_BYTES).then(|| {
             UNSENT_BYTES.fetch_add(byte_count, Ordering::Relaxed);
-            Self(byte_count)
+            let account = ResponseAccount::get_current();
+            *ACCOUNT_BYTES.lock().entry(account).or_default() += byte_count;
+            Self {
+                byte_count,
+                account,
+            }
         })
     }
 
@@ -41,12 +97,16 @@ impl ResponseCharge {
         UNSENT_BYTES.load(Ordering::Relaxed) > *MAX_UNSENT_BYTES / 2
     }
 
-    /// Like [`Self::record`], but returns `OVERLOADED` if that exceeds the limit.
+    /// Like [`Self::record`], but returns `OVERLOADED` if that exceeds both the limit and the
+    /// account's share.
     pub(crate) fn admit(byte_count: usize) -> Result<Option<Self>> {
         let charge = Self::record(byte_count);
         // Any valid response fits while it is the only one.
         let max_bytes = byte_count.max(*MAX_UNSENT_BYTES);
-        if charge.is_some() && UNSENT_BYTES.load(Ordering::Relaxed) > max_bytes {
+        if let Some(charge) = &charge
+            && UNSENT_BYTES.load(Ordering::Relaxed) > max_bytes
+            && !charge.account.is_within_share()
+        {
             return Err(Error::overloaded(
                 format!(
                     "a response of {byte_count} bytes would exceed the limit of {max_bytes} unsent bytes"
@@ -60,7 +120,8 @@ impl ResponseCharge {
 
 impl Drop for ResponseCharge {
     fn drop(&mut self) {
-        UNSENT_BYTES.fetch_sub(self.0, Ordering::Relaxed);
+        UNSENT_BYTES.fetch_sub(self.byte_count, Ordering::Relaxed);
+        *ACCOUNT_BYTES.lock().entry(self.account).or_default() -= self.byte_count;
     }
 }
 

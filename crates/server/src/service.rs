@@ -11,7 +11,7 @@ use futures::future::{BoxFuture, ready};
 use prost::Message;
 use tidegate_core::priority::ThreadPriority;
 use tidegate_core::{Error, Result};
-use tidegate_node::{Node, ResponseCharge};
+use tidegate_node::{Node, ResponseAccount, ResponseCharge};
 use tidegate_proto::{request, response};
 use tokio_util::sync::CancellationToken;
 
@@ -128,9 +128,10 @@ impl Service {
     pub(crate) fn spawn_request<T: Send + 'static>(
         &self,
         size_bytes: usize,
-        mut request: BoxFuture<'static, T>,
+        request: BoxFuture<'static, T>,
     ) -> BoxFuture<'static, T> {
         let pool = self.pool.clone();
+        let mut request = ResponseAccount::get_current().wrap_future(request).boxed();
         let start = move || match (&mut request).now_or_never() {
             Some(output) => ready(output).boxed(),
             None => pool

@@ -24,7 +24,9 @@ pub use map::{
     ShardCopy, ShardMap, ShardSettings, TrainedCollection,
 };
 pub use placement::Placement;
-pub use planner::{MEMORY_EXHAUSTED_RATIO, NodeObservation, ShardUsage};
+pub use planner::{
+    MEMORY_ALARM_RATIO, MEMORY_EXHAUSTED_RATIO, NodeObservation, ShardUsage, has_memory_alarm,
+};
 pub use probing::{Probe, ProbeQuery, Prober, ShardList};
 pub use publisher::{LogState, Publisher, PublisherOptions};
 pub use sketches::{RowBound, RowBounds, SketchQuery, SketchTable};

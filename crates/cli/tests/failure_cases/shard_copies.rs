@@ -86,3 +86,73 @@ async fn a_removed_node_that_was_paused_takes_no_copy() -> Result<()> {
     assert_eq!(status["nodes"][0]["copies"], json!([]), "{status}");
     Ok(())
 }
+
+async fn wait_for_space_alarm(client: &Client) -> Result<()> {
+    wait_until("the space alarm", async || {
+        ensure!(client.get_metric("tidegate_space_alarm").await? > 0.0);
+        Ok(())
+    })
+    .await
+}
+
+#[tokio::test]
+async fn the_last_live_copy_raises_the_memory_alarm() -> Result<()> {
+    let mut fixture = start_fixture(1, 2).await?;
+    fixture.cluster.kill_nodes(&[INDEX_NODE + 1]).await?;
+    (fixture.cluster.nodes[INDEX_NODE].inject_faults(json!({"memory_limit_bytes": 1}))).await?;
+    wait_for_space_alarm(&fixture.clients[0]).await
+}
+
+#[tokio::test]
+async fn the_memory_alarm_lasts_until_a_discarded_copy_is_rebuilt() -> Result<()> {
+    let mut fixture = start_fixture(1, 2).await?;
+    let [writer, small] = [0, INDEX_NODE].map(|index| fixture.clients[index].clone());
+    writer.load_rows(0..20).await?;
+    small.wait_for_hosted_rows(20).await?;
+    (fixture.cluster.nodes[INDEX_NODE].inject_faults(json!({"memory_limit_bytes": 1}))).await?;
+    wait_until("the copy to be discarded", async || {
+        writer.load_rows(0..20).await?;
+        ensure!(small.0.get_status().await?["shards"][0]["row_count"] != 20);
+        Ok(())
+    })
+    .await?;
+    // The node has free memory again, but its new copy cannot catch up.
+    let faults = json!({"index_delay_ms": 600_000, "memory_limit_bytes": 1_u64 << 50});
+    (fixture.cluster.nodes[INDEX_NODE].inject_faults(faults)).await?;
+    fixture.cluster.kill_nodes(&[INDEX_NODE + 1]).await?;
+    wait_for_space_alarm(&writer).await?;
+    writer.delete_rows(0..10).await?;
+    fixture.cluster.nodes[INDEX_NODE].clear_faults().await?;
+    writer.load_rows(0..30).await?;
+    small.wait_for_hosted_rows(30).await
+}
+
+#[tokio::test]
+async fn upserts_wait_while_unreported_rows_could_exhaust_an_index_node() -> Result<()> {
+    const LIMIT_BYTES: usize = 256 << 20;
+    const TEXT_BYTES: usize = 60_000;
+    const ROW_COUNT: usize = 16;
+    let mut fixture = start_fixture(1, 1).await?;
+    let writer = fixture.clients[0].clone();
+    let faults = json!({"index_delay_ms": 600_000, "memory_limit_bytes": LIMIT_BYTES});
+    (fixture.cluster.nodes[INDEX_NODE].inject_faults(faults)).await?;
+    // Half of the limit does not raise the alarm.
+    for batch in 0..LIMIT_BYTES / 2 / (ROW_COUNT * TEXT_BYTES) {
+        let upserts = (0..ROW_COUNT).map(|row| {
+            json!({
+                "id": format!("{batch}-{row}"),
+                "vector": vec![1; DIMENSION],
+                "attributes": {"text": "x".repeat(TEXT_BYTES)},
+            })
+        });
+        let write = json!({"upserts": Vec::from_iter(upserts), "timeout_ms": 2000});
+        let reply = writer.call(Method::POST, "/write", write).await?;
+        if format!("{reply:?}").contains("rows that it has not indexed") {
+            assert_eq!(reply.get_error_code(), Some("OVERLOADED"));
+            writer.delete_rows(0..1).await?;
+            fixture.cluster.nodes[INDEX_NODE].clear_faults().await?;
+            return writer.load_rows(0..20).await.map(drop);
+        }
+    }
+    anyhow::bail!("no upsert was refused")
+}

@@ -58,6 +58,8 @@ impl ReplicatedLog {
             }
             None
         };
+        // Boxed, so that the layout of a caller's future stays within the compiler's recursion limit.
+        let call = Box::pin(call);
         let task = async move { Ok(tokio::time::timeout_at(deadline.into(), call).await) };
         self.thread.run(task).await.ok()?.ok()?
     }

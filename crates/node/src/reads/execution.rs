@@ -11,9 +11,9 @@ use tidegate_core::Result;
 use tidegate_index::ReadView;
 
 use super::admit_response;
-use crate::ResponseCharge;
 use crate::executor::{BatchContext, Executor, ReadSchedule, ViewCache, run_for_time_slice};
 use crate::gate::GateOutcome;
+use crate::{ResponseAccount, ResponseCharge};
 
 /// A validated read, bound to the node that answers it.
 pub(crate) trait Read: Send + Sync + Sized + 'static {
@@ -86,6 +86,10 @@ pub(super) async fn resume_read<R: Read>(
     mut deferral: Option<Deferral>,
 ) -> Result<R::Response> {
     let executor = Arc::clone(read.get_executor());
+    let account = ResponseAccount::get_current();
+    let respond = move |read: &R, view: &ReadView| {
+        account.run_function(|| build_charged_response(read, view))
+    };
     loop {
         let view = match deferral {
             None => None,
@@ -96,16 +100,12 @@ pub(super) async fn resume_read<R: Read>(
             },
             Some(Deferral::Expensive(view)) => {
                 let schedule = read.get_schedule();
-                let respond = move || build_charged_response(&*read, &view);
+                let respond = move || respond(&read, &view);
                 return Ok(executor.run_expensive(schedule, respond).await??.0);
             }
         };
-        let attempt = executor.run_cheap(move |context| {
-            (
-                try_read(&*read, view, context, build_charged_response),
-                read,
-            )
-        });
+        let attempt =
+            executor.run_cheap(move |context| (try_read(&*read, view, context, respond), read));
         let (outcome, returned_read) = attempt.await?;
         match outcome? {
             ControlFlow::Break((response, _charge)) => return Ok(response),

@@ -14,7 +14,7 @@ use tokio::sync::oneshot;
 use super::execution::{Read, resume_read, try_read};
 use crate::batch::decode_request;
 use crate::executor::{BatchContext, Job};
-use crate::{BatchOutput, Node, wrap_result};
+use crate::{BatchOutput, Node, ResponseAccount, wrap_result};
 
 /// The typical size of a response with 10 hits.
 const RESPONSE_BYTES: usize = 1024;
@@ -41,6 +41,7 @@ type SearchExecutor<S> =
 struct SearchJob<S> {
     execute: SearchExecutor<S>,
     node: Node,
+    account: ResponseAccount,
     requests: std::vec::IntoIter<EncodedRequest>,
     decoded: S,
     output: BatchOutput,
@@ -57,6 +58,7 @@ pub(crate) fn start_searches<S: ReusableMessage + Operation>(
     node.get_executor().push_job(Box::new(SearchJob {
         execute,
         node: node.clone(),
+        account: ResponseAccount::get_current(),
         output: BatchOutput::with_capacity(requests.len() * RESPONSE_BYTES),
         requests: requests.into_iter(),
         decoded: S::default(),
@@ -115,7 +117,8 @@ impl<S: ReusableMessage + Operation> Job for SearchJob<S> {
             .sender
             .as_ref()
             .is_some_and(|sender| !sender.is_closed())
-            && let Err(error) = self.execute_search(&request, context)
+            && let Err(error) =
+                (self.account).run_function(|| self.execute_search(&request, context))
         {
             self.output.push_error(request.id, error);
         }

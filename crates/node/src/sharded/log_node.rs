@@ -18,7 +18,6 @@ use tokio::sync::watch;
 
 use crate::replica::Replica;
 use crate::sharded::{LinkSettings, SubquerySource, build_refusal, create_route_builder};
-use crate::space::has_memory_alarm;
 use crate::{LogNode, Node};
 
 /// Changes of the log's membership reach the routes within this time.
@@ -110,24 +109,6 @@ impl Sharding {
             }
         }
         names
-    }
-
-    /// Returns an index node that is low on memory, if that holds for most copies of one of its shards.
-    pub(crate) fn find_index_node_without_memory(&self) -> Option<String> {
-        self.topology.get_map().map.active.as_ref()?;
-        let overview = self.topology.get_overview();
-        let map = &overview.state.map;
-        let is_low = |node_id: &&String| {
-            overview
-                .find_live_node(node_id)
-                .is_some_and(|node| has_memory_alarm(&node.report))
-        };
-        let mut shards = map.group_copies(map.active.as_ref()?).into_iter();
-        shards.find_map(|copies| {
-            let node_ids = copies.iter().map(|&(index, _)| &map.nodes[index].id);
-            let low_ids = Vec::from_iter(node_ids.filter(is_low));
-            (2 * low_ids.len() > copies.len()).then(|| low_ids[0].clone())
-        })
     }
 
     pub(crate) async fn pull_changes(

@@ -29,11 +29,3 @@ impl MemoryAlarm {
         self.initial_row_count.is_some()
     }
 }
-
-/// Returns whether the alarm of the index node that sent `report` is raised.
-pub(crate) fn has_memory_alarm(report: &tidegate_proto::IndexNodeReport) -> bool {
-    let (used_bytes, limit_bytes) = (report.memory_used_bytes, report.memory_limit_bytes);
-    limit_bytes > 0
-        && used_bytes as f64 >= MEMORY_ALARM_RATIO * limit_bytes as f64
-        && !report.can_reuse_memory
-}

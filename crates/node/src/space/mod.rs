@@ -5,33 +5,34 @@
 mod disk;
 mod memory;
 mod memory_alarm;
+mod shard_memory;
 #[cfg(test)]
 mod tests;
 
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
+use arc_swap::ArcSwapOption;
 use parking_lot::Mutex;
 use tidegate_core::{Error, Result};
 use tidegate_index::EngineOptions;
 use tidegate_log::{Resource, format_node_id, may_grow_data};
-pub(crate) use tidegate_shard::MEMORY_EXHAUSTED_RATIO;
+pub(crate) use tidegate_shard::{MEMORY_ALARM_RATIO, MEMORY_EXHAUSTED_RATIO, has_memory_alarm};
 use tokio::task::{JoinHandle, spawn_blocking};
 
 pub(crate) use self::disk::DiskUsage;
 pub(crate) use self::memory::{MemoryUsage, measure_memory};
-pub(crate) use self::memory_alarm::{MemoryAlarm, has_memory_alarm};
+pub(crate) use self::memory_alarm::MemoryAlarm;
+use self::shard_memory::{WriteHistory, WriteLimit, measure_shard_memory};
 use crate::LogNode;
 
 pub(crate) const INTERVAL: Duration = Duration::from_millis(100);
 const RELEASE_INTERVAL: Duration = Duration::from_secs(1);
 /// Indexes and readers let go of deleted rows within about this time.
 const RELEASE_DURATION: Duration = Duration::from_secs(30);
-/// The rest of the memory is for reads, deletes, writes in flight and a restart.
-pub(crate) const MEMORY_ALARM_RATIO: f64 = 0.8;
 /// Nodes shorten their history from this ratio, so that it does not raise the alarm.
 pub(crate) const MEMORY_LOW_RATIO: f64 = MEMORY_ALARM_RATIO - 0.1;
-/// The memory for each byte of an updated row: its new version, and its terms while they are merged.
+/// The memory for each byte of a written row: its new version, and its terms while they are merged.
 const UPDATE_MEMORY_FACTOR: u64 = 5;
 const RETRY_AFTER_MS: u32 = 1000;
 
@@ -70,6 +71,7 @@ pub struct SpaceStatus {
 pub(crate) struct Space {
     pub faults: Mutex<SpaceFaults>,
     status: Mutex<SpaceStatus>,
+    write_limit: ArcSwapOption<WriteLimit>,
 }
 
 impl LogNode {
@@ -90,6 +92,24 @@ impl LogNode {
         );
         let message = format!("{cause}; only reads and deletes are accepted");
         Err(Error::overloaded(message, RETRY_AFTER_MS))
+    }
+
+    /// Returns `OVERLOADED` if the encoded `command` may grow the data, and the writes that the index
+    /// nodes' reports do not cover yet could exhaust most copies of a shard.
+    pub(crate) fn check_shard_memory(&self, command: &[u8]) -> Result<()> {
+        match &*self.space.write_limit.load() {
+            Some(limit)
+                if self.replica.store.get_total_written_bytes() > limit.max_written_bytes
+                    && may_grow_data(command) =>
+            {
+                let message = format!(
+                    "node {} is low on memory for the rows that it has not indexed yet",
+                    limit.node_id
+                );
+                Err(Error::overloaded(message, RETRY_AFTER_MS))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Returns `OVERLOADED` if new versions of stored rows of `size_bytes` would exhaust the memory
@@ -124,6 +144,7 @@ struct Monitor {
     /// The most rows since the last large delete.
     peak_row_count: usize,
     memory_alarm: MemoryAlarm,
+    write_history: WriteHistory,
     released_at: Option<Instant>,
     deleted_at: Option<Instant>,
     log_purge: Option<JoinHandle<std::io::Result<()>>>,
@@ -166,10 +187,14 @@ impl Monitor {
         (node.replica.log).set_free_memory_bytes((memory.limit_bytes > 0).then_some(free_bytes));
         (node.replica.engine).set_memory_low(memory.get_used_ratio() >= MEMORY_LOW_RATIO);
 
+        self.write_history.record_sample(store);
+        let shards = measure_shard_memory(&node.sharding.topology, &self.write_history);
+        (node.space.write_limit).store(shards.write_limit.map(Arc::new));
+
         let status = SpaceStatus {
             memory_used_ratio: memory.get_used_ratio(),
             available_disk_bytes: disk.available_bytes,
-            alarm: self.find_alarm(node, memory, disk),
+            alarm: self.find_alarm(node, memory, disk, shards.alarm_node_id),
             is_exhausted: memory.get_used_ratio() >= MEMORY_EXHAUSTED_RATIO
                 || disk.available_bytes < disk.get_required_bytes() / 2,
         };
@@ -192,6 +217,7 @@ impl Monitor {
         node: &LogNode,
         memory: MemoryUsage,
         disk: DiskUsage,
+        alarm_node_id: Option<String>,
     ) -> Option<(Resource, String)> {
         let (ratio, node_id) = (memory.get_used_ratio(), &node.reader.node_id);
         let is_memory_low = self.memory_alarm.record_usage(ratio, || count_rows(node));
@@ -210,7 +236,7 @@ impl Monitor {
                 format!("{free_mib} MiB are free, and {required_mib} MiB are required"),
             )
         } else {
-            let node_id = node.sharding.find_index_node_without_memory()?;
+            let node_id = alarm_node_id?;
             return Some((Resource::Memory, format!("node {node_id} is low on memory")));
         };
         Some((

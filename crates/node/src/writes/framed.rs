@@ -51,6 +51,7 @@ impl LogNode {
     fn can_submit(&self, write: &PreparedWrite, collection: &str) -> bool {
         let check = || -> Result<()> {
             self.check_space(&write.command)?;
+            self.check_shard_memory(&write.command)?;
             (write.sent_token.iter()).try_for_each(|token| self.replica.check_token(token))?;
             self.check_index_backlog(|| Ok(collection))
         };

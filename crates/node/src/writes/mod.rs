@@ -161,6 +161,7 @@ impl LogNode {
     ) -> Result<CommandOutcome> {
         let (token, deadline) = (write.sent_token.as_ref(), write.deadline);
         let propose = || async {
+            self.check_shard_memory(command)?;
             if backpressure == Backpressure::Indexes {
                 self.check_index_backlog(|| Ok(Command::decode(command)?.collection))?;
             }

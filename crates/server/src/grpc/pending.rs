@@ -14,7 +14,7 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use tidegate_node::ResponseCharge;
+use tidegate_node::{ResponseAccount, ResponseCharge};
 use tokio::sync::Notify;
 use tokio::task::coop::unconstrained;
 use tokio_util::task::AbortOnDropHandle;
@@ -67,7 +67,8 @@ pub(super) struct PendingRequests {
 impl PendingRequests {
     pub(super) fn new() -> Self {
         let shared = Arc::<Shared>::default();
-        let task = tokio::spawn(drive_stalled_requests(shared.clone()));
+        let account = ResponseAccount::get_current();
+        let task = tokio::spawn(account.wrap_future(drive_stalled_requests(shared.clone())));
         Self {
             reads: Arc::default(),
             shared,

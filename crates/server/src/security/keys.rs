@@ -5,6 +5,7 @@ use std::str::FromStr;
 
 use subtle::ConstantTimeEq;
 use tidegate_core::{Error, ErrorCode};
+use tidegate_node::ResponseAccount;
 
 /// The shortest accepted key or cluster secret, in bytes.
 const MIN_SECRET_LENGTH: usize = 16;
@@ -99,9 +100,25 @@ impl ApiKeys {
 
     /// Returns the role of the key in an `Authorization` header value.
     pub(crate) fn authenticate(&self, authorization: Option<&[u8]>) -> Result<Role, Error> {
+        Ok(self.find_key(authorization)?.1)
+    }
+
+    /// Returns the account of the key in an `Authorization` header value, or the default one.
+    pub(crate) fn find_account(&self, authorization: Option<&[u8]>) -> ResponseAccount {
+        let key_count = self.read.len() + self.write.len() + self.admin.len();
+        let key = self.find_key(authorization);
+        key.map(|(key_index, _)| ResponseAccount {
+            key_index,
+            key_count,
+        })
+        .unwrap_or_default()
+    }
+
+    /// Returns the key's index among all keys, and its role.
+    fn find_key(&self, authorization: Option<&[u8]>) -> Result<(usize, Role), Error> {
         const SCHEME: &[u8] = b"bearer ";
         if self.is_empty() {
-            return Ok(Role::Admin);
+            return Ok((0, Role::Admin));
         }
         let create_error = |message| Error::new(ErrorCode::Unauthenticated, message);
         let presented_key = authorization
@@ -116,7 +133,9 @@ impl ApiKeys {
             (Role::Read, &self.read),
         ]
         .into_iter()
-        .find_map(|(role, keys)| keys.iter().any(is_match).then_some(role))
+        .flat_map(|(role, keys)| keys.iter().map(move |key| (role, key)))
+        .enumerate()
+        .find_map(|(index, (role, key))| is_match(key).then_some((index, role)))
         .ok_or_else(|| create_error("the API key in the `Authorization` header is not valid"))
     }
 }

@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use axum::body::Body;
+use axum::http::header::AUTHORIZATION;
 use axum::http::{Request, Version};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -199,18 +200,21 @@ impl Acceptor {
             } else {
                 request.map(|body| Body::new(LingeringBody::new(body)))
             };
-            let response =
-                self.router
-                    .route(request, refusal.clone(), &keyless_calls, &waiting_streams);
+            let authorization = request.headers().get(AUTHORIZATION);
+            let account =
+                (self.service.api_keys).find_account(authorization.map(|value| value.as_bytes()));
+            let response = account.run_function(|| {
+                (self.router).route(request, refusal.clone(), &keyless_calls, &waiting_streams)
+            });
             let frames = unsent_frames.clone();
             let charge_body = move |body: Body| {
                 select_thread(body.size_hint());
                 ChargedBody::new(body, frames)
             };
-            response.map(move |response| {
+            account.wrap_future(response.map(move |response| {
                 log_refusal(&response, is_grpc, address);
                 Ok::<_, Infallible>(response.map(charge_body))
-            })
+            }))
         });
         let executor = InlineExecutor::default();
         let builder = create_builder(executor.clone());

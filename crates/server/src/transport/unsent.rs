@@ -15,7 +15,7 @@ use axum::body::Body;
 use bytes::Bytes;
 use http_body::{Body as _, Frame, SizeHint};
 use parking_lot::Mutex;
-use tidegate_node::ResponseCharge;
+use tidegate_node::{ResponseAccount, ResponseCharge};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -95,6 +95,8 @@ impl AsRef<[u8]> for ChargedChunk {
 /// A response body whose frames carry their charge into the connection's buffers.
 pub(super) struct ChargedBody {
     body: Body,
+    /// The account of the request, which the requests in a `Multiplex` stream share.
+    account: ResponseAccount,
     frames: Arc<UnsentFrames>,
     /// Covers a complete body until the connection takes its first frame.
     initial_charge: Option<ResponseCharge>,
@@ -110,10 +112,28 @@ impl ChargedBody {
         Self {
             guard: initial_charge.is_some().then(|| frames.add_frame()),
             body,
+            account: ResponseAccount::get_current(),
             frames,
             initial_charge,
             remainder: None,
         }
+    }
+
+    fn poll_charged_frame(
+        &mut self,
+        context: &mut Context,
+    ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
+        self.guard = None;
+        let frame = match self.remainder.take() {
+            Some((bytes, charge)) => Frame::data(self.take_chunk(bytes, charge)),
+            None => match ready!(Pin::new(&mut self.body).poll_frame(context)?) {
+                Some(frame) => frame.map_data(|bytes| self.attach_charge(bytes)),
+                None => return Poll::Ready(None),
+            },
+        };
+        self.initial_charge = None;
+        self.guard = (!self.is_end_stream()).then(|| self.frames.add_frame());
+        Poll::Ready(Some(Ok(frame)))
     }
 
     fn take_chunk(&mut self, mut bytes: Bytes, charge: Arc<ResponseCharge>) -> Bytes {
@@ -148,17 +168,7 @@ impl http_body::Body for ChargedBody {
         mut self: Pin<&mut Self>,
         context: &mut Context,
     ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
-        self.guard = None;
-        let frame = match self.remainder.take() {
-            Some((bytes, charge)) => Frame::data(self.take_chunk(bytes, charge)),
-            None => match ready!(Pin::new(&mut self.body).poll_frame(context)?) {
-                Some(frame) => frame.map_data(|bytes| self.attach_charge(bytes)),
-                None => return Poll::Ready(None),
-            },
-        };
-        self.initial_charge = None;
-        self.guard = (!self.is_end_stream()).then(|| self.frames.add_frame());
-        Poll::Ready(Some(Ok(frame)))
+        (self.account).run_function(|| self.poll_charged_frame(context))
     }
 
     fn is_end_stream(&self) -> bool {

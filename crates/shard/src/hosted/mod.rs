@@ -116,6 +116,7 @@ struct Shared {
     eviction_policy: Mutex<EvictionPolicy>,
     /// Unlike `reader`, it stays set until the copy has been closed.
     is_loaded: AtomicBool,
+    is_evicted: AtomicBool,
 }
 
 impl Shared {
@@ -154,6 +155,7 @@ impl HostedShard {
             verification: Mutex::default(),
             eviction_policy: Mutex::default(),
             is_loaded: AtomicBool::new(false),
+            is_evicted: AtomicBool::new(false),
         });
         let (directive_sender, receiver) = watch::channel(Directive::Run);
         tokio::spawn(puller::run(Arc::clone(&shared), source, receiver));
@@ -191,6 +193,11 @@ impl HostedShard {
     /// Returns whether the copy holds memory.
     pub fn is_loaded(&self) -> bool {
         self.shared.is_loaded.load(Ordering::Relaxed)
+    }
+
+    /// Returns whether the copy was discarded for lack of memory, and has not been ready since.
+    pub fn is_evicted(&self) -> bool {
+        self.shared.is_evicted.load(Ordering::Relaxed)
     }
 
     /// Sets what the copy does while its node's memory is exhausted.

@@ -124,6 +124,7 @@ async fn follow_log(
                 () = wait_for_stop(directives) => break Ok(()),
             };
             if !has_memory {
+                shared.is_evicted.store(true, Ordering::Relaxed);
                 break Err(Error::new(
                     ErrorCode::Overloaded,
                     "the node is low on memory",
@@ -142,6 +143,9 @@ async fn follow_log(
         };
         if apply_result.is_err() {
             break apply_result;
+        }
+        if shared.is_evicted.load(Ordering::Relaxed) && writer.reader.is_ready() {
+            shared.is_evicted.store(false, Ordering::Relaxed);
         }
         if let Some(delay) = writer.store.take_throttle_delay() {
             tokio::time::sleep(delay).await;

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::Round;
 use super::assignment::{DRAIN_DELAY, JOIN_DELAY, MEMORY_FRACTION};
 use super::timers::Condition;
+use super::{Round, has_memory_alarm};
 use crate::placement::{
     MAX_OVERLAP_FACTOR, count_indexing_shards, count_min_training_rows, count_sample_rows,
     is_imbalanced,
@@ -108,12 +108,25 @@ impl Round<'_> {
     pub(super) fn activate_next_layout(&mut self) {
         let Some(next) = &self.map.next else { return };
         let mut counts = vec![(0, 0); next.shard_count as usize];
+        let mut alarm_counts = vec![0; counts.len()];
         for node in self.list_live_nodes().map(|index| &self.map.nodes[index]) {
+            let has_alarm = has_memory_alarm(&self.observation.nodes[&node.id].report);
             for copy in node.copies.iter().filter(|copy| copy.key.layout == next.id) {
                 let (serving_count, total_count) = &mut counts[copy.key.shard as usize];
                 *serving_count += usize::from(copy.state == CopyState::Serving);
                 *total_count += 1;
+                alarm_counts[copy.key.shard as usize] +=
+                    usize::from(has_alarm && copy.state == CopyState::Serving);
             }
+        }
+        // The first switch cannot be undone, and frees no memory of an earlier layout.
+        if self.map.active.is_none()
+            && let Some(shard) =
+                (0..counts.len()).find(|&shard| 2 * alarm_counts[shard] > counts[shard].0)
+        {
+            return self.set_activity(|| {
+                format!("waiting for larger index nodes or more shards: most copies of shard {shard} are low on memory")
+            });
         }
         let build_time = self.timers.measure(Condition::Building(next.id));
         if (counts.iter()).any(|&(serving, total)| serving == 0 || 2 * serving < total) {

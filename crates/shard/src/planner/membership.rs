@@ -9,6 +9,7 @@ use super::{DOWN_TIMEOUT, Round};
 use crate::{CopyState, IndexNode};
 
 /// A node that is down for this long leaves the map, if its replica has replaced its copies.
+/// For a replica that was removed, copies in any other replica count.
 const FORGET_TIMEOUT: Duration = Duration::from_secs(3600);
 
 impl Round<'_> {
@@ -46,7 +47,13 @@ impl Round<'_> {
         let is_member = |replica: &u32| log_nodes.iter().any(|node| node.replica == *replica);
         let position = self.map.search_node(&report.node_id);
         let previous = position.ok().map(|index| &self.map.nodes[index]);
-        let kept_replica = previous.filter(|node| node.zone == report.zone);
+        // A node stays in a replica of another zone only while its own zone has none.
+        let zone_members = || log_nodes.iter().filter(|node| node.zone == report.zone);
+        let kept_replica = previous.filter(|node| {
+            node.zone == report.zone
+                && (zone_members().any(|member| member.replica == node.replica)
+                    || zone_members().next().is_none())
+        });
         let smallest_replica = || {
             let key = |replica| replica_sizes.get(&replica).copied().unwrap_or(0);
             (log_nodes.iter())
@@ -102,11 +109,15 @@ impl Round<'_> {
         let live_copies: HashSet<_> = live_nodes
             .flat_map(|node| node.copies.iter().map(|copy| (node.replica, copy.key)))
             .collect();
+        let replicas = || self.observation.log_nodes.iter().map(|node| node.replica);
         let is_obsolete = |node: &IndexNode| {
-            let mut keys = node.copies.iter().map(|copy| (node.replica, copy.key));
+            let is_replaced = |key| match replicas().any(|replica| replica == node.replica) {
+                true => live_copies.contains(&(node.replica, key)),
+                false => replicas().any(|replica| live_copies.contains(&(replica, key))),
+            };
             node.is_leaving
                 || self.measure_silence(node) >= FORGET_TIMEOUT
-                    && keys.all(|key| live_copies.contains(&key))
+                    && node.copies.iter().all(|copy| is_replaced(copy.key))
         };
         let obsolete: Vec<_> = (self.map.nodes.iter())
             .map(|node| node.is_down && is_obsolete(node))

@@ -20,7 +20,7 @@ use std::time::Duration;
 pub use assignment::MEMORY_EXHAUSTED_RATIO;
 pub(crate) use layouts::LayoutRequest;
 pub(crate) use observation::{CollectionObservation, Observation};
-pub use observation::{NodeObservation, ShardUsage};
+pub use observation::{MEMORY_ALARM_RATIO, NodeObservation, ShardUsage, has_memory_alarm};
 
 use self::load::LoadMeter;
 use self::timers::Timers;

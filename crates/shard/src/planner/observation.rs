@@ -13,6 +13,17 @@ use super::DOWN_TIMEOUT;
 use crate::placement::MAX_OVERLAP_FACTOR;
 use crate::{LayoutSummary, ShardKey, ShardMap};
 
+/// The rest of the memory is for reads, deletes, writes in flight and a restart.
+pub const MEMORY_ALARM_RATIO: f64 = 0.8;
+
+/// Returns whether the alarm of the index node that sent `report` is raised.
+pub fn has_memory_alarm(report: &IndexNodeReport) -> bool {
+    let (used_bytes, limit_bytes) = (report.memory_used_bytes, report.memory_limit_bytes);
+    limit_bytes > 0
+        && used_bytes as f64 >= MEMORY_ALARM_RATIO * limit_bytes as f64
+        && !report.can_reuse_memory
+}
+
 /// The newest report of an index node.
 #[derive(Clone, Debug)]
 pub struct NodeObservation {

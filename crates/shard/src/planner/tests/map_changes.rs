@@ -263,3 +263,46 @@ fn a_spare_takes_a_lost_shard_whatever_memory_was_reported() {
     cluster.run_for(15);
     assert_eq!(cluster.count_copies(0), [1, 1]);
 }
+
+#[test]
+fn index_nodes_return_to_their_zone_when_it_has_a_member_again() {
+    let mut cluster = Cluster::start(4, 4, Some(1));
+    let mut member = cluster.observation.log_nodes.remove(0);
+    cluster.run_for(30);
+    member.replica = 3;
+    cluster.observation.log_nodes.push(member);
+    cluster.run_for(30);
+    cluster.wait_until_settled();
+    for replica in 1..=3 {
+        assert_eq!(cluster.count_copies(replica), [1; 4], "replica {replica}");
+    }
+    for node in &cluster.map.nodes {
+        assert_eq!(node.zone, format!("z{}", node.replica % 3));
+    }
+}
+
+#[test]
+fn dead_index_nodes_of_a_removed_replica_are_forgotten() {
+    let mut cluster = Cluster::start(1, 1, None);
+    cluster.set_running("i0", false);
+    cluster.run_for(10);
+    cluster.observation.log_nodes.remove(0);
+    cluster.run_for(3500);
+    assert!(cluster.map.find_node("i0").is_some());
+    cluster.run_for(100);
+    assert_eq!(cluster.map.find_node("i0"), None);
+}
+
+#[test]
+fn the_first_layout_waits_while_it_would_raise_the_memory_alarm() {
+    let mut cluster = Cluster::new(3, Some(1), Some(1));
+    cluster.set_collection(10_000_000, GIB);
+    cluster.used_bytes_per_copy = 7 * GIB / 2;
+    cluster.add_nodes(3);
+    cluster.nodes.get_mut("i0").unwrap().memory_limit_bytes = 8 * GIB;
+    cluster.run_for(60);
+    assert_eq!(cluster.map.active, None);
+    assert!(cluster.activity.as_ref().unwrap().contains("low on memory"));
+    cluster.nodes.get_mut("i1").unwrap().memory_limit_bytes = 8 * GIB;
+    cluster.wait_until_settled();
+}
