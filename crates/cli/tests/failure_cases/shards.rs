@@ -40,6 +40,13 @@ async fn own_row_is_returned_from_a_shard_that_is_not_asked() -> Result<()> {
     fixture.cluster.start_resharding(settings).await?;
     fixture.cluster.wait_until_settled().await?;
 
+    // A node skips shards only after it has sampled searches.
+    for client in &fixture.clients {
+        for key in 100..200 {
+            let search = build_search(key, 10);
+            (client.call_until_success(Method::POST, "/search", search)).await?;
+        }
+    }
     let mut unprobed_count = 0;
     for (version, client) in (0..100).zip(fixture.clients.iter().cycle()) {
         let vector = generate_outlier(version, version + 100);
