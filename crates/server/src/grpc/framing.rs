@@ -119,15 +119,19 @@ impl MessageReader {
 
     /// Polls for the next message. `None` marks the end of the body.
     pub(super) fn poll_message(&mut self, context: &mut Context) -> Poll<Result<Option<Payload>>> {
+        self.poll_body(context).map_err(|error| {
+            // The call may continue, but must hold neither connection window nor budget.
+            (self.body, self.payload, self.reserving) = Default::default();
+            error
+        })
+    }
+
+    fn poll_body(&mut self, context: &mut Context) -> Poll<Result<Option<Payload>>> {
         loop {
             if let Some(reserving) = &mut self.reserving {
                 let Poll::Ready(payload) = reserving.poll_unpin(context) else {
                     if let (Some(streams), None) = (&self.waiting_streams, &self.waiting_permit) {
-                        // A refused stream must give up its position in the budget's queue.
-                        let permit = streams
-                            .acquire_permit()
-                            .inspect_err(|_| self.reserving = None);
-                        self.waiting_permit = Some(permit?);
+                        self.waiting_permit = Some(streams.acquire_permit()?);
                     }
                     return Poll::Pending;
                 };
@@ -273,6 +277,23 @@ mod tests {
         assert_eq!(poll_message(), None);
         drop(upload);
         assert_eq!(poll_message().as_ref(), Some(&messages[1]));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn failed_reader_releases_its_body_and_its_budget() {
+        let (sender, receiver) = futures::channel::mpsc::unbounded::<Result<_, Infallible>>();
+        let prefix = create_prefix(2 * LARGE_PAYLOAD_BYTES);
+        sender.unbounded_send(Ok(prefix.to_vec())).unwrap();
+        let budget = MemoryBudget::default();
+        let mut reader =
+            MessageReader::new(Body::from_stream(receiver), budget.clone(), usize::MAX)
+                .with_backpressure(WaitingStreams::default());
+        assert!(
+            poll_fn(|context| reader.poll_message(context))
+                .await
+                .is_err()
+        );
+        assert_eq!((sender.is_closed(), budget.get_reserved_bytes()), (true, 0));
     }
 
     #[tokio::test(start_paused = true)]
