@@ -289,7 +289,7 @@ impl Admission<'_> {
                     }
                     Ok(peer) => {
                         if own_cluster_id.is_some() {
-                            self.learn_member_history(&url, &peer);
+                            self.learn_member_history(&peer);
                         }
                         self.record_description(round, *peer);
                     }
@@ -333,7 +333,8 @@ impl Admission<'_> {
                 .get_or_insert_with(Instant::now)
                 .elapsed();
             let is_due = match self.is_sole_voter() {
-                true => self.untried_seeds.is_empty(),
+                // No peer confirms this record, and the node may have grown on another machine.
+                true => self.untried_seeds.is_empty() && !self.is_awaiting_seeds(),
                 // A rejoin entry of this version names no record, and so revokes the confirmations.
                 false if self.context.required_version.get() < ClusterVersion::V2 => true,
                 false => !self.has_peer_named_leader || wait_time >= PEER_EVIDENCE_TIMEOUT,
@@ -417,19 +418,17 @@ impl Admission<'_> {
             && self.get_last_log() < self.missing.last_log.max(self.missing.committed)
     }
 
-    /// Merges the history of `peer`, which has answered at `url`.
-    fn learn_member_history(&self, url: &String, peer: &PeerState) {
+    /// Merges the history of `peer`, and records its seeds.
+    fn learn_member_history(&self, peer: &PeerState) {
         let PeerState { node, details, .. } = peer;
-        let alias_url = node
-            .report
-            .voters
-            .contains(&node.member.replica)
-            .then_some(url);
-        self.context
-            .merge_member_history(&MemberHistory::from_membership(&node.membership, alias_url));
-        if let Some(details) = details {
-            self.context.merge_member_history(&details.member_history);
-        }
+        let last_log = self.get_last_log().max(node.report.last_log);
+        self.context.member_history.send_modify(|history| {
+            history.merge(&MemberHistory::from_membership(&node.membership));
+            if let Some(details) = details {
+                history.merge(&details.member_history);
+                history.record_seeds(&node.member.url, &details.seed_urls, last_log);
+            }
+        });
     }
 
     /// Returns whether the branch of `node`, which has answered at `url`, allows using its report.

@@ -1,8 +1,9 @@
 //! What a node remembers of earlier memberships, which its log may no longer contain.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::Path;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidegate_store::file::FileFormat;
@@ -10,7 +11,9 @@ use tidegate_store::file::FileFormat;
 use crate::context::Context;
 use crate::markers::Marker;
 use crate::raft_types::{LogId, StoredMembership, to_position};
-use crate::rejoin::{MembershipRecord, MembershipRecords};
+use crate::rejoin::{LogPosition, MembershipRecord, MembershipRecords};
+use crate::seeds::describe_nodes;
+use crate::view::is_listed;
 use crate::wal::Wal;
 
 /// The memberships that this node and its peers have seen.
@@ -19,6 +22,15 @@ pub(crate) struct MemberHistory {
     pub(crate) memberships: MembershipRecords<String>,
     /// The newest membership, and the size of its smaller set of voters.
     pub(crate) newest_voter_count: Option<(LogId, usize)>,
+    /// The last known seeds of the node at each advertised URL.
+    reported_seeds: BTreeMap<String, ReportedSeeds>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct ReportedSeeds {
+    /// The newest known log position at the time of the report, which orders the reports.
+    last_log: Option<LogPosition>,
+    urls: Vec<String>,
 }
 
 /// The start of a file of format version 1.
@@ -74,14 +86,9 @@ impl MemberHistory {
         }
     }
 
-    /// Returns the history of only `membership`, one of whose voters also answers at `alias_url`.
-    pub(crate) fn from_membership(
-        membership: &StoredMembership,
-        alias_url: Option<&String>,
-    ) -> Self {
-        let mut record = build_record(membership);
-        record.other_urls.extend(alias_url.cloned());
-        Self::from_record(*membership.log_id(), &record)
+    /// Returns the history of only `membership`.
+    pub(crate) fn from_membership(membership: &StoredMembership) -> Self {
+        Self::from_record(*membership.log_id(), &build_record(membership))
     }
 
     /// Returns the history of only the committed `membership`, which directly follows `previous`.
@@ -100,6 +107,7 @@ impl MemberHistory {
         Self {
             memberships,
             newest_voter_count: log_id.zip(min_voter_count),
+            ..Self::default()
         }
     }
 
@@ -116,6 +124,32 @@ impl MemberHistory {
             self.memberships.insert_record(position, record);
         }
         self.newest_voter_count = self.newest_voter_count.max(other.newest_voter_count);
+        for (url, seeds) in &other.reported_seeds {
+            self.record_seeds(url, &seeds.urls, seeds.last_log);
+        }
+    }
+
+    /// Records that the node at `url` had `seed_urls` at `last_log`, unless a later report is known.
+    pub(crate) fn record_seeds(
+        &mut self,
+        url: &str,
+        seed_urls: &[String],
+        last_log: Option<LogPosition>,
+    ) {
+        let known = self.reported_seeds.entry(url.into()).or_default();
+        if last_log > known.last_log {
+            *known = ReportedSeeds {
+                last_log,
+                urls: seed_urls.to_vec(),
+            };
+        }
+    }
+
+    /// Returns the last known seeds of the node at `url`, or none.
+    pub(crate) fn get_reported_seeds(&self, url: &str) -> &[String] {
+        self.reported_seeds
+            .get(url)
+            .map_or(&[], |seeds| &seeds.urls)
     }
 
     /// See [`MembershipRecords::is_redundant_seed`].
@@ -176,7 +210,7 @@ pub(crate) fn rebuild_missing_history(context: &Context, wal: &Wal) {
         Vec::new()
     });
     for membership in &memberships {
-        context.merge_member_history(&MemberHistory::from_membership(membership, None));
+        context.merge_member_history(&MemberHistory::from_membership(membership));
     }
     let first_log_id = memberships.first().and_then(|first| *first.log_id());
     if history.newest_voter_count.is_none()
@@ -188,9 +222,9 @@ pub(crate) fn rebuild_missing_history(context: &Context, wal: &Wal) {
     }
 }
 
-/// Completes a history that was rebuilt from a purged log, by taking the seeds that are no members
-/// to have been removed. Run it only once this node is admitted.
-pub(crate) async fn record_unknown_removals(context: &Context) {
+/// Completes a history that was rebuilt from a purged log, by taking the seeds at which neither a member
+/// nor an empty node answers to have been removed. Run it only once this node is admitted.
+pub(crate) async fn record_unknown_removals(context: &Arc<Context>) {
     let record_removals = async {
         if !Marker::UnknownRemovals.is_present(&context.config.directory)? {
             return Ok(());
@@ -200,9 +234,15 @@ pub(crate) async fn record_unknown_removals(context: &Context) {
         if let Some(log_id) = *membership.log_id()
             && membership.voter_ids().count() > 1
         {
+            let mut urls = BTreeSet::from_iter(context.iter_peer_seeds().cloned());
+            for (url, (node, _)) in describe_nodes(context, &urls).await {
+                if node.cluster_id.is_none() || is_listed(&membership, &node.member) {
+                    urls.remove(&url);
+                }
+            }
             context.member_history.send_modify(|history| {
-                for url in context.iter_peer_seeds() {
-                    history.insert_other_url(log_id, url.clone());
+                for url in urls {
+                    history.insert_other_url(log_id, url);
                 }
             });
         }
@@ -220,7 +260,7 @@ pub(crate) async fn maintain_member_history(context: &Context) {
     let mut stored = MemberHistory::default();
     loop {
         let membership = view.borrow_and_update().membership.clone();
-        context.merge_member_history(&MemberHistory::from_membership(&membership, None));
+        context.merge_member_history(&MemberHistory::from_membership(&membership));
         let current = history.borrow_and_update().clone();
         if current != stored {
             let value = current.clone();

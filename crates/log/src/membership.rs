@@ -23,7 +23,7 @@ use crate::context::Context;
 use crate::forks::{has_conflicting_membership, lacks_membership};
 use crate::history::send_history_request;
 use crate::proposer::MAX_BATCHES_IN_FLIGHT;
-use crate::raft_types::LogId;
+use crate::raft_types::{LogId, StoredMembership};
 use crate::transport::{
     CONTROL_TIMEOUT, Lane, MembershipChange, Peer, PeerError, Request, RequestError,
 };
@@ -52,7 +52,48 @@ pub(crate) async fn request_preparation(
 
 /// Sends `change` to the leader.
 pub(crate) async fn request_change(context: Arc<Context>, change: MembershipChange) -> Result<()> {
-    send_to_leader(&context, Request::ChangeMembership(change)).await
+    let previous = context.view.borrow().membership.clone();
+    let result = send_to_leader(&context, Request::ChangeMembership(change.clone())).await;
+    match result {
+        // A leader that removes itself may have a successor before it replies.
+        Err(error)
+            if error.code == ErrorCode::OutcomeUnknown
+                && has_committed_removal(&context, &change, &previous).await =>
+        {
+            Ok(())
+        }
+        result => result,
+    }
+}
+
+/// Returns whether `change` removes a member of `previous`, and this node has committed its result.
+async fn has_committed_removal(
+    context: &Arc<Context>,
+    change: &MembershipChange,
+    previous: &StoredMembership,
+) -> bool {
+    let Some(consensus) = context.consensus.load_full() else {
+        return false;
+    };
+    let Ok((_, details)) = consensus.describe(context).await else {
+        return false;
+    };
+    let committed = details.committed_membership;
+    let is_removed = |replica| {
+        committed.log_id() > previous.log_id()
+            && previous.get_node(replica).is_some()
+            && committed.get_node(replica).is_none()
+    };
+    let mut voters = committed
+        .voter_ids()
+        .filter_map(|voter| committed.get_node(&voter));
+    match change {
+        MembershipChange::Add { .. } => false,
+        MembershipChange::Remove { replica } => is_removed(replica),
+        MembershipChange::Replace { replica, url } => {
+            is_removed(replica) && voters.any(|voter| voter.url == *url)
+        }
+    }
 }
 
 async fn send_to_leader(context: &Arc<Context>, request: Request) -> Result<()> {
@@ -174,28 +215,26 @@ pub(crate) async fn change_membership(
         ]),
         None => ChangeMembers::ReplaceAllVoters(voters.clone()),
     };
-    let change = async {
-        let mut steps = pin!(
-            consensus
-                .raft
-                .change_membership_if(change, false, unchanged)
-        );
-        // Raft proposes the final entry only when `steps` is polled again.
-        let changed = tokio::select! {
-            biased;
-            Some(joint) = wait_for_joint_entry(&consensus, *membership.log_id()) => {
-                wait_for_witnesses(&context, &consensus, &witness_check, joint).await?;
-                steps.await
-            }
-            changed = &mut steps => changed,
-        };
-        let log_id = changed.map_err(make_interrupted_error)?.log_id;
+    let is_own_removal = removed == Some(context.get_replica()) && added != removed;
+    let mut steps = pin!(async {
+        let changed = consensus
+            .raft
+            .change_membership_if(change, false, unchanged);
+        let log_id = changed.await.map_err(make_interrupted_error)?.log_id;
         request_commit_flushes(&context, &voters, log_id).await;
         Ok(())
+    });
+    // Raft proposes the final entry only when `steps` is polled again.
+    let first_step = async {
+        tokio::select! {
+            biased;
+            Some(joint) = wait_for_joint_entry(&consensus, *membership.log_id()) => Ok(Some(joint)),
+            changed = &mut steps => changed.map(|()| None),
+        }
     };
-    match removed == Some(context.get_replica()) && added != removed {
-        true => run_own_removal(&context, &consensus, change).await?,
-        false => change.await?,
+    if let Some(joint) = run_change_step(&context, &consensus, is_own_removal, first_step).await? {
+        wait_for_witnesses(&context, &consensus, &witness_check, joint).await?;
+        run_change_step(&context, &consensus, is_own_removal, steps).await?;
     }
     tracing::info!(?added, ?removed, "changed the membership");
     Ok(())
@@ -270,13 +309,17 @@ pub(crate) async fn flush_commit(consensus: &Consensus, log_id: LogId) -> Result
         .map_err(|_| RequestError::Recovering)
 }
 
-/// Runs `change`, which removes this leader, and appends no write until it has stepped down. Once the
-/// removal is committed, no restarted node asks it for a report, so it must count no acknowledgement.
-async fn run_own_removal(
+/// Runs `step`. If it may remove this leader, appends no write meanwhile: once the removal is committed,
+/// no restarted node asks this one for a report, so it must count no acknowledgement.
+async fn run_change_step<T>(
     context: &Context,
     consensus: &Consensus,
-    change: impl Future<Output = Result<()>>,
-) -> Result<()> {
+    is_own_removal: bool,
+    step: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    if !is_own_removal {
+        return step.await;
+    }
     let permits = context
         .batch_permits
         .acquire_many(MAX_BATCHES_IN_FLIGHT as u32)
@@ -289,14 +332,14 @@ async fn run_own_removal(
         std::future::pending().await
     };
     let leave = async {
-        change.await?;
+        let output = step.await?;
         let _ = wait
             .metrics(
                 |m| !m.state.is_leader() || m.membership_config.get_node(&m.id).is_some(),
-                "step down or be added again",
+                "step down or be a member",
             )
             .await;
-        Ok(())
+        Ok(output)
     };
     tokio::select! {
         result = release_permits => result,

@@ -18,7 +18,8 @@ use crate::status::format_node_ids;
 /// What the voters of a proposed membership have reported.
 pub(crate) struct WitnessCheck {
     memberships: MembershipRecords<String>,
-    current_voters: BTreeSet<ReplicaId>,
+    current_voter_urls: BTreeMap<ReplicaId, String>,
+    stopped_voters: BTreeSet<ReplicaId>,
     voters: Vec<ProposedVoter<String>>,
     running_voters: BTreeSet<ReplicaId>,
 }
@@ -29,22 +30,38 @@ impl WitnessCheck {
         context: &Arc<Context>,
         voter_urls: BTreeMap<ReplicaId, String>,
     ) -> Self {
-        let urls = BTreeSet::from_iter(voter_urls.values().cloned());
+        let membership = context.view.borrow().membership.clone();
+        let voter_sets = membership.membership().get_joint_config();
+        let current_voter_urls = BTreeMap::from_iter(
+            (voter_sets.first().into_iter().flatten())
+                .filter_map(|replica| Some((*replica, membership.get_node(replica)?.url.clone()))),
+        );
+        let urls = BTreeSet::from_iter(
+            voter_urls
+                .values()
+                .chain(current_voter_urls.values())
+                .cloned(),
+        );
         let mut nodes = describe_nodes(context, &urls).await;
+        let stopped_voters = (current_voter_urls.iter())
+            .filter_map(|(&replica, url)| (!nodes.contains_key(url)).then_some(replica))
+            .collect();
         let cluster_id = context.identity.get_cluster_id();
         nodes.retain(|url, (node, _)| {
             voter_urls.get(&node.member.replica) == Some(url)
                 && node.cluster_id.or(cluster_id) == cluster_id
         });
-        let membership = context.view.borrow().membership.clone();
-        let voter_sets = membership.membership().get_joint_config();
-        let mut history = MemberHistory::from_membership(&membership, None);
+        let mut history = MemberHistory::from_membership(&membership);
         history.merge(&context.member_history.borrow());
-        let mut alias_urls = BTreeSet::new();
         for details in nodes.values().filter_map(|(_, details)| details.as_ref()) {
             history.merge(&details.member_history);
-            alias_urls.extend(details.seed_urls.iter().cloned());
         }
+        let get_seed_urls = |url: &String| match nodes.get(url) {
+            Some((_, details)) => details.as_ref().map(|details| &details.seed_urls[..]),
+            None => Some(history.get_reported_seeds(url)),
+        };
+        let mut alias_urls =
+            BTreeSet::from_iter(urls.iter().filter_map(get_seed_urls).flatten().cloned());
         let records = history.memberships.get_records().values();
         for url in records
             .flat_map(|record| record.member_urls.values())
@@ -59,23 +76,13 @@ impl WitnessCheck {
         };
         let voters = voter_urls.into_iter().map(|(replica, url)| ProposedVoter {
             replica,
-            seeds: nodes
-                .get(&url)
-                .map_or(Some(BTreeMap::new()), |(_, details)| {
-                    Some(
-                        details
-                            .as_ref()?
-                            .seed_urls
-                            .iter()
-                            .map(resolve_seed)
-                            .collect(),
-                    )
-                }),
+            seeds: get_seed_urls(&url).map(|seeds| seeds.iter().map(resolve_seed).collect()),
             url,
         });
         Self {
-            memberships: history.memberships,
-            current_voters: voter_sets.first().cloned().unwrap_or_default(),
+            memberships: history.memberships.clone(),
+            current_voter_urls,
+            stopped_voters,
             voters: voters.collect(),
             running_voters: nodes
                 .values()
@@ -121,13 +128,32 @@ impl WitnessCheck {
     /// Fails if the change is unsafe while only `informed_voters` have stored it.
     pub(crate) fn check_witnesses(&self, informed_voters: &BTreeSet<ReplicaId>) -> Result<()> {
         let Some(revivable) = (self.memberships).find_revivable_membership(
-            &self.current_voters,
+            &self.current_voter_urls,
             &self.voters,
             informed_voters,
         ) else {
             return Ok(());
         };
+        let voter_count = self.current_voter_urls.len();
+        let has_spare_voter = voter_count - self.stopped_voters.len() > voter_count / 2 + 1;
+        // A refused removal cannot be its own remedy.
+        let adds_voter = self.voters.len() >= voter_count;
         let advice = match revivable.cause {
+            RevivalCause::MissingSeeds(_)
+                if adds_voter && !has_spare_voter && !self.stopped_voters.is_empty() =>
+            {
+                format!(
+                    "remove {} with `member remove`, or give the new node a URL that --seeds already \
+                 name; a restart with other seeds would now lose the quorum",
+                    format_node_ids(&self.stopped_voters)
+                )
+            }
+            RevivalCause::MissingSeeds(replicas) if voter_count == 2 => format!(
+                "replace {} with the new node and add it again with the seeds below, or, if writes \
+                 may pause, {}",
+                format_node_ids(&replicas),
+                self.format_restart_advice(&replicas)
+            ),
             RevivalCause::StoppedVoters(replicas) => format!(
                 "start, replace or remove {}; an empty node at the same URL counts as started",
                 format_node_ids(&replicas)
@@ -138,7 +164,8 @@ impl WitnessCheck {
             ),
             RevivalCause::ReusedUrls(replicas) => format!(
                 "give {} a URL that the cluster has never had, such as with another port, and list \
-                 that URL in --seeds of every node: those disks do not wait for a removed URL",
+                 that URL in --seeds of every node, or remove such a voter: those disks do not wait \
+                 for a URL that was removed, or was a silent seed during the upgrade to 0.3",
                 format_node_ids(&replicas).replace(", ", " or ")
             ),
         };

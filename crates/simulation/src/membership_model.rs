@@ -48,6 +48,8 @@ pub struct MembershipModel {
     pub node_count: usize,
     /// The most membership changes.
     pub max_changes: usize,
+    /// How many of the first changes only add a voter.
+    pub initial_addition_count: usize,
 }
 
 /// The old and new voters of a membership entry. They are equal unless it is a joint entry.
@@ -85,6 +87,11 @@ const IS_USEFUL: &str = "every node becomes a voter";
 
 fn iter_nodes(mask: NodeMask) -> impl Iterator<Item = usize> + Clone {
     (0..MAX_NODE_COUNT).filter(move |node| mask >> node & 1 == 1)
+}
+
+/// Returns each single node of `mask`, and the empty set.
+fn iter_choices(mask: NodeMask) -> impl Iterator<Item = NodeMask> {
+    iter_nodes(mask).map(|node| 1 << node).chain([0])
 }
 
 fn iter_subsets(mask: NodeMask) -> impl Iterator<Item = NodeMask> {
@@ -156,6 +163,69 @@ impl MembershipModel {
         Ok(checker.unique_state_count())
     }
 
+    /// Returns the number of sequences of changes that are accepted while all seeds are current.
+    ///
+    /// # Panics
+    ///
+    /// If a minority that stops after such a sequence cannot be removed without a restart.
+    pub fn check_minority_removal(self) -> usize {
+        let (mut states, mut sequence_count) = (self.init_states(), 0);
+        while let Some(mut state) = states.pop() {
+            sequence_count += 1;
+            state.seeds = [get_voters(state.get_last_entry()); MAX_NODE_COUNT];
+            for running in iter_quorums(state.get_last_entry()) {
+                assert!(
+                    self.can_remove_stopped_voters(&state, running),
+                    "running {running:b} in {state:?}"
+                );
+            }
+            state.seeds.fill(NodeMask::MAX);
+            let changes = self.list_next_voters(&state).into_iter();
+            states
+                .extend(changes.filter_map(|voters| self.complete_change(&state, voters, voters)));
+        }
+        sequence_count
+    }
+
+    fn can_remove_stopped_voters(&self, state: &State, running: NodeMask) -> bool {
+        let voters = get_voters(state.get_last_entry());
+        voters & !running == 0
+            || (iter_nodes(voters & !running).chain(iter_nodes(voters & running)))
+                .filter_map(|node| self.complete_change(state, voters & !(1 << node), running))
+                .any(|state| self.can_remove_stopped_voters(&state, running))
+    }
+
+    /// Returns the state after the `running` nodes have changed to `voters`, unless that is refused.
+    fn complete_change(&self, state: &State, voters: NodeMask, running: NodeMask) -> Option<State> {
+        let has_quorum = iter_quorums([voters; 2]).any(|quorum| quorum == voters & running);
+        (has_quorum && self.is_change_accepted(state, voters, running)).then(|| {
+            let mut state = state.clone();
+            state.append_entry([state.get_last_entry()[1], voters], running);
+            state.append_entry([voters; 2], running);
+            state
+        })
+    }
+
+    /// Returns the voters after each change from `state` that is within the bounds.
+    fn list_next_voters(&self, state: &State) -> Vec<NodeMask> {
+        let (old, change_count) = (state.get_last_entry()[1], state.log.len() / 2);
+        if change_count == self.max_changes {
+            return Vec::new();
+        }
+        // The unused nodes are interchangeable, so only the first of them is added.
+        let used = state.log.iter().fold(0, |used, entry| used | entry[1]);
+        let candidates = (used << 1 | 1) & ((1 << self.node_count) - 1) & !old;
+        let removable = if change_count < self.initial_addition_count {
+            0
+        } else {
+            old
+        };
+        iter_choices(candidates)
+            .flat_map(|added| iter_choices(removable).map(move |removed| old & !removed | added))
+            .filter(|&voters| voters != 0 && voters != old)
+            .collect()
+    }
+
     fn is_change_accepted(&self, state: &State, voters: NodeMask, informed: NodeMask) -> bool {
         let first_index = match self.rule {
             MembershipRule::SkipCheck => return true,
@@ -171,9 +241,13 @@ impl MembershipModel {
                 seeds: Some(seeds.map(|seed| (seed, seed)).collect()),
             }
         }));
+        let current_voters = list_replicas(state.get_last_entry()[0]);
         (state.build_history(first_index..state.log.len()))
             .find_revivable_membership(
-                &list_replicas(state.get_last_entry()[0]),
+                &current_voters
+                    .into_iter()
+                    .map(|voter| (voter, voter))
+                    .collect(),
                 &voters,
                 &list_replicas(informed),
             )
@@ -268,28 +342,15 @@ impl Model for MembershipModel {
         if old != new {
             return actions.extend(iter_quorums([new, new]).map(Action::FinishChange));
         }
-        if state.log.len() / 2 == self.max_changes {
-            return;
-        }
-        // The unused nodes are interchangeable, so only the first of them is added.
-        let used = state.log.iter().fold(0, |used, entry| used | entry[1]);
-        let candidates = (used << 1 | 1) & ((1 << self.node_count) - 1) & !old;
-        let iter_choices = |mask| iter_nodes(mask).map(|node| 1 << node).chain([0]);
-        for added in iter_choices(candidates) {
-            for removed in iter_choices(old) {
-                let voters: NodeMask = old & !removed | added;
-                if voters == 0 || voters == old {
-                    continue;
-                }
-                for prepared_nodes in iter_choices(old & voters) {
-                    actions.extend(iter_quorums([old, voters]).map(|storing_nodes| {
-                        Action::StartChange {
-                            voters,
-                            prepared_nodes,
-                            storing_nodes,
-                        }
-                    }));
-                }
+        for voters in self.list_next_voters(state) {
+            for prepared_nodes in iter_choices(old & voters) {
+                actions.extend(iter_quorums([old, voters]).map(|storing_nodes| {
+                    Action::StartChange {
+                        voters,
+                        prepared_nodes,
+                        storing_nodes,
+                    }
+                }));
             }
         }
     }

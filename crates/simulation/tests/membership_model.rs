@@ -6,6 +6,7 @@ const FOUR_NODES: MembershipModel = MembershipModel {
     rule: MembershipRule::Production,
     node_count: 4,
     max_changes: 5,
+    initial_addition_count: 0,
 };
 
 /// Two of five voters can have old disks at once.
@@ -26,6 +27,16 @@ fn no_earlier_membership_of_five_nodes_recovers() {
 }
 
 #[test]
+fn no_earlier_membership_recovers_after_a_removal_from_five_voters() {
+    let model = MembershipModel {
+        max_changes: 5,
+        initial_addition_count: 4,
+        ..FIVE_NODES
+    };
+    println!("{} states", model.check().unwrap());
+}
+
+#[test]
 fn each_weaker_rule_revives_an_earlier_membership() {
     for rule in [
         MembershipRule::IgnoreSeeds,
@@ -36,5 +47,16 @@ fn each_weaker_rule_revives_an_earlier_membership() {
     ] {
         let result = MembershipModel { rule, ..FOUR_NODES }.check();
         assert!(result.is_err(), "{rule:?}");
+    }
+}
+
+#[test]
+fn a_stopped_minority_can_be_removed_without_a_restart() {
+    for model in [FOUR_NODES, FIVE_NODES] {
+        let model = MembershipModel {
+            max_changes: model.max_changes + 2,
+            ..model
+        };
+        println!("{} sequences", model.check_minority_removal());
     }
 }

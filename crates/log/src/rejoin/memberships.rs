@@ -21,7 +21,7 @@ pub struct MembershipRecord<Url: Ord> {
     pub member_urls: BTreeMap<ReplicaId, Url>,
     /// One set of voters, or two during a change.
     pub voter_sets: Vec<BTreeSet<ReplicaId>>,
-    /// Aliases of the voters, and URLs that may have been removed earlier.
+    /// URLs that may have been removed earlier.
     pub other_urls: BTreeSet<Url>,
     /// The index of the preceding membership entry, known once this one has been applied.
     pub previous_index: Option<u64>,
@@ -114,8 +114,8 @@ impl<Url: Ord + Clone> MembershipRecords<Url> {
             .map(|(&position, _)| position)
     }
 
-    /// Returns whether `url` is that of a member which was removed before `membership` at `position`,
-    /// or an alias of one of its voters. Recovery does not wait for such a seed.
+    /// Returns whether `url` is that of a member which was removed before `membership` at `position`.
+    /// Recovery does not wait for such a seed.
     pub fn is_redundant_seed(
         &self,
         url: &Url,
@@ -126,26 +126,33 @@ impl<Url: Ord + Clone> MembershipRecords<Url> {
             && !membership.has_member_at(url)
     }
 
-    /// Returns a membership for which a change from `current_voters` to `voters` would break the module's
+    /// Returns the voters that, as learners, caught up with a later membership than that at `position`.
+    fn list_later_voters(&self, position: LogPosition) -> BTreeSet<ReplicaId> {
+        let member_urls = &self.records[&position].member_urls;
+        // A learner has the entry that precedes its joint entry.
+        (self.records.range(position..).skip(2))
+            .filter_map(|(_, record)| Some(record.voter_sets.last()? - record.voter_sets.first()?))
+            .flatten()
+            .filter(|replica| !member_urls.contains_key(replica))
+            .collect()
+    }
+
+    /// Returns a membership for which a change from `current_voter_urls` to `voters` would break the module's
     /// invariant, if only `informed_voters` store that change.
     pub fn find_revivable_membership(
         &self,
-        current_voters: &BTreeSet<ReplicaId>,
+        current_voter_urls: &BTreeMap<ReplicaId, Url>,
         voters: &[ProposedVoter<Url>],
         informed_voters: &BTreeSet<ReplicaId>,
     ) -> Option<RevivableMembership> {
         let required_count = count_required_witnesses(voters.len());
-        let has_enough_witnesses = |awaited: &BTreeSet<ReplicaId>| {
-            awaited.intersection(informed_voters).count() >= required_count
-        };
         let select_voters = |is_selected: &dyn Fn(&ProposedVoter<Url>) -> bool| {
             let selected = voters.iter().filter(|voter| is_selected(voter));
             BTreeSet::from_iter(selected.map(|voter| voter.replica))
         };
-        // Each removed voter costs a membership at most one witness.
-        let removed_count = (current_voters - &select_voters(&|_| true)).len();
-        let keeps_enough_witnesses =
-            count_required_witnesses(current_voters.len()) >= required_count + removed_count;
+        let current_voters = BTreeSet::from_iter(current_voter_urls.keys().copied());
+        let mut removed_voters = current_voter_urls.clone();
+        removed_voters.retain(|&replica, _| voters.iter().all(|voter| voter.replica != replica));
         // What a disk from the time of `record` knows.
         let mut known = Self {
             records: BTreeMap::new(),
@@ -154,9 +161,7 @@ impl<Url: Ord + Clone> MembershipRecords<Url> {
             known.insert_record(position, record);
             let remaining_voters =
                 select_voters(&|voter| record.has_voter(voter.replica, &voter.url));
-            if remaining_voters.is_empty()
-                || (keeps_enough_witnesses && !remaining_voters.is_disjoint(current_voters))
-            {
+            if remaining_voters.is_empty() {
                 return None;
             }
             let is_awaited = |seed: &Url| !known.is_redundant_seed(seed, position, record);
@@ -166,15 +171,30 @@ impl<Url: Ord + Clone> MembershipRecords<Url> {
                     .filter(|_| voter.seeds.is_none())
                     .map(|seed| (&seed.url, &seed.url));
                 let seeds = (voter.seeds.iter().flatten().chain(assumed_seeds))
-                    .filter(|(seed, _)| is_awaited(seed));
+                    .filter(|(seed, url)| is_awaited(seed) && is_awaited(url));
                 awaited_urls.extend(seeds.map(|(_, url)| url));
             }
             let awaited = select_voters(&|voter| awaited_urls.contains(&voter.url));
-            let cause = if has_enough_witnesses(&awaited) {
+            let possible_witnesses = select_voters(&|voter| is_awaited(&voter.url));
+            // A removed voter of `record` also costs it the witnesses that only its seeds name.
+            let loses_seeds = (removed_voters.iter())
+                .any(|(&replica, url)| record.has_voter(replica, url))
+                && !(&possible_witnesses & &current_voters).is_subset(&awaited);
+            let max_removed_witnesses = removed_voters
+                .values()
+                .filter(|url| is_awaited(url))
+                .count();
+            // The invariant holds before the change, so this needs no witness to be running.
+            let keeps_enough_witnesses = !loses_seeds
+                && !remaining_voters.is_disjoint(&current_voters)
+                && count_required_witnesses(current_voters.len())
+                    >= required_count + max_removed_witnesses;
+            let witnesses = &awaited & &(informed_voters | &self.list_later_voters(position));
+            let cause = if keeps_enough_witnesses || witnesses.len() >= required_count {
                 return None;
             } else if awaited.len() >= required_count {
-                RevivalCause::StoppedVoters(&awaited - informed_voters)
-            } else if select_voters(&|voter| is_awaited(&voter.url)).len() >= required_count {
+                RevivalCause::StoppedVoters(&awaited - &witnesses)
+            } else if possible_witnesses.len() >= required_count {
                 match remaining_voters.is_disjoint(informed_voters) {
                     true => RevivalCause::StoppedVoters(remaining_voters.clone()),
                     false => RevivalCause::MissingSeeds(&remaining_voters & informed_voters),

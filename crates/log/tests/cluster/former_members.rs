@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tidegate_core::ErrorCode;
 use tidegate_log::LogFaults;
+use tokio::net::{TcpListener, TcpStream};
 
 use crate::growth::{assert_seeds_prevent_addition, grow_cluster};
 use crate::harness::*;
@@ -263,14 +264,14 @@ async fn an_addition_and_a_removal_do_not_bypass_the_refusal_of_a_replacement() 
     assert_change_is_refused(|| log.remove_member(1), "start, replace or remove r2").await;
 }
 
-#[tokio::test]
-async fn a_replacement_keeps_the_old_voter_until_a_witness_has_stored_it() {
+/// Returns three voters with the learner r3, and the voters' indexes. The first leads, and the last
+/// receives no further entry.
+async fn start_with_learner_and_delayed_witness() -> (Cluster, Vec<usize>) {
     let mut cluster = Cluster::start(3, |_| {}).await;
     let order = cluster.order_by_leadership().await;
     cluster.add_node(3).await.start();
-    let [leader, retired, witness, added] =
-        [order[0], order[1], order[2], 3].map(|index| &cluster.nodes[index]);
-    let (log, replica) = (leader.get_log(), retired.config.member.replica);
+    let [leader, witness, added] = [order[0], order[2], 3].map(|index| &cluster.nodes[index]);
+    let log = leader.get_log();
     // A caller that leaves after the first step adds only a learner.
     added.delay_log_delivery(OBSERVATION_PERIOD);
     tokio::select! {
@@ -282,6 +283,38 @@ async fn a_replacement_keeps_the_old_voter_until_a_witness_has_stored_it() {
     leader.upsert("a").await;
     wait_until("the row", || witness.has_row("a") && added.has_row("a")).await;
     witness.delay_log_delivery(TIMEOUT);
+    (cluster, order)
+}
+
+#[tokio::test]
+async fn a_leaving_leader_commits_writes_while_it_awaits_a_witness() {
+    // If any entry commits between the delay and the command, the change is refused before it begins.
+    for _ in 0..20 {
+        let (cluster, order) = start_with_learner_and_delayed_witness().await;
+        let [leader, added] = [order[0], 3].map(|index| &cluster.nodes[index]);
+        let log = leader.get_log();
+        let has_joint_entry = || added.get_log().get_status().is_voter;
+        let write = async {
+            wait_until("the joint entry", has_joint_entry).await;
+            leader.upsert("joint").await;
+        };
+        tokio::select! {
+            biased;
+            result = log.replace_member(order[0] as u32, added.get_url()) => {
+                assert!(!has_joint_entry(), "{result:?}");
+            }
+            () = write => return,
+        }
+    }
+    panic!("the change never began");
+}
+
+#[tokio::test]
+async fn a_replacement_keeps_the_old_voter_until_a_witness_has_stored_it() {
+    let (cluster, order) = start_with_learner_and_delayed_witness().await;
+    let [leader, retired, witness, added] =
+        [order[0], order[1], order[2], 3].map(|index| &cluster.nodes[index]);
+    let (log, replica) = (leader.get_log(), retired.config.member.replica);
     assert!(log.replace_member(replica, added.get_url()).await.is_err());
     assert!(list_replicas(leader).contains(&replica));
     witness.stop();
@@ -453,4 +486,102 @@ async fn a_revived_node_cannot_add_the_successor_that_it_has_forgotten() {
     )
     .await;
     successor.upsert("last").await;
+}
+
+/// Restarts the nodes one at a time with `seed_urls`.
+async fn update_seeds(nodes: &mut [Node], seed_urls: &[String]) {
+    for node in nodes {
+        node.stop();
+        node.config.seed_urls = seed_urls.to_vec();
+        node.start();
+        wait_until("a voter", || node.get_log().get_status().is_voter).await;
+    }
+}
+
+#[tokio::test]
+async fn the_only_voter_whose_seeds_name_the_witnesses_cannot_be_removed() {
+    let mut cluster = Cluster::start(2, |_| {}).await;
+    for replica in 2..5 {
+        cluster.add_node(replica).await.start();
+    }
+    let urls = cluster.list_urls();
+    update_seeds(&mut cluster.nodes[..1], &urls).await;
+    for node in &cluster.nodes[2..] {
+        cluster.nodes[0].add_member(node).await;
+    }
+    let log = cluster.nodes[2].get_log();
+    assert_change_is_refused(|| log.remove_member(0), "restart r1 ").await;
+    update_seeds(&mut cluster.nodes[1..2], &urls).await;
+    complete_removal(|| log.remove_member(0)).await;
+}
+
+#[tokio::test]
+async fn stopped_founders_can_be_removed_from_an_even_number_of_voters() {
+    let mut cluster = Cluster::start(2, |_| {}).await;
+    for replica in 2..6 {
+        cluster.add_node(replica).await.start();
+    }
+    let urls = cluster.list_urls();
+    update_seeds(&mut cluster.nodes[..2], &urls).await;
+    for node in &cluster.nodes[2..] {
+        cluster.nodes[0].add_member(node).await;
+    }
+    update_seeds(&mut cluster.nodes[2..], &urls).await;
+    cluster.nodes[..2].iter().for_each(Node::stop);
+    for founder in &cluster.nodes[..2] {
+        remove_node(&cluster.nodes[2], founder).await;
+    }
+}
+
+#[tokio::test]
+async fn the_advice_for_a_stopped_voter_beside_a_reused_url_keeps_the_quorum() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    cluster.add_node(3).await;
+    let (nodes, urls) = (&cluster.nodes, cluster.list_urls());
+    remove_node(&nodes[0], &nodes[2]).await;
+    nodes[2].start();
+    nodes[0].add_member(&nodes[2]).await;
+    cluster.wait_until_converged().await;
+    nodes[1].stop();
+    nodes[3].start();
+    let log = nodes[2].get_log();
+    assert_change_is_refused(|| log.replace_member(1, urls[3].clone()), "first remove r1").await;
+    complete_removal(|| log.remove_member(1)).await;
+    assert_change_is_refused(|| log.add_member(urls[3].clone()), "first replace r0").await;
+    complete_removal(|| log.replace_member(0, urls[3].clone())).await;
+    nodes[0].stop();
+    cluster.nodes[0].config.seed_urls = urls;
+    cluster.nodes[0].start();
+    cluster.nodes[2].add_member(&cluster.nodes[0]).await;
+    cluster.wait_until_converged().await;
+    assert_eq!(list_replicas(&cluster.nodes[2]), [0, 2, 3]);
+}
+
+/// Forwards each connection of `listener` to the node at `url`.
+async fn serve_alias(listener: TcpListener, url: String) {
+    while let Ok((mut client, _)) = listener.accept().await {
+        let address = url.trim_start_matches("http://").to_owned();
+        tokio::spawn(async move {
+            let mut server = TcpStream::connect(address).await?;
+            tokio::io::copy_bidirectional(&mut client, &mut server).await
+        });
+    }
+}
+
+/// The alias may name a later member by then.
+#[tokio::test]
+async fn a_rebooted_node_waits_for_a_seed_that_was_an_alias_of_a_voter() {
+    let mut cluster = Cluster::start(2, |_| {}).await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let alias_url = format!("http://{}", listener.local_addr().unwrap());
+    let alias = tokio::spawn(serve_alias(listener, cluster.nodes[1].get_url()));
+    cluster.nodes[0].config.seed_urls = vec![alias_url.clone()];
+    reboot_nodes(&cluster.nodes);
+    cluster.nodes[0].upsert("a").await;
+    cluster.wait_until_converged().await;
+    alias.abort();
+    alias.await.unwrap_err();
+    reboot_nodes(&cluster.nodes);
+    assert!(cluster.nodes[0].try_upsert("b").await.is_err());
+    cluster.nodes[0].wait_for_cause_text(&alias_url).await;
 }

@@ -201,9 +201,7 @@ async fn a_single_node_grows_after_its_url_has_changed() {
     assert_eq!(added.get_log().list_members()[0].url, moved_url);
 }
 
-/// See `journal/bug-sole-voter-record-survives-growth.md`.
 #[tokio::test]
-#[should_panic(expected = "the founder leads alone")]
 async fn a_founder_that_returns_to_its_machine_from_before_the_growth_waits_for_its_seeds() {
     let cluster = Cluster::start_first_alone(3).await;
     let founder = &cluster.nodes[0];
@@ -217,6 +215,10 @@ async fn a_founder_that_returns_to_its_machine_from_before_the_growth_waits_for_
     founder.erase_flush_record();
     std::fs::rename(&saved_directory, record_directory).unwrap();
     founder.start();
-    let write = tokio::time::timeout(TIMEOUT / 2, founder.upsert("alone"));
-    assert!(write.await.is_err(), "the founder leads alone");
+    let added = &cluster.nodes[1..];
+    assert!(founder.try_upsert("alone").await.is_err());
+    founder.wait_for_cause_text(&added[0].get_url()).await;
+    added.iter().for_each(Node::start);
+    cluster.wait_until_converged().await;
+    assert!(founder.has_row("late"));
 }
