@@ -13,4 +13,4 @@ future peers. Both still wait after a reboot, and the status names the seed.
 
 **Test.** `an_admitted_node_learns_of_removals_that_its_purged_log_lacks`.
 
-**Cost.** A future member that the seeds name during the upgrade counts as a removed URL.
+**Cost.** A future member that the seeds name during the upgrade counts as a removed URL, unless it is running.

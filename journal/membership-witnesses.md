@@ -10,7 +10,7 @@ disk, and either answers with the newer log or blocks the recovery by its silenc
 again between its joint and final entries, because a witness can stop after the first check.
 
 A change that cannot take the count below the required one is not checked against memberships that already had a current voter. Without that, two
-dead voters of five, whose seeds are unknown, could each block the removal of the other.
+dead voters of five, whose seeds are unknown, could each block the removal of the other. That exemption [must count the seeds that leave with a voter](bug-removed-seed-owner-revives-membership.md).
 
 | Option | Outcome |
 |---|---|
@@ -20,10 +20,9 @@ dead voters of five, whose seeds are unknown, could each block the removal of th
 | Let recoveries await learners | Not built: an abandoned `member add` would block every reboot. |
 | Let a sole voter await removed seeds | Not built: every shrunken cluster would stay down after a reboot. |
 
-**Evidence.** The membership model is safe in 17,517 and 56,093 states for its two sets of bounds, and finds a loss under each of five weaker rules.
+**Evidence.** The membership model is safe for its three sets of bounds, and finds a loss under each of five weaker rules.
 
-**Costs.** A second replacement needs a restart with updated seeds since the first. A shrunken cluster can at most double at its removed URLs. With
-an even number of voters, if all that remain of an earlier membership are several dead nodes, an empty node must run at one of their URLs before they can be removed.
+**Costs.** A second replacement needs a restart with updated seeds since the first. [Removed URLs](bug-readded-member-blocks-replacement.md) can be reused for at most half of the voters.
 
 **Outside the invariant.** No command can control these:
 
