@@ -7,7 +7,7 @@ Found by an independent tester of the membership fixes (a model). Six or eight v
 **Fix.** A starting node stores its peers' seeds in the member history, and the check uses the last known seeds of a stopped voter.
 
 The model now also checks that a stopped minority can be removed without a restart. That needed two more exact counts: removing a voter at a reused
-URL costs no witness, and a stopped voter that was added after a membership has stored a later one, because it caught up as a learner.
+URL costs no witness, and a stopped voter is a witness of the memberships before the last that it reported as committed.
 
 **Tests.** `stopped_founders_can_be_removed_from_an_even_number_of_voters` and `a_stopped_minority_can_be_removed_without_a_restart`.
 

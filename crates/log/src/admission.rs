@@ -418,15 +418,13 @@ impl Admission<'_> {
             && self.get_last_log() < self.missing.last_log.max(self.missing.committed)
     }
 
-    /// Merges the history of `peer`, and records its seeds.
+    /// Merges the history of `peer`, and stores its report.
     fn learn_member_history(&self, peer: &PeerState) {
         let PeerState { node, details, .. } = peer;
-        let last_log = self.get_last_log().max(node.report.last_log);
         self.context.member_history.send_modify(|history| {
             history.merge(&MemberHistory::from_membership(&node.membership));
             if let Some(details) = details {
-                history.merge(&details.member_history);
-                history.record_seeds(&node.member.url, &details.seed_urls, last_log);
+                history.merge_description(node, details);
             }
         });
     }

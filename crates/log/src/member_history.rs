@@ -13,6 +13,7 @@ use crate::markers::Marker;
 use crate::raft_types::{LogId, StoredMembership, to_position};
 use crate::rejoin::{LogPosition, MembershipRecord, MembershipRecords};
 use crate::seeds::describe_nodes;
+use crate::transport::{NodeDescription, NodeDetails};
 use crate::view::is_listed;
 use crate::wal::Wal;
 
@@ -22,15 +23,17 @@ pub(crate) struct MemberHistory {
     pub(crate) memberships: MembershipRecords<String>,
     /// The newest membership, and the size of its smaller set of voters.
     pub(crate) newest_voter_count: Option<(LogId, usize)>,
-    /// The last known seeds of the node at each advertised URL.
-    reported_seeds: BTreeMap<String, ReportedSeeds>,
+    /// What the node at each advertised URL has last reported.
+    node_reports: BTreeMap<String, NodeReport>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-struct ReportedSeeds {
-    /// The newest known log position at the time of the report, which orders the reports.
-    last_log: Option<LogPosition>,
-    urls: Vec<String>,
+/// What a membership change needs to know of a node, which may have stopped by then.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct NodeReport {
+    /// The end of the node's log, which orders its reports.
+    last_log: LogPosition,
+    pub(crate) committed_membership: Option<LogPosition>,
+    pub(crate) seed_urls: Vec<String>,
 }
 
 /// The start of a file of format version 1.
@@ -124,32 +127,32 @@ impl MemberHistory {
             self.memberships.insert_record(position, record);
         }
         self.newest_voter_count = self.newest_voter_count.max(other.newest_voter_count);
-        for (url, seeds) in &other.reported_seeds {
-            self.record_seeds(url, &seeds.urls, seeds.last_log);
+        for (url, report) in &other.node_reports {
+            self.insert_report(url, report);
         }
     }
 
-    /// Records that the node at `url` had `seed_urls` at `last_log`, unless a later report is known.
-    pub(crate) fn record_seeds(
-        &mut self,
-        url: &str,
-        seed_urls: &[String],
-        last_log: Option<LogPosition>,
-    ) {
-        let known = self.reported_seeds.entry(url.into()).or_default();
-        if last_log > known.last_log {
-            *known = ReportedSeeds {
+    /// Merges the history of `node`, and stores its report unless its log is empty.
+    pub(crate) fn merge_description(&mut self, node: &NodeDescription, details: &NodeDetails) {
+        self.merge(&details.member_history);
+        if let Some(last_log) = node.report.last_log {
+            let report = NodeReport {
                 last_log,
-                urls: seed_urls.to_vec(),
+                committed_membership: details.committed_membership.log_id().map(to_position),
+                seed_urls: details.seed_urls.clone(),
             };
+            self.insert_report(&node.member.url, &report);
         }
     }
 
-    /// Returns the last known seeds of the node at `url`, or none.
-    pub(crate) fn get_reported_seeds(&self, url: &str) -> &[String] {
-        self.reported_seeds
-            .get(url)
-            .map_or(&[], |seeds| &seeds.urls)
+    fn insert_report(&mut self, url: &str, report: &NodeReport) {
+        if (self.get_report(url)).is_none_or(|known| known.last_log < report.last_log) {
+            self.node_reports.insert(url.into(), report.clone());
+        }
+    }
+
+    pub(crate) fn get_report(&self, url: &str) -> Option<&NodeReport> {
+        self.node_reports.get(url)
     }
 
     /// See [`MembershipRecords::is_redundant_seed`].

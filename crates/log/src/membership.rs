@@ -167,7 +167,10 @@ async fn check_proposed_voters(
         && (added.is_some_and(|member| view.get_member(member.replica) != Some(member))
             || removed.is_some_and(|replica| !view.is_voter(replica)))
     {
-        fetch_reports(voters).await.check_running_voters()?;
+        let checked = fetch_reports(voters).await.check_running_voters();
+        checked.map_err(|error| make_precondition_error(format!(
+            "an interrupted change cannot finish, so a stopped voter can only be started or removed: {}", error.message
+        )))?;
     }
     let mut voters = BTreeSet::from_iter(view.membership.voter_ids());
     let previous_count = voters.len();

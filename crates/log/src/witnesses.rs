@@ -58,7 +58,11 @@ impl WitnessCheck {
         }
         let get_seed_urls = |url: &String| match nodes.get(url) {
             Some((_, details)) => details.as_ref().map(|details| &details.seed_urls[..]),
-            None => Some(history.get_reported_seeds(url)),
+            None => Some(
+                history
+                    .get_report(url)
+                    .map_or(&[][..], |report| &report.seed_urls),
+            ),
         };
         let mut alias_urls =
             BTreeSet::from_iter(urls.iter().filter_map(get_seed_urls).flatten().cloned());
@@ -77,6 +81,9 @@ impl WitnessCheck {
         let voters = voter_urls.into_iter().map(|(replica, url)| ProposedVoter {
             replica,
             seeds: get_seed_urls(&url).map(|seeds| seeds.iter().map(resolve_seed).collect()),
+            committed_membership: history
+                .get_report(&url)
+                .and_then(|report| report.committed_membership),
             url,
         });
         Self {

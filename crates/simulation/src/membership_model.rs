@@ -239,6 +239,9 @@ impl MembershipModel {
                 replica,
                 url: replica,
                 seeds: Some(seeds.map(|seed| (seed, seed)).collect()),
+                committed_membership: state.log_lengths[replica as usize]
+                    .checked_sub(1)
+                    .map(make_position),
             }
         }));
         let current_voters = list_replicas(state.get_last_entry()[0]);

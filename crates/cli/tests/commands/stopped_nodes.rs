@@ -89,8 +89,9 @@ async fn cluster_restarts_without_a_member_that_does_not_vote() {
     let directory = tempfile::tempdir().unwrap();
     let port = find_free_ports(2);
     let address = format!("127.0.0.1:{}", port + 1);
-    let arguments = format!("cluster up --replicas 1 --base-port {port} --seeds http://{address}");
-    let (process, nodes) = start_cluster(&mut create_command(&arguments), directory.path());
+    let arguments = format!("cluster up --replicas 1 --base-port {port}");
+    let mut command = create_command(&format!("{arguments} --seeds http://{address}"));
+    let (process, nodes) = start_cluster(&mut command, directory.path());
     let url = nodes[0]["url"].as_str().unwrap();
     let token = save_note(&connect(url, Default::default()).await).await;
     add_stopped_learner(directory.path(), url, &address, 1).await;

@@ -42,6 +42,8 @@ pub struct ProposedVoter<Url> {
     pub url: Url,
     /// Its seeds, each with the advertised URL of the node there. `None` if its release does not say.
     pub seeds: Option<BTreeMap<Url, Url>>,
+    /// The newest membership that it is known to have committed.
+    pub committed_membership: Option<LogPosition>,
 }
 
 /// An earlier membership that a change would leave with too few witnesses.
@@ -126,17 +128,6 @@ impl<Url: Ord + Clone> MembershipRecords<Url> {
             && !membership.has_member_at(url)
     }
 
-    /// Returns the voters that, as learners, caught up with a later membership than that at `position`.
-    fn list_later_voters(&self, position: LogPosition) -> BTreeSet<ReplicaId> {
-        let member_urls = &self.records[&position].member_urls;
-        // A learner has the entry that precedes its joint entry.
-        (self.records.range(position..).skip(2))
-            .filter_map(|(_, record)| Some(record.voter_sets.last()? - record.voter_sets.first()?))
-            .flatten()
-            .filter(|replica| !member_urls.contains_key(replica))
-            .collect()
-    }
-
     /// Returns a membership for which a change from `current_voter_urls` to `voters` would break the module's
     /// invariant, if only `informed_voters` store that change.
     pub fn find_revivable_membership(
@@ -189,7 +180,11 @@ impl<Url: Ord + Clone> MembershipRecords<Url> {
                 && !remaining_voters.is_disjoint(&current_voters)
                 && count_required_witnesses(current_voters.len())
                     >= required_count + max_removed_witnesses;
-            let witnesses = &awaited & &(informed_voters | &self.list_later_voters(position));
+            let witnesses = select_voters(&|voter| {
+                awaited.contains(&voter.replica)
+                    && (informed_voters.contains(&voter.replica)
+                        || voter.committed_membership > Some(position))
+            });
             let cause = if keeps_enough_witnesses || witnesses.len() >= required_count {
                 return None;
             } else if awaited.len() >= required_count {
