@@ -35,7 +35,8 @@ Three cases needed care:
   from it, so a node with a pending waiver counts as having the log. Among reports, one common descendant resolves such a pair.
 - **0.2.0 adopts any higher term.** A node therefore asks it for a description before it sends a vote request, entries
   or, without a leader, its report.
-- **0.2.0 does not say what its epoch descends from.** Its higher epoch is refused until a quorum confirms its leader. The
+- **0.2.0 does not say what its epoch descends from.** Its higher epoch is refused until it returns this node's last committed
+  entry, or a quorum confirms its leader. The
   comparison of entries then decides whether the node follows or stops.
 
 ## Costs and limits
@@ -46,4 +47,5 @@ Three cases needed care:
 - A node that has only the term of an interrupted second recovery, and none of the first one's entries, stops as diverged if the
   others serve without that term. It holds no lost write.
 - Nodes of earlier releases still adopt each other's terms, so [an emptied one can join two branches](bug-emptied-old-node-revives-abandoned-epoch.md).
-- Two recoveries get the same number if both run on earlier releases, or if their clocks show the same second.
+- Two recoveries get the same number if both run on earlier releases, or if their clocks show the same second modulo 2^20.
+- A node of an earlier release that has purged its log [can count as another branch](bug-mixed-cluster-reports-false-branch.md) until it is upgraded.

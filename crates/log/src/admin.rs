@@ -28,6 +28,8 @@ use crate::view::is_quorum;
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(30);
 const DESCRIBE_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+/// About 12 days.
+const EPOCH_PERIOD_SECONDS: usize = 1 << 20;
 
 pub(crate) fn make_precondition_error(message: impl Into<String>) -> Error {
     Error::new(ErrorCode::FailedPrecondition, message)
@@ -141,7 +143,11 @@ pub(crate) async fn proceed_without(
     replicas: BTreeSet<ReplicaId>,
 ) -> Result<u32> {
     let (nodes, details) = describe_members(&context).await?;
-    if let Some(leader) = nodes.iter().find_map(|node| node.leader) {
+    // A leader without a quorum still sends heartbeats, so only its own answer shows that state.
+    let lacks_quorum =
+        |leader| (nodes.iter()).any(|node| node.member.replica == leader && node.leader.is_none());
+    let mut leaders = nodes.iter().filter_map(|node| node.leader);
+    if let Some(leader) = leaders.find(|&leader| !lacks_quorum(leader)) {
         let leader = format_node_id(leader);
         return Err(make_precondition_error(format!(
             "the cluster has a leader, {leader}, and needs no recovery"
@@ -169,6 +175,18 @@ pub(crate) async fn proceed_without(
             voters.len()
         )));
     }
+    let diverged = BTreeSet::from_iter(
+        (nodes.iter().zip(&details))
+            .filter(|(_, details)| details.as_ref().is_some_and(|details| details.is_diverged))
+            .map(|(node, _)| node.member.replica),
+    );
+    if !is_quorum(&newest.membership, &(&answering - &diverged)) {
+        return Err(make_precondition_error(format!(
+            "there is no quorum without [{}], where {}",
+            format_node_ids(&diverged),
+            RecoveryCause::Diverged
+        )));
+    }
     let participants = Vec::from_iter(
         nodes
             .iter()
@@ -176,13 +194,12 @@ pub(crate) async fn proceed_without(
     );
     check_seeds_for_recovery(&context, &participants, &newest.membership).await?;
     let highest_term = nodes.iter().map(|node| node.report.term).max();
-    // Only the missing members may know of an earlier recovery, so the clock keeps epochs distinct.
     // The delay keeps two recoveries out of the same second.
     let unix_seconds = u32::try_from(context.clock.read_local_ms() / 1000).unwrap_or(0);
     sleep(Duration::from_secs(1)).await;
     let waiver = Waiver {
         members: missing,
-        epoch: (get_epoch(highest_term.unwrap_or(0)) + 1).max(unix_seconds),
+        epoch: choose_epoch(get_epoch(highest_term.unwrap_or(0)), unix_seconds)?,
     };
     let make_error = |node: &NodeDescription, error| {
         let node_id = format_node_id(node.member.replica);
@@ -228,6 +245,17 @@ pub(crate) async fn proceed_without(
     }
     wait_until_writable(&context).await?;
     Ok(context.identity.get_applied_epoch())
+}
+
+/// Returns an epoch above `highest_epoch` that equals `unix_seconds` modulo [`EPOCH_PERIOD_SECONDS`].
+/// Only the missing members may know of an earlier recovery, so the clock keeps epochs distinct.
+fn choose_epoch(highest_epoch: u32, unix_seconds: u32) -> Result<u32> {
+    let mut epochs = (unix_seconds..=u32::MAX).step_by(EPOCH_PERIOD_SECONDS);
+    epochs.find(|&epoch| epoch > highest_epoch).ok_or_else(|| {
+        make_precondition_error(format!(
+            "no epoch above {highest_epoch} is available; start the missing members, empty if necessary"
+        ))
+    })
 }
 
 /// Fails if `nodes` would be on different branches even with the term of a new epoch.

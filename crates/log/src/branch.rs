@@ -17,7 +17,8 @@ use crate::config::ReplicaId;
 use crate::consensus::Consensus;
 use crate::context::Context;
 use crate::history::{check_not_diverged, get_log_epoch};
-use crate::rejoin::get_epoch;
+use crate::raft_types::{Vote, VoteRequest, get_term};
+use crate::rejoin::{get_epoch, get_first_term};
 use crate::transport::{NodeDescription, NodeDetails, Peer, Request, Response};
 
 const COMPARISON_INTERVAL: Duration = Duration::from_millis(500);
@@ -32,6 +33,9 @@ pub(crate) struct Branch {
     log_epochs: Option<BTreeSet<u32>>,
     /// Whether it takes part in a forced recovery, whose log it may have yet to receive.
     is_participant: bool,
+    /// [`Consensus::serving_epoch`] for this node, and 0 for a peer.
+    #[serde(skip)]
+    serving_epoch: u32,
 }
 
 impl Branch {
@@ -42,9 +46,10 @@ impl Branch {
             let waiver_epoch = consensus.rejoin.lock().get_waiver_epoch();
             let term = consensus.wal.get_vote().map_or(0, |v| v.leader_id.term);
             branch.is_participant = waiver_epoch > committed_epoch;
+            branch.serving_epoch = consensus.serving_epoch.load(Ordering::Relaxed);
             branch.term_epoch = get_epoch(term.max(consensus.wal.get_fence_term()))
                 .max(waiver_epoch)
-                .max(consensus.serving_epoch.load(Ordering::Relaxed));
+                .max(branch.serving_epoch);
         }
         branch.log_epochs = (branch.term_epoch > 0).then(|| list_log_epochs(context));
         branch
@@ -59,7 +64,7 @@ impl Branch {
             term_epoch: get_epoch(node.report.term),
             committed_epoch: committed_epoch.unwrap_or(0),
             log_epochs: details.map(|details| details.log_epochs.clone()),
-            is_participant: false,
+            ..Self::default()
         }
     }
 
@@ -88,7 +93,10 @@ impl Branch {
             || match &self.log_epochs {
                 Some(epochs) => epochs.contains(&other.committed_epoch),
                 // `other` has accepted that epoch, so it descends from the one that `other` committed.
-                None => self.term_epoch == other.term_epoch,
+                None => {
+                    self.term_epoch == other.term_epoch
+                        || (self.term_epoch > 0 && self.term_epoch == other.serving_epoch)
+                }
             }
     }
 }
@@ -125,7 +133,15 @@ impl ReportedBranches {
         self.latest.insert(url.into(), branch.clone());
         let is_accepted = !branch.conflicts_with(own)
             || !has_branch_conflict(self.accepted.iter().chain([own, &branch]));
-        self.accepted.extend(is_accepted.then_some(branch));
+        if is_accepted {
+            // The same log under a higher term is no second branch.
+            self.accepted.retain(|old| {
+                old.term_epoch > branch.term_epoch
+                    || old.committed_epoch != branch.committed_epoch
+                    || old.log_epochs != branch.log_epochs
+            });
+            self.accepted.insert(branch);
+        }
         is_accepted
     }
 
@@ -161,7 +177,8 @@ pub(crate) async fn must_withhold_report(context: &Arc<Context>, replica: Replic
     })
 }
 
-/// Looks for a serving quorum on another branch whenever this node has no leader.
+/// Whenever this node has no leader, looks for a serving quorum on another branch, and for a
+/// descendant epoch on a node of an earlier release.
 pub(crate) async fn compare_branches(context: &Arc<Context>, consensus: &Consensus) {
     while check_not_diverged(context).is_ok() {
         let view = context.wait_for_view(|view| view.leader.is_none()).await;
@@ -172,11 +189,48 @@ pub(crate) async fn compare_branches(context: &Arc<Context>, consensus: &Consens
             urls.extend(context.iter_peer_seeds().cloned());
             urls.extend(view.list_members().into_iter().map(|member| member.url));
             urls.remove(&context.config.member.url);
-            let compare = |url| compare_with_leader(context, consensus, &own, url);
+            let compare = async |url: String| {
+                adopt_descendant_epoch(context, consensus, &own, &url).await;
+                compare_with_leader(context, consensus, &own, url).await
+            };
             join_all(urls.into_iter().map(compare)).await;
         }
         tokio::time::sleep(COMPARISON_INTERVAL).await;
     }
+}
+
+/// Adopts the epoch of the node at `url` if that reports no log epochs, but can return this node's
+/// last committed entry.
+async fn adopt_descendant_epoch(
+    context: &Arc<Context>,
+    consensus: &Consensus,
+    own: &Branch,
+    url: &str,
+) -> Option<()> {
+    let peer = Peer::at_url(context, url);
+    let (node, None) = peer.describe_with_details().await.ok()? else {
+        return None;
+    };
+    let branch = Branch::from_description(&node, None);
+    if branch.term_epoch <= own.committed_epoch || !branch.conflicts_with(own) {
+        return None;
+    }
+    let committed = (consensus.get_committed())
+        .filter(|committed| get_epoch(get_term(committed)) >= own.committed_epoch)?;
+    let request = Request::FetchRelayed {
+        first_index: committed.index,
+        last_log_id: committed,
+    };
+    peer.call_control(request).await.ok()?;
+    // The stored term shows the result to nodes with empty logs, which compare the two reports.
+    let (wal, term) = (&consensus.wal, get_first_term(branch.term_epoch));
+    let vote = Vote::new(term, context.get_replica());
+    let request = VoteRequest::new(vote, wal.get_last_log_id());
+    consensus.raft.vote(request).await.ok()?;
+    if wal.get_vote()?.leader_id.term >= term {
+        (consensus.serving_epoch).fetch_max(branch.term_epoch, Ordering::Relaxed);
+    }
+    Some(())
 }
 
 /// Acts if the leader that the node at `url` names conflicts with `own`, and a quorum confirms it.
@@ -214,7 +268,7 @@ mod tests {
             term_epoch,
             committed_epoch,
             log_epochs: Some(log_epochs.iter().copied().collect()),
-            is_participant: false,
+            ..Branch::default()
         }
     }
 

@@ -21,6 +21,7 @@ use crate::catch_up::CatchUpTarget;
 use crate::context::Context;
 use crate::faults::check_disk_space;
 use crate::history::check_not_diverged;
+use crate::markers::Marker;
 use crate::raft_network::NetworkFactory;
 use crate::raft_types::{
     AppendRequest, LogId, Raft, StoredMembership, Types, Vote, VoteRequest, VoteResponse, get_term,
@@ -29,7 +30,7 @@ use crate::raft_types::{
 use crate::rejoin::{MemberReport, Refusal, Rejoin};
 use crate::state_machine::{Applier, StateMachine, get_checkpoint_state};
 use crate::transport::{NodeDescription, NodeDetails, RequestError, Response};
-use crate::wal::{Wal, WalGuard, WalOptions};
+use crate::wal::{PeerLog, Wal, WalGuard, WalOptions};
 
 pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// A follower campaigns after the leader's lease, which lasts the maximum, plus a random time in
@@ -55,6 +56,7 @@ impl OpenLog {
         context: &Context,
         applier: &Applier,
         is_verifying_all: bool,
+        peer_log: Option<PeerLog>,
     ) -> io::Result<Self> {
         let segment_bytes = context.config.retention_bytes / SEGMENTS_PER_RETENTION;
         let open_wal = || {
@@ -65,6 +67,7 @@ impl OpenLog {
                 is_verifying_all,
                 can_discard_entries: context.iter_peer_seeds().next().is_some(),
                 is_sole_copy: crate::is_sole_copy(&context.config.directory)?,
+                peer_log,
                 cluster_version: context.required_version.get(),
                 record_file: context.record_file.clone(),
                 faults: context.faults.subscribe(),
@@ -96,11 +99,15 @@ impl OpenLog {
     }
 
     /// Opens the log after a failure, verifying every entry.
-    pub(crate) async fn reopen(context: &Arc<Context>, applier: &Arc<Applier>) -> io::Result<Self> {
+    pub(crate) async fn reopen(
+        context: &Arc<Context>,
+        applier: &Arc<Applier>,
+        peer_log: Option<PeerLog>,
+    ) -> io::Result<Self> {
         let (context, applier) = (context.clone(), applier.clone());
         let reopen = move || {
             check_is_writable(&context)?;
-            Self::open(&context, &applier, true)
+            Self::open(&context, &applier, true, peer_log)
         };
         crate::host::spawn_blocking(reopen).await?
     }
@@ -123,7 +130,7 @@ pub(crate) struct Consensus {
     pub(crate) has_stored_fence: watch::Sender<bool>,
     pub(crate) catch_up_target: watch::Sender<Option<CatchUpTarget>>,
     pub(crate) restart_requested: Notify,
-    /// The highest epoch in which a quorum has confirmed a leader of an earlier release.
+    /// The highest epoch that this node accepts from an earlier release; see [`crate::branch`].
     pub(crate) serving_epoch: AtomicU32,
 }
 
@@ -227,6 +234,10 @@ impl Consensus {
             seed_urls: context.config.seed_urls.clone(),
             member_history: context.member_history.borrow().clone(),
             log_epochs: list_log_epochs(context),
+            is_diverged: check_not_diverged(context).is_err(),
+            // Admission removes the marker, so an admitted node answers without disk access.
+            has_missing_entries: context.get_recovery_cause().is_some()
+                && (Marker::MissingEntries.is_present(&context.config.directory)).unwrap_or(true),
         };
         Ok((description, details))
     }

@@ -15,6 +15,7 @@ use crate::context::Context;
 use crate::state_machine::Applier;
 use crate::status::RecoveryCause;
 use crate::transport::Runtimes;
+use crate::wal::{fetch_peer_log, is_unreadable_log};
 use crate::{
     admission, branch, catch_up, checksums, failover, freshness, health, leadership,
     member_history, proposer, record_exchange, retention, seeds, view,
@@ -37,8 +38,12 @@ impl LogThread {
     /// caller, and starts the log's thread.
     pub(crate) fn start(context: Arc<Context>, store_writer: StoreWriter) -> io::Result<Self> {
         let applier = Arc::new(Applier::new(context.clone(), store_writer)?);
-        let opened = match OpenLog::open(&context, &applier, false) {
-            Err(error) if error.kind() != io::ErrorKind::StorageFull => return Err(error),
+        let opened = match OpenLog::open(&context, &applier, false, None) {
+            Err(error)
+                if error.kind() != io::ErrorKind::StorageFull && !is_unreadable_log(&error) =>
+            {
+                return Err(error);
+            }
             opened => opened,
         };
         let wal = opened.as_ref().ok().map(|log| &log.wal);
@@ -149,11 +154,15 @@ async fn run_log(
     let mut stopped = std::pin::pin!(async move { drop(stop.wait_for(|&stop| stop).await) });
     let run_with_restarts = async {
         loop {
+            let mut peer_log = None;
             if let Err(error) = run_consensus(context, &applier, opened).await {
                 context.set_recovery_cause(Some(RecoveryCause::StorageFailure(error.to_string())));
                 tokio::time::sleep(RESTART_DELAY).await;
+                if is_unreadable_log(&error) {
+                    peer_log = Box::pin(fetch_peer_log(context)).await;
+                }
             }
-            opened = OpenLog::reopen(context, &applier).await;
+            opened = OpenLog::reopen(context, &applier, peer_log).await;
         }
     };
     tokio::select! {

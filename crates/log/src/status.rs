@@ -93,7 +93,8 @@ impl fmt::Display for RecoveryCause {
             ),
             Self::BranchConflict(epochs) => write!(
                 formatter,
-                "the nodes have data from different forced recoveries ({}); stop those of the \
+                "the nodes have data from different forced recoveries ({}); upgrade any that \
+                 run a release before 0.3, and if the conflict remains, stop those of the \
                  abandoned epoch, then move their directories away and start them, or proceed \
                  without them",
                 Vec::from_iter(

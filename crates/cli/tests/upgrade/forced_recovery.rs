@@ -101,6 +101,31 @@ async fn stop_all_and_roll_back_last_node(
     copy_directory(&copy, &data_directory)
 }
 
+async fn write_past_retention(nodes: &[Node]) -> Result<()> {
+    // About 8 MiB, of which the log retains one.
+    let attributes = json!({"text": "x".repeat(1000)});
+    let build_row =
+        |index: u32| json!({"id": index.to_string(), "vector": [1, 2], "attributes": attributes});
+    let write = json!({"upserts": Value::from_iter((0..200).map(build_row))});
+    for _ in 0..40 {
+        expect_success(&nodes[1], Method::POST, "notes/write", write.clone()).await?;
+    }
+    for node in nodes {
+        wait_until("the log to be truncated", async || {
+            let (_, metrics) = node.endpoint.get_text("/metrics").await?;
+            let log_bytes = (metrics.lines()).find_map(|line| {
+                line.strip_prefix("tidegate_log_size_bytes ")?
+                    .parse::<f64>()
+                    .ok()
+            });
+            ensure!(log_bytes.is_some_and(|size| size < 7e6), "{log_bytes:?}");
+            Ok(())
+        })
+        .await?;
+    }
+    Ok(())
+}
+
 async fn wait_until_diverged(node: &Node) -> Result<()> {
     wait_until("the node to stop as diverged", async || {
         let status = node.endpoint.get_status().await?;
@@ -187,33 +212,7 @@ async fn a_checkpoint_of_the_released_build_does_not_replace_lost_writes() -> Re
     upsert_row(&cluster.nodes[0], "lost").await?;
     cluster.nodes[0].kill().await?;
     recover_and_write(&mut cluster, [2, 1, 0], "kept").await?;
-    // About 8 MiB, of which the log retains one.
-    let attributes = json!({"text": "x".repeat(1000)});
-    let build_row =
-        |index: u32| json!({"id": index.to_string(), "vector": [1, 2], "attributes": attributes});
-    let write = json!({"upserts": Value::from_iter((0..200).map(build_row))});
-    for _ in 0..40 {
-        expect_success(
-            &cluster.nodes[2],
-            Method::POST,
-            "notes/write",
-            write.clone(),
-        )
-        .await?;
-    }
-    for node in &cluster.nodes[1..] {
-        wait_until("the log to be truncated", async || {
-            let (_, metrics) = node.endpoint.get_text("/metrics").await?;
-            let log_bytes = (metrics.lines()).find_map(|line| {
-                line.strip_prefix("tidegate_log_size_bytes ")?
-                    .parse::<f64>()
-                    .ok()
-            });
-            ensure!(log_bytes.is_some_and(|size| size < 7e6), "{log_bytes:?}");
-            Ok(())
-        })
-        .await?;
-    }
+    write_past_retention(&cluster.nodes[1..]).await?;
     cluster.heal().await?;
     wait_until_diverged(&cluster.nodes[0]).await
 }
@@ -248,4 +247,58 @@ async fn a_recovery_by_the_released_build_replaces_the_uncommitted_write_of_a_pa
     proceed_without(&mut cluster, [2, leader, 1 - leader]).await?;
     cluster.wait_until_healthy().await?;
     assert_only_kept_row(&cluster.nodes[leader]).await
+}
+
+/// Returns a stopped cluster in which only node 0, of the released build, has the second of two consecutive
+/// epochs. Node 1 is empty, and node 2 has the first epoch.
+async fn stop_after_consecutive_epochs(is_log_purged: bool) -> Result<(TempDir, LocalCluster)> {
+    let (directory, mut cluster) = start_mixed_cluster(&[1, 2]).await?;
+    for id in ["common", "kept"] {
+        cluster.heal().await?;
+        cluster.wait_until_healthy().await?;
+        upsert_row(&cluster.nodes[0], "common").await?;
+        cluster.nodes[2].kill().await?;
+        recover_and_write(&mut cluster, [0, 1, 2], id).await?;
+    }
+    if is_log_purged {
+        write_past_retention(&cluster.nodes[..2]).await?;
+    }
+    cluster.kill_nodes(&[0, 1]).await?;
+    empty_directory(&cluster.nodes[1].description.data_dir)?;
+    Ok((directory, cluster))
+}
+
+#[tokio::test]
+#[ignore = "needs the released binary"]
+async fn a_descendant_epoch_of_the_released_build_is_no_branch() -> Result<()> {
+    let (_directory, mut cluster) = stop_after_consecutive_epochs(false).await?;
+    cluster.heal().await?;
+    cluster.wait_until_healthy().await?;
+    assert_only_kept_row(&cluster.nodes[2]).await
+}
+
+#[tokio::test]
+#[ignore = "needs the released binary"]
+async fn a_node_that_is_an_epoch_behind_recovers_with_the_released_build() -> Result<()> {
+    let (_directory, mut cluster) = stop_after_consecutive_epochs(false).await?;
+    proceed_without(&mut cluster, [2, 0, 1]).await?;
+    assert_only_kept_row(&cluster.nodes[2]).await
+}
+
+/// An expected failure; see journal/bug-mixed-cluster-reports-false-branch.md.
+#[tokio::test]
+#[ignore = "needs the released binary"]
+#[should_panic(expected = "no write commits")]
+async fn a_descendant_epoch_of_the_released_build_is_no_branch_after_a_purge() {
+    let (_directory, mut cluster) = stop_after_consecutive_epochs(true).await.unwrap();
+    cluster.heal().await.unwrap();
+    let write = upsert_row(&cluster.nodes[0], "kept");
+    let written = tokio::time::timeout(3 * OBSERVATION_TIME, write).await;
+    (cluster.restart_with_binary(0, get_current_binary()).await).unwrap();
+    cluster.wait_until_healthy().await.unwrap();
+    assert_only_kept_row(&cluster.nodes[2]).await.unwrap();
+    assert!(
+        matches!(written, Ok(Ok(()))),
+        "no write commits before node 0 is upgraded"
+    );
 }

@@ -383,6 +383,9 @@ pub(crate) struct NodeDetails {
     pub(crate) member_history: MemberHistory,
     /// The epochs above 0 that have entries in its log or checkpoint.
     pub(crate) log_epochs: BTreeSet<u32>,
+    /// Whether its log may lack entries that it has acknowledged.
+    pub(crate) has_missing_entries: bool,
+    pub(crate) is_diverged: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -8,8 +8,23 @@ use super::recovery::RecoveredLog;
 use crate::markers::MissingEntries;
 use crate::rejoin::FlushedState;
 
-/// Fails if `log`, which is in the state `current`, has lost entries that no peer can have. Any
-/// other loss is stored, because the next frame and flush record erase the evidence.
+const REPAIR_ADVICE: &str = "if the node has peers, start it with seeds and an empty directory, and otherwise restore a backup";
+
+/// A read error hides entries of which this node may have the last copy.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "{0}; retrying until the read succeeds, or half of the voters have intact logs with its entries"
+)]
+struct UnreadableLog(String);
+
+/// Returns whether [`WalOptions::peer_log`] can resolve `error`.
+pub(crate) fn is_unreadable_log(error: &io::Error) -> bool {
+    (error.get_ref()).is_some_and(|error| error.is::<UnreadableLog>())
+}
+
+/// Fails if `log`, which is in the state `current`, has lost entries that no peer can have, or has
+/// unreadable ones that the peers are not known to have. Any other loss is stored, because the next
+/// frame and flush record erase the evidence.
 pub(super) fn record_loss(
     options: &WalOptions,
     log: &RecoveredLog,
@@ -28,6 +43,21 @@ pub(super) fn record_loss(
     if !(is_damaged || log.has_lost_tail || is_record_ahead) {
         return Ok(());
     }
+    let named_last_log = (log.named_entries.last_log)
+        .max(recorded.and_then(|state| state.last_log))
+        .max(current.last_log);
+    if let Some(error) = &log.read_error {
+        if !options.can_discard_entries || options.is_sole_copy {
+            let message = format!(
+                "{error}; start the node again, or after a permanent error: {REPAIR_ADVICE}"
+            );
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
+        let peer_log = options.peer_log;
+        if !peer_log.is_some_and(|peer| peer.covers_log(current.cluster_id, named_last_log)) {
+            return Err(io::Error::other(UnreadableLog(error.clone())));
+        }
+    }
     let mut message = format!(
         "the log in {} is damaged or missing after entry {}",
         directory.display(),
@@ -36,7 +66,7 @@ pub(super) fn record_loss(
     // An older copy of the directory may be from before the cluster grew.
     let is_older_copy = !is_damaged && !log.has_lost_tail;
     if !options.can_discard_entries || (!is_older_copy && options.is_sole_copy) {
-        message += "; if the node has peers, start it with seeds and an empty directory, and otherwise restore a backup";
+        message += &format!("; {REPAIR_ADVICE}");
         if !is_damaged {
             let end_path = log.has_lost_tail.then(|| directory.join(END_FILE_NAME));
             let record_path = record_file
@@ -51,8 +81,6 @@ pub(super) fn record_loss(
     let mut missing = MissingEntries::read_marker(directory, current.last_log)?
         .merge(MissingEntries::from_log_end(current.last_log))
         .merge(log.named_entries);
-    missing.last_log = missing
-        .last_log
-        .max(recorded.and_then(|state| state.last_log));
+    missing.last_log = missing.last_log.max(named_last_log);
     missing.write_marker(directory)
 }

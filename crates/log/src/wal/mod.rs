@@ -8,6 +8,7 @@ mod end_file;
 mod frame;
 mod index;
 mod loss;
+mod peer_logs;
 mod raft_storage;
 mod record_file;
 mod recovery;
@@ -29,6 +30,8 @@ use tokio::sync::{oneshot, watch};
 
 use self::frame::HardState;
 use self::index::{EntryIndex, EntrySource};
+pub(crate) use self::loss::is_unreadable_log;
+pub(crate) use self::peer_logs::{PeerLog, fetch_peer_log};
 pub(crate) use self::record_file::RecordFile;
 use self::writer::Writer;
 use crate::faults::LogFaults;
@@ -56,6 +59,8 @@ pub(crate) struct WalOptions {
     pub(crate) can_discard_entries: bool,
     /// See [`crate::is_sole_copy`].
     pub(crate) is_sole_copy: bool,
+    /// Entries behind a read error are discarded only if this log covers them.
+    pub(crate) peer_log: Option<PeerLog>,
     pub(crate) cluster_version: ClusterVersion,
     pub(crate) record_file: Option<Arc<RecordFile>>,
     pub(crate) faults: watch::Receiver<LogFaults>,
@@ -111,6 +116,9 @@ impl Wal {
         let log = recovery::recover(directory, options.checkpoint, options.is_verifying_all)?;
         let current = summarize_state(log.hard_state, log.index.get_last());
         loss::record_loss(&options, &log, current)?;
+        if let Some(error) = &log.read_error {
+            tracing::warn!("{error}; continuing without the unreadable blocks");
+        }
         // Release 0.1 revokes no confirmation.
         if options.cluster_version == ClusterVersion::V1
             && log.has_unrecorded_frames
@@ -129,14 +137,14 @@ impl Wal {
                 index: log.index,
                 callbacks: Vec::new(),
                 seal_requests: Vec::new(),
-                first_rewritten_index: log.first_restored_index,
+                first_rewritten_index: None,
                 is_sole_voter: true,
                 is_closed: false,
             }),
             flush_requested: Condvar::new(),
             record_file: options.record_file.clone(),
         });
-        let writer = Writer::create(shared.clone(), options, log.segments, log.has_read_error)?;
+        let writer = Writer::create(shared.clone(), options, log.segments)?;
         let thread = if let Some(simulator) = crate::host::get_simulator() {
             tokio::spawn(writer.run_simulated(simulator));
             None

@@ -2,8 +2,7 @@
 //!
 //! A frame is accepted only if it continues the log so far, or starts at or before the row
 //! checkpoint. The result is therefore a log that some leader had, and it always connects to the
-//! checkpoint. Damage shortens the log, which the rejoin rule makes safe. If it was
-//! temporary, a later recovery restores the entries, unless a leader has replaced them.
+//! checkpoint. Damage shortens the log, which the rejoin rule makes safe.
 
 use std::io;
 use std::path::Path;
@@ -37,15 +36,14 @@ pub(super) struct RecoveredLog {
     pub(super) has_unrecorded_frames: bool,
     /// The newest entries that any file names, whether or not they were recovered.
     pub(super) named_entries: MissingEntries,
-    /// The first entry that an earlier recovery had lost. The next frame must repeat it and the rest.
-    pub(super) first_restored_index: Option<u64>,
-    pub(super) has_read_error: bool,
+    /// The first failed read.
+    pub(super) read_error: Option<String>,
     /// The states after the last two frames. Empty if the recovered log falls short of them.
     pub(super) recent_states: Vec<FlushedState>,
 }
 
 impl RecoveredLog {
-    /// Treats a block that the device cannot read as damage, and adds the path to any other error.
+    /// Skips and records a block that the device cannot read, and adds the path to any other error.
     fn accept_read_error<T: Default>(
         &mut self,
         segment: &Segment,
@@ -56,8 +54,7 @@ impl RecoveredLog {
             if Errno::from_io_error(&error) != Some(Errno::IO) {
                 return Err(io::Error::new(error.kind(), message));
             }
-            tracing::warn!("{message}; a restart reads it again");
-            self.has_read_error = true;
+            self.read_error.get_or_insert(message);
             self.has_unreadable_tail = true;
             Ok(T::default())
         })
@@ -76,8 +73,6 @@ pub(super) fn recover(
     let mut recent_states = [FlushedState::default(); 2];
     let flushed_end = EndFile::read_end(directory);
     let mut intact_location = None;
-    // The log's end according to the frames so far. The index keeps later entries until others replace them.
-    let mut end = None;
     for segment in Segment::open_all(directory)? {
         let segment = Arc::new(segment);
         // A killed process may have left frames that are readable but not durable.
@@ -105,43 +100,21 @@ pub(super) fn recover(
             }
             log.named_entries.last_log = frame.get_last_log_id().map(to_position);
             log.hard_state = frame.table.hard_state;
-            let frame_end = if is_intact {
-                frame.get_last_log_id()
-            } else {
-                previous
-            };
-            if log.index.contains(previous) && log.index.contains(frame_end) {
-                (end, log.has_lost_entries) = (frame_end, false);
-            } else {
-                if log.index.contains(previous) {
-                    log.index.truncate_after(previous);
-                } else if previous.index() <= checkpoint.index() {
-                    log.index.reset(previous);
-                }
-                log.has_lost_entries = log.index.get_last() != previous;
-                if !log.has_lost_entries {
-                    end = frame_end;
-                    if is_intact {
-                        log.index.append_stored(&frame, &segment, offset);
-                    }
-                }
+            if log.index.contains(previous) {
+                log.index.truncate_after(previous);
+            } else if previous.index() <= checkpoint.index() {
+                log.index.reset(previous);
             }
+            log.has_lost_entries = log.index.get_last() != previous;
             if is_intact && !log.has_lost_entries {
+                log.index.append_stored(&frame, &segment, offset);
                 end_index = end_index.max(frame_end_index);
             }
-            let state = summarize_state(log.hard_state, end);
+            let state = summarize_state(log.hard_state, log.index.get_last());
             recent_states = [recent_states[1], state];
             offset += frame.get_length();
         }
         log.segments.push(SealedSegment { segment, end_index });
-    }
-    let end_position = end.map(to_position);
-    if end != log.index.get_last()
-        && MissingEntries::read_marker(directory, end_position)?.last_log > end_position
-    {
-        log.first_restored_index = Some(end.next_index());
-    } else {
-        log.index.truncate_after(end);
     }
     // Every start writes a frame before any checkpoint, so the files have been removed.
     log.has_lost_entries |= log.segments.is_empty() && checkpoint.is_some();
@@ -149,10 +122,7 @@ pub(super) fn recover(
         log.index.reset(checkpoint);
     }
     let last_log = log.index.get_last().map(to_position);
-    if !log.has_lost_entries
-        && log.first_restored_index.is_none()
-        && last_log >= recent_states[1].last_log
-    {
+    if !log.has_lost_entries && last_log >= recent_states[1].last_log {
         log.recent_states = recent_states.into();
     }
     if let Some(end) = flushed_end {

@@ -22,6 +22,7 @@ fn make_options(directory: &Path, checkpoint: Option<LogId>) -> WalOptions {
         is_verifying_all: true,
         can_discard_entries: true,
         is_sole_copy: false,
+        peer_log: None,
         cluster_version: ClusterVersion::V1,
         record_file: None,
         faults: watch::channel(LogFaults::default()).1,
@@ -353,8 +354,51 @@ async fn an_unreadable_last_block_is_a_loss_and_not_a_torn_write() {
         Wal::open(without_peers).err().unwrap().kind(),
         io::ErrorKind::InvalidData
     );
-    let (wal, _guard) = open_wal(directory.path(), None).unwrap();
+    let (wal, _guard) = Wal::open(WalOptions {
+        peer_log: make_peer_log(7, 1, 1),
+        ..make_options(directory.path(), None)
+    })
+    .unwrap();
     assert_eq!(read_log_ids(&wal).await, [make_log_id(1, 0)]);
+    assert!((crate::markers::Marker::MissingEntries.is_present(directory.path())).unwrap());
+}
+
+fn make_peer_log(cluster_id: u64, term: u64, index: u64) -> Option<PeerLog> {
+    Some(PeerLog {
+        cluster_id,
+        last_log: to_position(make_log_id(term, index)),
+    })
+}
+
+#[tokio::test]
+async fn a_read_error_discards_no_entry_that_the_peers_may_lack() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut wal, guard) = open_wal(directory.path(), None).unwrap();
+    wal.set_cluster_id(7);
+    append_flushed(&mut wal, 1, 0..30).await;
+    drop(guard);
+    let end = end_file::EndFile::read_end(directory.path()).unwrap();
+    for location in [(0, frame::BLOCK_BYTES as u64), (2, 0), end.frame_location] {
+        segment::UNREADABLE_LOCATION.set(Some(location));
+        for peer_log in [
+            None,
+            make_peer_log(7, 1, 28),
+            make_peer_log(8, 1, 29),
+            make_peer_log(7, crate::rejoin::get_first_term(1), 29),
+        ] {
+            let opened = Wal::open(WalOptions {
+                peer_log,
+                ..make_options(directory.path(), None)
+            });
+            assert!(
+                opened.is_err_and(|error| is_unreadable_log(&error)),
+                "{location:?}, {peer_log:?}"
+            );
+        }
+    }
+    segment::UNREADABLE_LOCATION.set(None);
+    let (wal, _guard) = open_wal(directory.path(), None).unwrap();
+    assert_eq!(read_log_ids(&wal).await.len(), 30);
 }
 
 #[cfg(target_os = "linux")]
@@ -424,34 +468,5 @@ async fn the_sealed_segments_hold_all_entries_that_were_appended_before() {
         wal.append(entries, IOFlushed::noop()).await.unwrap();
         let (_, end_index) = wal.seal_segment().await.unwrap().pop().unwrap();
         assert_eq!(end_index, index + 1);
-    }
-}
-
-#[tokio::test]
-async fn entries_behind_temporary_read_errors_return_unless_they_were_replaced() {
-    for is_replaced in [false, true] {
-        let directory = tempfile::tempdir().unwrap();
-        let (mut wal, guard) = open_wal(directory.path(), None).unwrap();
-        append_flushed(&mut wal, 1, 0..30).await;
-        let mut expected = read_log_ids(&wal).await;
-        drop(guard);
-        for sequence in [0, 2, 3] {
-            segment::UNREADABLE_LOCATION
-                .set(Some((sequence, if sequence == 0 { 4096 } else { 0 })));
-            let (mut wal, _guard) = open_wal(directory.path(), None).unwrap();
-            let entry_count = read_log_ids(&wal).await.len() as u64;
-            assert!(entry_count < 30);
-            wal.seal_segment().await.unwrap();
-            if is_replaced && sequence == 3 {
-                append_flushed(&mut wal, 2, entry_count..entry_count + 1).await;
-                expected = read_log_ids(&wal).await;
-            }
-        }
-        segment::UNREADABLE_LOCATION.set(None);
-        for _ in 0..2 {
-            let (wal, _guard) = open_wal(directory.path(), None).unwrap();
-            assert_eq!(read_log_ids(&wal).await, expected);
-            (crate::markers::Marker::MissingEntries.remove_file(directory.path())).unwrap();
-        }
     }
 }

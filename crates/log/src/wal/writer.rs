@@ -46,8 +46,6 @@ pub(super) struct Writer {
     reusable: Vec<Segment>,
     /// Older segments are deleted instead, because a reused file keeps some of its content.
     first_reusable_sequence: u64,
-    /// A read error may have hidden entries. All segments are then kept until the log gets new ones.
-    may_have_unread_entries: bool,
     buffer: Vec<u8>,
     failure: Option<io::Error>,
 }
@@ -59,7 +57,6 @@ impl Writer {
         shared: Arc<Shared>,
         options: WalOptions,
         mut sealed: Vec<SealedSegment>,
-        may_have_unread_entries: bool,
     ) -> io::Result<Self> {
         let sequence = sealed.last().map_or(0, |last| last.segment.sequence + 1);
         // Each failed attempt on a full disk leaves an empty file.
@@ -80,7 +77,6 @@ impl Writer {
             active_end_index: 0,
             reusable: Vec::new(),
             first_reusable_sequence: sequence,
-            may_have_unread_entries,
             buffer: Vec::new(),
             failure: None,
         };
@@ -190,8 +186,6 @@ impl Writer {
 
         if rewritten_index.is_some() {
             self.release_sealed_entries(previous.next_index());
-        } else if !entries.is_empty() {
-            self.may_have_unread_entries = false;
         }
         self.active_length += frame.get_length();
         let end_index = previous.next_index() + entries.len() as u64;
@@ -259,9 +253,6 @@ impl Writer {
     }
 
     fn remove_purged_segments(&mut self) -> io::Result<()> {
-        if self.may_have_unread_entries {
-            return Ok(());
-        }
         let first_index = self.shared.state.lock().index.get_purged().next_index();
         while let Some(sealed) = self.sealed.pop_front_if(|s| s.end_index <= first_index) {
             let path = sealed.segment.path.clone();

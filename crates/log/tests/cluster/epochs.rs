@@ -79,6 +79,22 @@ async fn the_report_of_a_diverged_node_fences_no_member() {
 }
 
 #[tokio::test]
+async fn a_diverged_node_does_not_count_toward_the_quorum_of_a_forced_recovery() {
+    let cluster = start_epoch_under_fast_clock().await;
+    let nodes = &cluster.nodes;
+    nodes[0].stop();
+    abandon_first_node(nodes).await;
+    nodes[0].start();
+    nodes[0].wait_for_cause_text(DIVERGED_TEXT).await;
+    nodes.iter().for_each(Node::stop);
+    nodes.iter().for_each(Node::erase_flush_record);
+    nodes[..2].iter().for_each(Node::start);
+    nodes[1].wait_for_cause_text("an answer from r2;").await;
+    let refusal = nodes[1].get_log().proceed_without([2].into()).await;
+    assert!(refusal.unwrap_err().message.contains(DIVERGED_TEXT));
+}
+
+#[tokio::test]
 async fn a_token_of_an_abandoned_epoch_with_a_higher_number_is_invalid() {
     let cluster = start_epoch_under_fast_clock().await;
     let nodes = &cluster.nodes;
@@ -142,6 +158,40 @@ async fn an_operator_chooses_between_branches_that_have_no_leader() {
 }
 
 #[tokio::test]
+async fn a_leader_without_a_quorum_does_not_prevent_a_forced_recovery() {
+    let cluster = Cluster::start(3, |_| {}).await;
+    let order = cluster.order_by_leadership().await;
+    let [leader, follower, missing] = [0, 1, 2].map(|rank| &cluster.nodes[order[rank]]);
+    missing.stop();
+    follower.stop();
+    follower.erase_flush_record();
+    wait_until("no leader", || leader.get_log().get_leader().is_none()).await;
+    // The leader has no successor to resign to once it has not heard from the follower.
+    tokio::time::sleep(OBSERVATION_PERIOD).await;
+    follower.start();
+    wait_until("a heartbeat", || follower.get_log().get_leader().is_some()).await;
+    let replicas = [missing.config.member.replica].into();
+    (follower.get_log().proceed_without(replicas).await).unwrap();
+    leader.upsert("a").await;
+    cluster.wait_until_converged().await;
+}
+
+#[tokio::test]
+async fn branches_of_an_epoch_from_a_fast_clock_have_distinct_numbers() {
+    let cluster = start_epoch_under_fast_clock().await;
+    let nodes = &cluster.nodes;
+    nodes[1..].iter().for_each(Node::start);
+    cluster.wait_until_converged().await;
+    let mut identities = Vec::new();
+    for [intact, missing] in [[&nodes[0], &nodes[2]], [&nodes[2], &nodes[0]]] {
+        nodes.iter().for_each(Node::stop);
+        recover_and_write([intact, &nodes[1], missing], 0, "a").await;
+        identities.push(intact.get_log().get_cluster_identity());
+    }
+    assert_ne!(identities[0], identities[1]);
+}
+
+#[tokio::test]
 async fn a_running_survivor_takes_part_in_consecutive_forced_recoveries() {
     let cluster = Cluster::start(3, |_| {}).await;
     let nodes = &cluster.nodes;
@@ -152,7 +202,7 @@ async fn a_running_survivor_takes_part_in_consecutive_forced_recoveries() {
         nodes[1].erase_directory();
         nodes[1].start();
         let (log, deadline) = (nodes[0].get_log(), Instant::now() + TIMEOUT);
-        // The emptied node names a former leader for as long as that sends heartbeats.
+        // The emptied node does not answer until it has started.
         while let Err(error) = log.proceed_without([2].into()).await {
             assert!(
                 error.code == ErrorCode::FailedPrecondition && Instant::now() < deadline,
