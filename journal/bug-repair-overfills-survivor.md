@@ -10,8 +10,7 @@ as far as the report of every node confirms it, and only against 90% of the memo
 anyway. A node's first copy is exempt, so a spare always tries.
 
 **Cost.** Without a spare, the shard stays unavailable until its node returns, and the status names the missing memory.
-Reports include memory that is free for reuse. So with many shared attribute values, nodes that all use over 45% for one copy
-get no second one, even if it would fit. A repair that is expected to end between 80% and 90% still proceeds, and can
+The first version also [refused repairs that fitted](bug-fitting-repair-is-refused.md). A repair that is expected to end between 80% and 90% still proceeds, and can
 raise the alarm.
 
 **Tests.** `a_repair_counts_the_attribute_index_that_the_reports_confirm` failed without the fix.

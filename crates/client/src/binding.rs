@@ -16,15 +16,6 @@ pub struct ClusterBinding {
     is_cluster_required: bool,
 }
 
-/// The cluster to which an earlier process was bound.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct KnownCluster {
-    /// The cluster id.
-    pub id: u64,
-    /// The URLs of its last known members, or empty if those are unknown.
-    pub member_urls: Vec<String>,
-}
-
 #[derive(Clone)]
 enum Source {
     Seeds(Arc<watch::Sender<SeedState>>),
@@ -35,8 +26,6 @@ struct SeedState {
     cluster_id: Option<u64>,
     /// Whether `cluster_id` is from an earlier process, and no node has reported it since.
     is_provisional: bool,
-    /// The members of the provisional cluster.
-    member_urls: Vec<String>,
     seed_count: usize,
     /// The last cluster that was found at each URL that has been tried.
     reports: Vec<(String, Option<u64>)>,
@@ -56,23 +45,10 @@ impl SeedState {
             (self.find_most_frequent_id()).is_some_and(|(_, count)| count == self.seed_count);
         if self.is_provisional
             && reported_id.is_some()
-            && (reported_id == self.cluster_id
-                || is_unanimous
-                || self.has_replaced_members(reported_id))
+            && (reported_id == self.cluster_id || is_unanimous)
         {
             (self.cluster_id, self.is_provisional) = (reported_id, false);
         }
-    }
-
-    /// Returns whether every seed has been tried, and the URL of every member has `reported_id`.
-    fn has_replaced_members(&self, reported_id: Option<u64>) -> bool {
-        let is_replaced = |member_url: &String| {
-            (self.reports.iter())
-                .any(|(url, id)| url == member_url.trim_end_matches('/') && *id == reported_id)
-        };
-        self.reports.len() >= self.seed_count
-            && !self.member_urls.is_empty()
-            && self.member_urls.iter().all(is_replaced)
     }
 
     /// Returns the most frequently reported id and its count, unless another is as frequent.
@@ -94,13 +70,12 @@ impl SeedState {
 }
 
 impl ClusterBinding {
-    /// Binds to the cluster of most of the nodes at `seed_urls` that answer. Given `previous`, it
-    /// binds to another cluster only if that answers at all of them, or at all its `member_urls`.
-    pub fn from_seeds(seed_urls: &[String], previous: Option<KnownCluster>) -> Self {
+    /// Binds to the cluster of most of the nodes at `seed_urls` that answer. Given `previous_id`,
+    /// it binds to another cluster only if that answers at all of them.
+    pub fn from_seeds(seed_urls: &[String], previous_id: Option<u64>) -> Self {
         let state = SeedState {
-            cluster_id: previous.as_ref().map(|cluster| cluster.id),
-            is_provisional: previous.is_some(),
-            member_urls: previous.map_or_else(Vec::new, |cluster| cluster.member_urls),
+            cluster_id: previous_id,
+            is_provisional: previous_id.is_some(),
             seed_count: BTreeSet::from_iter(seed_urls.iter().map(|url| url.trim_end_matches('/')))
                 .len(),
             reports: Vec::new(),
@@ -218,36 +193,8 @@ mod tests {
             ([Some(8), Some(7)], 7),
             ([Some(8), Some(8)], 8),
         ] {
-            let previous = KnownCluster {
-                id: 7,
-                member_urls: Vec::new(),
-            };
-            let binding = ClusterBinding::from_seeds(&urls, Some(previous));
+            let binding = ClusterBinding::from_seeds(&urls, Some(7));
             for (url, id) in urls.iter().zip(reports).cycle().take(4) {
-                binding.record_report(url, id).await;
-            }
-            assert_eq!(binding.get_cluster_id(), Some(expected));
-        }
-    }
-
-    #[tokio::test]
-    async fn a_silent_seed_keeps_the_previous_cluster_only_if_it_may_be_a_member() {
-        let urls = ["a", "b", "c"].map(str::to_owned);
-        for (member_urls, third_report, expected) in [
-            (&["a", "b/"][..], None, 8),
-            (&["a", "b"], Some(7), 7),
-            (&["a", "b", "c"], None, 7),
-            (&["a", "b", "d"], None, 7),
-        ] {
-            let member_urls = member_urls.iter().map(|&url| url.to_owned()).collect();
-            let binding =
-                ClusterBinding::from_seeds(&urls, Some(KnownCluster { id: 7, member_urls }));
-            for (url, id) in urls
-                .iter()
-                .zip([Some(8), Some(8), third_report])
-                .cycle()
-                .take(6)
-            {
                 binding.record_report(url, id).await;
             }
             assert_eq!(binding.get_cluster_id(), Some(expected));

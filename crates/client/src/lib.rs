@@ -46,7 +46,7 @@ mod subset;
 mod write_admission;
 mod write_limit;
 
-pub use binding::{ClusterBinding, KnownCluster};
+pub use binding::ClusterBinding;
 pub use client::{Client, ClientOptions, ClientStatistics, Route};
 pub use connection::{Connection, NodeHealth, PendingResponse};
 pub use endpoint::{ConnectionOptions, CredentialArgs, connect_channel, open_channel};

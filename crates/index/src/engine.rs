@@ -152,6 +152,14 @@ impl IndexEngine {
         status::get_status(&self.state)
     }
 
+    /// Returns the memory of the attribute indexes of all collections.
+    pub fn sum_attribute_index_bytes(&self) -> usize {
+        let collections = self.state.pipeline.load().feed.collections.load_full();
+        (collections.values())
+            .map(|collection| collection.attributes.structure.index.get_memory_bytes())
+            .sum()
+    }
+
     /// Returns false while searches of a large collection cost several times the usual, because its
     /// effort has not been calibrated at about its present size.
     pub fn is_calibrated(&self) -> bool {

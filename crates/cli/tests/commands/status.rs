@@ -55,6 +55,35 @@ fn restarted_index_node_does_not_join_another_cluster_at_a_seed() {
     wait_until(|| get_status(index_url)["cluster_id"] == expected);
 }
 
+#[test]
+fn restarted_index_node_waits_for_a_silent_seed_that_was_no_member() {
+    let directory = tempfile::tempdir().unwrap();
+    let port = find_free_ports(4);
+    let mut command = create_command(&format!(
+        "cluster up --replicas 1 --shards 2 --base-port {port}"
+    ));
+    let (_cluster, nodes) = start_cluster(&mut command, &directory.path().join("cluster"));
+    let index_url = nodes[1]["url"].as_str().unwrap();
+    let expected = get_status(index_url)["cluster_id"].take();
+    let mut commands = Vec::from_iter(nodes.iter().map(kill_node));
+    let other_node = start_other_cluster(port, directory.path());
+
+    // The cluster may have moved to this URL while the index node was stopped.
+    let silent_url = format!("http://127.0.0.1:{}", port + 3);
+    let _index_node = Process::spawn(commands[1].args(["--seeds", &silent_url]));
+    // The first refusal can precede the attempt to reach `silent_url`.
+    for _ in 0..2 {
+        wait_until(|| {
+            assert!(get_status(index_url)["cluster_id"].is_null());
+            let output = create_command(&format!("shards status --url {index_url}")).output();
+            String::from_utf8_lossy(&output.unwrap().stderr).contains("belongs to cluster")
+        });
+    }
+    drop(other_node);
+    let _log_node = Process::spawn(&mut commands[0]);
+    wait_until(|| get_status(index_url)["cluster_id"] == expected);
+}
+
 #[tokio::test]
 async fn data_commands_refuse_urls_of_two_clusters() {
     let directory = tempfile::tempdir().unwrap();

@@ -56,8 +56,9 @@ impl IndexNode {
             let message = "an index node needs the URL of at least one log node as a seed";
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         }
-        let previous = cluster_file::load_cluster(&config.data_directory);
-        config.forwarding.cluster = Some(ClusterBinding::from_seeds(&config.seed_urls, previous));
+        let previous_id = cluster_file::load_cluster_id(&config.data_directory);
+        config.forwarding.cluster =
+            Some(ClusterBinding::from_seeds(&config.seed_urls, previous_id));
         config.forwarding.is_proxy = true;
         let links = Arc::new(LinkSettings::new(&config));
         let required_version = tidegate_log::RequiredVersion::open(&config.data_directory)?;
@@ -85,7 +86,7 @@ impl IndexNode {
             stop: CancellationToken::new(),
         });
         let tasks = futures::future::join4(
-            cluster_file::save_cluster(
+            cluster_file::save_cluster_id(
                 Arc::clone(&node.cluster),
                 node.config.data_directory.clone(),
             ),

@@ -125,6 +125,7 @@ impl IndexNode {
                 is_ready: status.is_ready,
                 watermark: status.watermark.to_u64(),
                 row_count: status.row_count,
+                attribute_index_bytes: status.attribute_index_bytes,
                 is_evicted: entry.copy.shard.is_evicted(),
                 is_behind: lagging_collection.is_some(),
                 lagging_collection: lagging_collection.unwrap_or_default(),

@@ -154,11 +154,14 @@ impl StartedGroup {
         let finish_request = |(id, response): (u64, BoxFuture<'static, response::Body>)| {
             let group = Arc::clone(&self);
             let finish = async move {
+                // A cancelled read is not recorded, like one whose caller disconnects.
+                let response = response.inspect(|body| {
+                    (group.service.metrics).record(kind, body, group.started_at.elapsed());
+                });
                 let body = match kind {
                     OperationKind::Write => response.await,
                     _ => group.reads.run_read(id, response).await,
                 };
-                (group.service.metrics).record(kind, &body, group.started_at.elapsed());
                 group.encode_response(id, body).await
             };
             finish.boxed()

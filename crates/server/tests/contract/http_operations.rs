@@ -1,7 +1,10 @@
 //! Each HTTP endpoint with valid input.
 
+use std::time::Duration;
+
 use reqwest::Method;
 use serde_json::{Value, json};
+use tidegate_proto::{OnLag, ReadOptions, SearchRequest};
 use uuid::Uuid;
 
 use crate::harness::*;
@@ -193,6 +196,40 @@ async fn metrics_count_requests_and_escape_collection_names() {
     ] {
         assert!(metrics.contains(line), "{line} is not in:\n{metrics}");
     }
+}
+
+#[tokio::test]
+async fn a_cancelled_read_is_not_counted_as_an_error() {
+    let (node, written) = TestNode::start_lagging().await;
+    let connection = node.connect_stream();
+    let search = connection.call(SearchRequest {
+        collection: "notes".into(),
+        vector: vec![1.0, 0.0],
+        k: 1,
+        options: Some(ReadOptions {
+            token: written["token"].as_str().unwrap().to_owned(),
+            timeout_ms: Some(600_000),
+            on_lag: OnLag::Wait.into(),
+            ..ReadOptions::default()
+        }),
+        ..SearchRequest::default()
+    });
+    let wait_for_queue_length = async |expected| {
+        let wait = async {
+            while node.server.get_node().get_metrics().wait_queue_length != expected {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        };
+        (tokio::time::timeout(Duration::from_secs(60), wait).await).unwrap();
+    };
+    wait_for_queue_length(1).await;
+    drop(search);
+    wait_for_queue_length(0).await;
+    let response = node.create_request(Method::GET, "/metrics").send().await;
+    let metrics = response.unwrap().text().await.unwrap();
+    let prefix = r#"tidegate_request_errors_total{operation="Search""#;
+    let is_error = |line: &&str| line.starts_with(prefix) && !line.ends_with(" 0");
+    assert_eq!(metrics.lines().find(is_error), None);
 }
 
 #[tokio::test]

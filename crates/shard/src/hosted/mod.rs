@@ -84,6 +84,8 @@ pub struct HostedShardStatus {
     pub watermark: Watermark,
     /// The rows of all collections.
     pub row_count: u64,
+    /// The memory of their attribute indexes.
+    pub attribute_index_bytes: u64,
 }
 
 /// When a copy is discarded if its node has no memory for more rows.

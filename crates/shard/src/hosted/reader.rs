@@ -116,6 +116,7 @@ impl ShardReader {
             is_ready: self.is_ready(),
             watermark: self.get_watermark(),
             row_count: row_count as u64,
+            attribute_index_bytes: self.engine.sum_attribute_index_bytes() as u64,
         }
     }
 }

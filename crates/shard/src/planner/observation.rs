@@ -98,12 +98,19 @@ impl Observation {
     }
 
     /// Returns the memory of one copy of the active layout, with as much of the attribute indexes as
-    /// the report of every node confirms.
+    /// the report of every node and of every ready copy confirms. A node's memory alone confirms too
+    /// much, because it includes freed slots.
     pub(super) fn estimate_confirmed_copy_bytes(&self, map: &ShardMap) -> u64 {
         let Some(active) = &map.active else { return 0 };
         let totals =
             self.list_reported_totals(map, |copy| copy.is_ready || copy.layout != active.id);
-        self.clamp_total_bytes(totals.min().unwrap_or(0)) / u64::from(active.shard_count)
+        let index_sizes = (self.nodes.values().flat_map(|node| &node.report.copies))
+            .filter(|copy| copy.is_ready && copy.layout == active.id)
+            .map(|copy| copy.attribute_index_bytes);
+        let shard_count = u64::from(active.shard_count);
+        let max_bytes =
+            (self.sum_memory_bytes() / shard_count).saturating_add(index_sizes.min().unwrap_or(0));
+        max_bytes.min(self.clamp_total_bytes(totals.min().unwrap_or(0)) / shard_count)
     }
 
     /// Extrapolates each node's memory from its copies that `is_counted` accepts to all shards.

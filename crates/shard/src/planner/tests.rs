@@ -44,6 +44,7 @@ struct Cluster {
     core_count: u32,
     /// The memory that a node reports for each of its copies.
     used_bytes_per_copy: u64,
+    attribute_index_bytes_per_copy: u64,
     map_count: usize,
     built_copy_count: usize,
 }
@@ -139,6 +140,7 @@ impl Cluster {
                 layout: key.layout,
                 shard: key.shard,
                 is_ready: ready_at <= self.now && !node.is_stuck,
+                attribute_index_bytes: self.attribute_index_bytes_per_copy,
                 ..CopyReport::default()
             });
             let observed = NodeObservation {

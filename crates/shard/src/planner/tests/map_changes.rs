@@ -246,6 +246,7 @@ fn a_repair_counts_the_attribute_index_that_the_reports_confirm() {
         let mut cluster = start_cluster(1, 2, shard_count, GIB);
         cluster.observation.collections[0].attribute_index_bytes = attribute_index_gib * GIB;
         cluster.used_bytes_per_copy = used_mib_per_copy << 20;
+        cluster.attribute_index_bytes_per_copy = cluster.used_bytes_per_copy;
         cluster.run_for(1);
         cluster.set_running("i0", false);
         cluster.run_for(90);
@@ -254,10 +255,23 @@ fn a_repair_counts_the_attribute_index_that_the_reports_confirm() {
 }
 
 #[test]
+fn resident_memory_does_not_confirm_an_overestimated_attribute_index() {
+    let mut cluster = start_cluster(1, 2, 2, GIB);
+    cluster.observation.collections[0].attribute_index_bytes = 8 * GIB;
+    cluster.used_bytes_per_copy = 2 * GIB;
+    cluster.attribute_index_bytes_per_copy = GIB / 2;
+    cluster.run_for(1);
+    cluster.set_running("i0", false);
+    cluster.run_for(15);
+    assert_eq!(cluster.get_node("i1").copies.len(), 2);
+}
+
+#[test]
 fn a_spare_takes_a_lost_shard_whatever_memory_was_reported() {
     let mut cluster = start_cluster(1, 3, 2, GIB);
     cluster.observation.collections[0].attribute_index_bytes = 8 * GIB;
     cluster.used_bytes_per_copy = 4 * GIB;
+    cluster.attribute_index_bytes_per_copy = 4 * GIB;
     cluster.run_for(1);
     cluster.set_running("i0", false);
     cluster.run_for(15);
