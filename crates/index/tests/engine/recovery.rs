@@ -239,29 +239,37 @@ fn a_restart_during_a_rebuild_to_another_kind_builds_only_the_replacement() {
 #[test]
 fn a_purge_during_a_rebuild_keeps_both_the_saved_index_and_the_request() {
     let kind = IndexKind::default();
-    for is_request_replayed in [false, true] {
+    let purge_during_rebuild = || {
         let mut fixture =
             Fixture::open(create_loaded_fixture(kind, &generate_rows(0..3_000)).close());
         fixture.wait_until_indexed();
         fixture.engine.set_paused(true);
         fixture.apply(Operation::SetIndexKind(Some(kind)));
         fixture.engine.purge_files().unwrap();
-        let paths = fixture.list_index_files();
-        assert!(
-            paths
-                .iter()
-                .any(|path| path.extension() == Some("index".as_ref())),
-            "{paths:?}"
-        );
-        if is_request_replayed {
-            fixture = Fixture::open(fixture.close_without_row_checkpoint());
-            fixture.apply(Operation::SetIndexKind(Some(kind)));
-        } else {
-            fixture = Fixture::open(fixture.close());
-        }
+        fixture
+    };
+    let count_inserted_rows = |fixture: &Fixture| {
         fixture.wait_until_indexed();
-        assert!(fixture.engine.get_status().inserted_rows >= 3_000);
-    }
+        fixture.engine.get_status().inserted_rows
+    };
+
+    // Without the request, every row comes from the saved index.
+    let fixture = purge_during_rebuild();
+    let mut markers = fixture.list_index_files();
+    markers.retain(|path| path.extension() == Some("rebuild".as_ref()));
+    let directory = fixture.close();
+    std::fs::remove_file(&markers[0]).unwrap();
+    assert_eq!(count_inserted_rows(&Fixture::open(directory)), 0);
+
+    // With it, only the replacement is built.
+    let fixture = Fixture::open(purge_during_rebuild().close());
+    assert_eq!(count_inserted_rows(&fixture), 3_000);
+
+    // A replayed request starts the replacement again, which may have any number of rows by then.
+    let mut fixture = Fixture::open(purge_during_rebuild().close_without_row_checkpoint());
+    fixture.apply(Operation::SetIndexKind(Some(kind)));
+    let row_count = count_inserted_rows(&fixture);
+    assert!((3_000..=6_000).contains(&row_count), "{row_count} rows");
 }
 
 /// Saves the indexes of an engine during the next change batch.

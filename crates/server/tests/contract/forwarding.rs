@@ -129,15 +129,38 @@ async fn a_client_follows_a_cluster_that_is_founded_again_at_the_same_address() 
 
 #[tokio::test]
 async fn writes_follow_the_replacement_of_every_log_node() {
-    let (old_node, new_node) = start_two_replicas().await;
+    let relay = Relay::start().await;
+    let old_node =
+        TestNode::start_with(|config| config.node.seed_urls = vec![relay.url.clone()]).await;
+    let new_node = relay.start_node(|config| {
+        config.node.member.replica = 1;
+        config.node.seed_urls = vec![old_node.url.clone()];
+    });
+    let new_node = new_node.await;
+    let body = json!({"urls": [old_node.url]});
+    wait_until(async || old_node.post("/v1/cluster/init", &body).await.status == 200).await;
+    let old_node = old_node.create_notes().await;
+
+    // The index node creates its clients while the old node is the only member.
     let node = start_index_node(&old_node.url).await;
-    (node.post(WRITE, create_upsert(LONG_TIMEOUT_MS)).await).expect_success();
+    let write_and_read = async || {
+        let written = (node.post(WRITE, create_upsert(60_000)).await).expect_success();
+        let get = json!({"ids": ["a"], "token": written["token"], "timeout_ms": 60_000});
+        let answer = node.post(GET, get).await.expect_success();
+        assert_eq!(answer["rows"][0]["id"], "a", "{answer}");
+    };
+    write_and_read().await;
     let count_members = || node.server.get_node().get_status().members.len();
+    assert_eq!(count_members(), 1);
+
+    let reply = old_node.post("/v1/cluster/members", json!({"url": relay.url}));
+    reply.await.expect_success();
     wait_until(async || count_members() == 2).await;
     let remove_member = || new_node.send(Method::DELETE, "/v1/cluster/members/r0", "");
     wait_until(async || remove_member().await.status == 200 || count_members() == 1).await;
     old_node.server.shutdown().await;
-    wait_until(async || node.post(WRITE, create_upsert(5000)).await.status == 200).await;
+    wait_until(async || count_members() == 1).await;
+    write_and_read().await;
 }
 
 #[tokio::test]
