@@ -20,6 +20,8 @@ fn promises_hold_under_faults() {
         "--replicas=5 --seed-count=2 --seconds=10",
         "--replicas=5 --seed-count=2 --seconds=10 --removable-replicas=2",
         "--replicas=3 --seed-count=16 --seconds=10 --founders=1",
+        "--replicas=3 --seed-count=4 --seconds=15 --founders=1 --earlier-memberships",
+        "--replicas=5 --seed-count=4 --seconds=15 --founders=1 --earlier-memberships --removable-replicas=2",
     ] {
         let (has_passed, output) = run_simulation(arguments);
         assert!(has_passed, "simulate {arguments}:\n{output}");

@@ -11,6 +11,9 @@ use tidegate_log::{LogFaults, ReplicaId};
 use crate::cluster::{Cluster, Nodes, get_host_name};
 use crate::{Arguments, RECOVERY_TIMEOUT};
 
+/// Longer than an election timeout.
+const ELECTION_WAIT: Duration = Duration::from_secs(2);
+
 #[derive(Clone, Copy, Debug)]
 enum Fault {
     /// Drops the process and its unflushed log.
@@ -34,6 +37,11 @@ enum Fault {
     HandOverLeadership,
     RemoveMember,
     AddMember,
+    /// Exchanges one removable replica for another, which must have been removed.
+    ReplaceMember,
+    PowerOffAll,
+    /// Powers every machine off, and starts a founder from its copy from before any membership change.
+    StartAloneFromFirstDisk,
     /// Ends all faults except crashes and removals.
     Heal,
 }
@@ -59,8 +67,16 @@ const FAULT_WEIGHTS: [(Fault, u32); 18] = [
     (Fault::Heal, 8),
 ];
 
+/// The further faults of `--earlier-memberships`.
+const EARLIER_MEMBERSHIP_WEIGHTS: [(Fault, u32); 3] = [
+    (Fault::ReplaceMember, 6),
+    (Fault::PowerOffAll, 1),
+    (Fault::StartAloneFromFirstDisk, 2),
+];
+
 /// Chooses and applies faults.
 pub struct FaultInjector {
+    weights: Vec<(Fault, u32)>,
     can_lose_all_disks: bool,
     /// The replicas below this number may be removed.
     removable_count: u32,
@@ -73,7 +89,12 @@ pub struct FaultInjector {
 
 impl FaultInjector {
     pub fn new(arguments: &Arguments) -> Self {
+        let mut weights = FAULT_WEIGHTS.to_vec();
+        if arguments.earlier_memberships {
+            weights.extend(EARLIER_MEMBERSHIP_WEIGHTS);
+        }
         Self {
+            weights,
             can_lose_all_disks: arguments.lose_all_disks,
             removable_count: arguments.removable_replicas,
             founder_count: arguments.founders.unwrap_or(arguments.replicas),
@@ -90,6 +111,8 @@ impl FaultInjector {
     pub fn inject_faults(&mut self, cluster: &mut Cluster, duration: Duration) -> turmoil::Result {
         for replica in 0..cluster.nodes.get_count() {
             self.apply_fault(cluster, Fault::SaveDisk, replica)?;
+            let directory = &cluster.nodes.get_machine(replica).borrow().directory;
+            replace_directory(&get_first_directory(directory), Some(directory))?;
         }
         for member in self.founder_count..cluster.nodes.get_count() {
             cluster.run_until("growth", RECOVERY_TIMEOUT, |nodes| {
@@ -106,17 +129,23 @@ impl FaultInjector {
             cluster.run_for(Duration::from_millis(rand::random_range(1..max_gap_ms)))?;
             self.damaged
                 .retain(|&replica| !cluster.nodes.is_voting(replica));
-            let (fault, _) = FAULT_WEIGHTS.choose_weighted(&mut rand::rng(), |entry| entry.1)?;
+            let &(fault, _) = self
+                .weights
+                .choose_weighted(&mut rand::rng(), |entry| entry.1)?;
             let replica = cluster.nodes.choose_replica();
             let leader = cluster
                 .nodes
                 .get_node(replica)
                 .and_then(|node| node.log.get_leader());
-            self.apply_fault(
-                cluster,
-                *fault,
-                leader.filter(|_| rand::random_bool(0.4)).unwrap_or(replica),
-            )?;
+            let victim = leader.filter(|_| rand::random_bool(0.4)).unwrap_or(replica);
+            if matches!(fault, Fault::StartAloneFromFirstDisk) {
+                self.apply_fault(cluster, Fault::PowerOffAll, 0)?;
+                self.apply_fault(cluster, fault, victim % self.founder_count)?;
+                cluster.run_for(ELECTION_WAIT)?;
+                self.apply_fault(cluster, Fault::RestartAll, 0)?;
+            } else {
+                self.apply_fault(cluster, fault, victim)?;
+            }
             self.fault_count += 1;
         }
         if self.can_lose_all_disks {
@@ -169,6 +198,11 @@ impl FaultInjector {
                 crash_replica(cluster, replica);
                 remove_directory(&get_memory_directory(&directory))?;
             }
+            Fault::PowerOffAll => {
+                for replica in replicas {
+                    self.apply_fault(cluster, Fault::PowerOff, replica)?;
+                }
+            }
             Fault::RestartAll => {
                 for name in replicas.map(get_host_name) {
                     if !cluster.simulation.is_host_running(name.as_str()) {
@@ -182,7 +216,9 @@ impl FaultInjector {
             Fault::SaveDisk => {
                 replace_directory(&get_saved_directory(&directory), Some(&directory))?
             }
-            Fault::RestartFromOldDisk | Fault::RestartFromEmptyDisk => {
+            Fault::RestartFromOldDisk
+            | Fault::RestartFromEmptyDisk
+            | Fault::StartAloneFromFirstDisk => {
                 let other_count = self
                     .damaged
                     .iter()
@@ -192,10 +228,12 @@ impl FaultInjector {
                 if self.can_lose_all_disks || 2 * (other_count + 1) < min_voter_count {
                     self.damaged.insert(replica);
                     crash_replica(cluster, replica);
-                    let saved = get_saved_directory(&directory);
-                    let source =
-                        matches!(fault, Fault::RestartFromOldDisk).then_some(saved.as_path());
-                    replace_directory(&directory, source)?;
+                    let source = match fault {
+                        Fault::RestartFromOldDisk => Some(get_saved_directory(&directory)),
+                        Fault::StartAloneFromFirstDisk => Some(get_first_directory(&directory)),
+                        _ => None,
+                    };
+                    replace_directory(&directory, source.as_deref())?;
                     cluster.simulation.bounce(get_host_name(replica));
                 }
             }
@@ -236,6 +274,19 @@ impl FaultInjector {
             Fault::RemoveMember | Fault::AddMember => {
                 if let Some(member) = replica.checked_rem(self.removable_count) {
                     change_membership(&nodes, member, matches!(fault, Fault::AddMember));
+                }
+            }
+            Fault::ReplaceMember => {
+                if let Some(member) = replica.checked_rem(self.removable_count)
+                    && let Some(successor) = (0..self.removable_count)
+                        .find(|&other| other != member && !nodes.is_voting_member(other))
+                    && let Some(node) = nodes.get_node(nodes.choose_replica())
+                {
+                    let (log, url) = (
+                        node.log.clone(),
+                        nodes.list_urls().swap_remove(successor as usize),
+                    );
+                    node.start_task(async move { drop(log.replace_member(member, url).await) });
                 }
             }
             Fault::Heal => {
@@ -287,6 +338,10 @@ fn remove_directory(directory: &Path) -> io::Result<()> {
         fs::remove_dir_all(directory)?;
     }
     Ok(())
+}
+
+fn get_first_directory(directory: &Path) -> PathBuf {
+    directory.with_extension("first")
 }
 
 fn get_saved_directory(directory: &Path) -> PathBuf {

@@ -52,6 +52,9 @@ struct Arguments {
     /// How many of the replicas are repeatedly removed from the cluster and added again.
     #[arg(long, default_value_t = 0)]
     removable_replicas: u32,
+    /// Also replace removable replicas, reboot all machines, and start founders from their first disks.
+    #[arg(long)]
+    earlier_memberships: bool,
     /// Let every disk be lost or rolled back at once, which the promises do not cover.
     #[arg(long)]
     lose_all_disks: bool,
@@ -99,6 +102,11 @@ fn run_seeds(arguments: &Arguments) -> bool {
                         .map(|count| format!("--founders={count}")),
                 )
                 .args(arguments.lose_all_disks.then_some("--lose-all-disks"))
+                .args(
+                    arguments
+                        .earlier_memberships
+                        .then_some("--earlier-memberships"),
+                )
                 .status()
         });
         if !status.as_ref().is_ok_and(|status| status.success()) {
