@@ -143,6 +143,9 @@ async fn run_local_faults(mut args: FaultsArgs) -> Result<Outcome> {
             .retain(|fault| args.replicas >= 3 || !fault.loses_data());
         args.faults
             .retain(|fault| args.shards.is_some() || !fault.changes_shard_map());
+        let may_resize = args.replicas >= 3 && args.shards.is_none();
+        args.faults
+            .retain(|fault| may_resize || !fault.resizes_cluster());
     }
     let binary = std::env::current_exe()?;
     let new_binary = args.upgrade_from.is_some().then_some(&*binary);
@@ -198,9 +201,15 @@ async fn record_history(args: RecordArgs) -> Result<Option<Outcome>> {
     let workload = Workload::start(args.workload, endpoints.collect::<Result<_>>()?).await?;
     eprintln!("recording started");
     let mut ticks = tokio::time::interval(Duration::from_secs(1));
-    for second in 0..=args.duration {
-        ticks.tick().await;
-        eprintln!("{second} s: {}", workload.format_progress());
+    let print_progress = async {
+        for second in 0..=args.duration {
+            ticks.tick().await;
+            eprintln!("{second} s: {}", workload.format_progress());
+        }
+    };
+    tokio::select! {
+        () = print_progress => {}
+        () = workload.follow_upgrades() => {}
     }
     eprintln!("recording finished; reading every row back");
     let (history, result) = workload.finish().await;

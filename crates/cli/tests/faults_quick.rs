@@ -10,6 +10,12 @@ use tidegate_check::faults::{Fault, Schedule, run_faults};
 use tidegate_check::workload::{Workload, WorkloadOptions};
 
 const BINARY: &str = env!("CARGO_BIN_EXE_tidegate");
+const MEMBERSHIP_HISTORY_FAULTS: [Fault; 4] = [
+    Fault::Grow,
+    Fault::Shrink,
+    Fault::EarlierMembership,
+    Fault::InterruptedRefill,
+];
 
 fn create_workload_options(seed: u64) -> WorkloadOptions {
     WorkloadOptions {
@@ -27,11 +33,8 @@ fn create_workload_options(seed: u64) -> WorkloadOptions {
 
 /// Requires a clean outcome from a history that exercised the promises.
 fn assert_passed(outcome: &Outcome) {
-    assert!(
-        outcome.has_passed(),
-        "{}\n{outcome}",
-        outcome.events.join("\n")
-    );
+    println!("{}\n{outcome}", outcome.events.join("\n"));
+    assert!(outcome.has_passed(), "the run failed");
     for statistic in [
         "writes_acknowledged",
         "reads_checked",
@@ -73,10 +76,11 @@ async fn check_long_vectors(cluster: ClusterOptions, seed: u64, faults: &[Fault]
     check_workload(cluster, workload, faults).await
 }
 
-/// Runs every third kind of fault that needs no shards, starting with `first_index`.
+/// Runs every third kind of fault that needs no shards or growth, starting with `first_index`.
 async fn check_long_vector_faults(first_index: usize) -> Result<()> {
     let mut faults = Vec::from(<Fault as clap::ValueEnum>::value_variants());
     faults.retain(|fault| !matches!(fault, Fault::Reshard | Fault::IndexNodeChange));
+    faults.retain(|fault| !MEMBERSHIP_HISTORY_FAULTS.contains(fault));
     faults.retain(|&fault| {
         cfg!(target_os = "linux") || !matches!(fault, Fault::PowerLoss | Fault::RestartWithZoneDown)
     });
@@ -94,8 +98,15 @@ async fn check_workload(
     workload: WorkloadOptions,
     faults: &[Fault],
 ) -> Result<()> {
+    check_schedule(cluster.with_small_log(), workload, faults).await
+}
+
+async fn check_schedule(
+    cluster: ClusterOptions,
+    workload: WorkloadOptions,
+    faults: &[Fault],
+) -> Result<()> {
     let directory = tempfile::tempdir()?;
-    let cluster = cluster.with_small_log();
     let schedule = Schedule {
         faults: faults.to_vec(),
         minimum_duration: Duration::ZERO,
@@ -263,6 +274,50 @@ async fn loses_no_acknowledged_write_in_power_loss() -> Result<()> {
 #[tokio::test]
 async fn keeps_promises_through_membership_changes() -> Result<()> {
     check_faults(3, 9, &[Fault::MembershipChange; 3]).await
+}
+
+/// The node first grows to three. With the default retention, its refill replays the one-voter membership.
+#[tokio::test]
+async fn a_founder_with_an_old_or_empty_disk_does_not_lead_alone() -> Result<()> {
+    let faults = [Fault::InterruptedRefill, Fault::EarlierMembership];
+    check_schedule(
+        ClusterOptions::new(BINARY, 1),
+        create_workload_options(40),
+        &faults,
+    )
+    .await
+}
+
+#[tokio::test]
+async fn keeps_promises_while_a_single_node_grows_shrinks_and_is_replaced() -> Result<()> {
+    // The seed keeps this order.
+    let faults = [
+        Fault::Grow,
+        Fault::Shrink,
+        Fault::MembershipChange,
+        Fault::EarlierMembership,
+    ];
+    check_faults(1, 55, &faults).await
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_reboot_removes_only_the_flush_record_of_its_node() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let mut cluster =
+        LocalCluster::start(&ClusterOptions::new(BINARY, 2), directory.path()).await?;
+    let count_records = |cluster: &LocalCluster| {
+        [0, 1].map(|index| cluster.nodes[index].list_flush_records().unwrap().len())
+    };
+    assert_eq!(count_records(&cluster), [1, 1]);
+    cluster.reboot_nodes(&[0]).await?;
+    assert_eq!(count_records(&cluster), [0, 1]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn heavy_writes_stay_atomic_through_large_clock_jumps() -> Result<()> {
+    check_faults(3, 42, &[Fault::HeavyWrites, Fault::LargeClockJump]).await
 }
 
 #[tokio::test]

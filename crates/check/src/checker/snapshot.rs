@@ -263,6 +263,7 @@ impl<'history> Snapshot<'history> {
             }
             return None;
         };
+        report.add_to_statistic("rows_checked", 1);
         if !version.lifetime.contains(self.watermark) {
             let promise = if self.is_read_back {
                 Promise::Durability

@@ -13,7 +13,7 @@ impl LocalCluster {
     /// Starts a node with an unused replica number, in the zone of the node at `index`.
     pub fn start_spare_node(&self, index: usize) -> Result<Node> {
         let replicas = self.nodes.iter().map(|node| node.description.replica);
-        let replica = replicas.max().unwrap_or(0) + 1;
+        let replica = (replicas.max().unwrap_or(0) + 1).max(self.next_replica);
         let port = self.find_spare_port(replica)?;
         self.nodes[index].start_successor(replica, port, &self.list_seed_urls())
     }
@@ -42,9 +42,30 @@ impl LocalCluster {
             .try_for_each(|node| node.description.set_flag("--seeds", seeds.clone()))
     }
 
+    /// Appends `node`, which has become a voter, to the log nodes.
+    pub fn insert_log_node(&mut self, node: Node) {
+        self.nodes.insert(self.replica_count, node);
+        self.replica_count += 1;
+    }
+
+    /// Stops the log node at `index`, which is no voter any more, and removes it from [`Self::nodes`].
+    pub async fn retire_log_node(&mut self, index: usize) -> Result<()> {
+        self.nodes[index].kill().await?;
+        self.check_logs()?;
+        let node = self.nodes.remove(index);
+        self.next_replica = self.next_replica.max(node.description.replica + 1);
+        self.replica_count -= 1;
+        Ok(())
+    }
+
     /// Restarts the node at `index` with the present log nodes as seeds.
     pub async fn update_seeds(&mut self, index: usize) -> Result<()> {
         let seeds = self.list_seed_urls().join(",");
+        self.restart_with_seeds(index, seeds).await
+    }
+
+    /// Restarts the node at `index` with `seeds` as the value of `--seeds`.
+    pub async fn restart_with_seeds(&mut self, index: usize, seeds: String) -> Result<()> {
         let node = &mut self.nodes[index];
         node.terminate().await?;
         node.description.set_flag("--seeds", seeds)?;
@@ -105,13 +126,18 @@ impl LocalCluster {
         let mut indexes = (0..self.nodes.len())
             .filter(|&index| Some(index) != leaving && self.nodes[index].is_running())
             .cycle();
+        let mut attempt_count = 0;
         wait_until(&format!("{method} {path}"), async || {
+            attempt_count += 1;
+            // An attempt whose outcome was unknown may have removed the node.
+            let may_be_removed = leaving.is_some() && attempt_count > 1;
             let endpoint = &self.nodes[indexes.next().context("no node remains")?].endpoint;
             match endpoint
                 .send_json(method.clone(), path, body.clone(), PROGRESS_TIMEOUT)
                 .await
             {
                 Ok(Reply::Success(_)) => Ok(()),
+                Ok(Reply::Error(error)) if may_be_removed && error["code"] == "NOT_FOUND" => Ok(()),
                 other => bail!("{other:?}"),
             }
         })

@@ -75,6 +75,8 @@ pub struct LocalCluster {
     pub nodes: Vec<Node>,
     /// The number of log nodes.
     pub replica_count: usize,
+    /// Above the number of every replica that has been retired.
+    next_replica: u32,
     launcher: Child,
     reservation: PortReservation,
 }
@@ -125,6 +127,7 @@ impl LocalCluster {
             nodes: Vec::new(),
             launcher,
             replica_count: options.replica_count,
+            next_replica: options.replica_count as u32,
             reservation,
         };
 
@@ -231,6 +234,15 @@ impl LocalCluster {
             .for_each(|&index| self.nodes[index].send_signal(Signal::SIGKILL));
         for &index in indexes {
             self.nodes[index].wait_for_exit().await?;
+        }
+        Ok(())
+    }
+
+    /// Kills the nodes at `indexes` and removes their flush records, as a reboot does.
+    pub async fn reboot_nodes(&mut self, indexes: &[usize]) -> Result<()> {
+        self.kill_nodes(indexes).await?;
+        for &index in indexes {
+            (self.nodes[index].list_flush_records()?.iter()).try_for_each(fs::remove_file)?;
         }
         Ok(())
     }

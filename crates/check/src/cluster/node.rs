@@ -1,6 +1,7 @@
 //! One server process of a local cluster.
 
 use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
@@ -171,6 +172,26 @@ impl Node {
     /// Returns everything that the node has logged, across restarts.
     pub fn read_log(&self) -> String {
         String::from_utf8_lossy(&fs::read(&self.log_path).unwrap_or_default()).into_owned()
+    }
+
+    /// Returns the files in shared memory that name this node's log directory.
+    pub fn list_flush_records(&self) -> Result<Vec<PathBuf>> {
+        let data_directory = self.description.data_dir.canonicalize()?;
+        let record_directory = format!("/dev/shm/tidegate-{}", data_directory.metadata()?.uid());
+        if !fs::exists(&record_directory)? {
+            return Ok(Vec::new());
+        }
+        let log_directory = data_directory.join("log").display().to_string();
+        let mut paths = Vec::new();
+        for entry in fs::read_dir(record_directory)? {
+            let path = entry?.path();
+            // The record of another cluster can be removed at any time.
+            let content = fs::read(&path).unwrap_or_default();
+            if String::from_utf8_lossy(&content).contains(&log_directory) {
+                paths.push(path);
+            }
+        }
+        Ok(paths)
     }
 
     fn read_log_tail(&self) -> String {

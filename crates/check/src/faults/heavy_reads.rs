@@ -1,20 +1,22 @@
 //! Clients that occupy a node without writing: costly reads, and connections that send nothing.
 //!
-//! They continue through the other faults of their round.
+//! They continue through the other faults of their round. If no read is answered, a single reader
+//! continues through any node.
 
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures::future::{join_all, try_join_all};
+use serde_json::json;
 use tidegate_client::{Route, Session};
 use tidegate_core::Metric;
 use tidegate_core::limits::MAX_K;
-use tidegate_proto::{BatchSearchRequest, Query, Upsert};
+use tidegate_proto::{BatchSearchRequest, Consistency, Query, Upsert};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
-use super::heavy_writes::allow_outage;
+use super::heavy_clients::{ClockJumps, RETRY_INTERVAL, RowGroup, allow_outage};
 use super::runner::Runner;
 use crate::rows::generate_vector;
 
@@ -33,11 +35,22 @@ const INCOMPLETE_PREFIXES: [&[u8]; 4] = [b"", b"POST /v1/", b"PRI * HTTP/2.0\r\n
 
 impl Runner {
     pub(super) fn start_heavy_reads(&mut self, victims: &[usize]) -> Result<()> {
-        for &index in victims {
-            let route = Route::Only(self.cluster.nodes[index].description.id.clone());
-            let session = self.create_session(index)?.with_route(route);
-            self.heavy_clients.spawn(send_heavy_reads(session));
-        }
+        let session = self.create_session(0..self.cluster.nodes.len())?;
+        let get_route =
+            |&index: &usize| Route::Only(self.cluster.nodes[index].description.id.clone());
+        let routes = Vec::from_iter(victims.iter().map(get_route));
+        let jumps = self.clock_jumps.clone();
+        self.heavy_clients.spawn(async move {
+            let read =
+                |route, reader_count| send_heavy_reads(&session, route, reader_count, &jumps);
+            let reads = Vec::from_iter(routes.into_iter().map(|route| read(route, READER_COUNT)));
+            let mut answer_counts = try_join_all(reads).await?;
+            while answer_counts.iter().all(|&count| count == 0) {
+                sleep(RETRY_INTERVAL).await;
+                answer_counts.push(read(Route::Any, 1).await?);
+            }
+            Ok(format!("heavy reads that were answered: {answer_counts:?}"))
+        });
         Ok(())
     }
 
@@ -67,24 +80,35 @@ async fn hold_socket(address: &str, prefix: &[u8]) -> std::io::Result<()> {
     Ok(())
 }
 
-async fn send_heavy_reads(session: Session) -> Result<String> {
+/// Loads the collection and reads it through `route`. Returns the number of answers.
+async fn send_heavy_reads(
+    session: &Session,
+    route: Route,
+    reader_count: u64,
+    jumps: &ClockJumps,
+) -> Result<usize> {
+    let routed_session = session.with_route(route);
     let upserts = (0..ROW_COUNT).map(|row| Upsert {
         id: row.to_string(),
         vector: generate_vector(row, DIMENSION),
         ..Upsert::default()
     });
-    let load = async {
-        session
-            .create_collection(COLLECTION, DIMENSION as u32, Metric::L2)
-            .await?;
-        session.upsert(COLLECTION, upserts.collect()).await
-    };
-    if allow_outage(load.await)?.is_none() {
-        return Ok("no heavy read was sent".into());
+    let creation = routed_session.create_collection(COLLECTION, DIMENSION as u32, Metric::L2);
+    if jumps.send_write(creation).await?.is_none() {
+        return Ok(0);
     }
-    let readers = (0..READER_COUNT).map(|row| repeat_heavy_read(&session, row));
-    let answer_count: usize = try_join_all(readers).await?.iter().sum();
-    Ok(format!("{answer_count} heavy reads were answered"))
+    let load = routed_session.upsert(COLLECTION, upserts.collect());
+    if jumps.send_write(load).await?.is_none() {
+        let rows = RowGroup {
+            collection: COLLECTION,
+            filter: json!({}),
+            row_count: ROW_COUNT,
+        };
+        rows.wait_for_count(session, Consistency::Strong).await?;
+        return Ok(0);
+    }
+    let readers = (0..reader_count).map(|row| repeat_heavy_read(&routed_session, row));
+    Ok(try_join_all(readers).await?.iter().sum())
 }
 
 /// Searches for the vector of `row`, and returns the number of answers.

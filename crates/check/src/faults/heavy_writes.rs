@@ -1,23 +1,26 @@
 //! Writes that are too costly for one log entry, sent to a collection beside the workload's.
 //!
 //! They continue through the other faults of their round. Each changes a group of rows, of which
-//! every count must see all or none.
+//! every count must see all or none. If no writer gets all of its writes acknowledged, further ones
+//! start, one at a time.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
-use rand::Rng;
+use anyhow::{Result, ensure};
+use futures::future::try_join_all;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use serde_json::{Value, json};
-use tidegate_client::{Client, ClientOptions, Session};
-use tidegate_core::{Error, ErrorCode, Metric};
-use tidegate_proto::{CountRequest, Update, Upsert, WriteOptions, WriteRequest};
+use tidegate_client::Session;
+use tidegate_core::Metric;
+use tidegate_proto::{Consistency, Update, Upsert, WriteOptions, WriteRequest};
 use tokio::time::sleep;
 
+use super::heavy_clients::{ClockJumps, RETRY_INTERVAL, RowGroup};
 use super::runner::Runner;
 use crate::rows::generate_vector;
 
 const COLLECTION: &str = "heavy-writes";
-const CHECK_FAILURE: &str = "a heavy request failed its check";
 const DIMENSION: usize = 384;
 const WRITER_COUNT: usize = 4;
 const GROUP_ROW_COUNT: u64 = 1000;
@@ -28,52 +31,48 @@ const COUNT_INTERVAL: Duration = Duration::from_millis(20);
 
 impl Runner {
     pub(super) fn start_heavy_writes(&mut self, victims: &[usize]) -> Result<()> {
-        for &index in victims.iter().cycle().take(WRITER_COUNT) {
-            let session = self.create_session(index)?;
-            self.heavy_clients
-                .spawn(write_group(session, self.rng.random()));
+        let indexes = victims.iter().cycle().take(WRITER_COUNT);
+        let mut writers = Vec::new();
+        for &index in indexes {
+            writers.push((self.create_session([index])?, self.rng.random::<u32>()));
         }
-        Ok(())
-    }
-
-    pub(super) fn create_session(&self, node_index: usize) -> Result<Session> {
-        let url = self.cluster.nodes[node_index].endpoint.get_url();
-        Ok(Client::new([url], ClientOptions::default())?.create_session())
-    }
-
-    /// Accepts `REQUEST_EXPIRED` for the heavy clients that run now, because the clocks are about to jump.
-    pub(super) fn allow_heavy_expiry(&mut self) -> Result<()> {
-        while let Some(result) = self.heavy_clients.try_join_next() {
-            self.note_event(result?.context(CHECK_FAILURE)?);
-        }
-        let mut running = std::mem::take(&mut self.heavy_clients);
+        let retry_session = self.create_session(0..self.cluster.nodes.len())?;
+        let mut rng = StdRng::seed_from_u64(writers[0].1.into());
+        let (jumps, requires_count) = (self.clock_jumps.clone(), self.version_1_binary.is_none());
+        let (retry, started_at) = (self.heavy_write_retry.clone(), Instant::now());
         self.heavy_clients.spawn(async move {
-            let is_expired = |error: &Error| error.code == ErrorCode::RequestExpired;
-            let mut outcomes = Vec::new();
-            while let Some(result) = running.join_next().await {
-                outcomes.push(match result? {
-                    Err(error) if error.downcast_ref().is_some_and(is_expired) => error.to_string(),
-                    result => result?,
-                });
+            let write = |session, group| write_group(session, group, &jumps, requires_count);
+            let writes = Vec::from_iter(writers.iter().map(|writer| write(&writer.0, writer.1)));
+            let outcomes = try_join_all(writes).await?;
+            let mut retry_count = 0;
+            if !outcomes.contains(&true) {
+                let mut completed_at = retry.lock().await;
+                while *completed_at < Some(started_at) {
+                    sleep(RETRY_INTERVAL).await;
+                    retry_count += 1;
+                    if write(&retry_session, rng.random()).await? {
+                        *completed_at = Some(Instant::now());
+                    }
+                }
             }
-            Ok(format!("heavy clients during the clock jump: {outcomes:?}"))
+            Ok(format!(
+                "heavy writers that completed: {outcomes:?}; {retry_count} retries"
+            ))
         });
-        Ok(())
-    }
-
-    pub(super) async fn wait_for_heavy_clients(&mut self) -> Result<()> {
-        while let Some(result) = self.heavy_clients.join_next().await {
-            self.note_event(result?.context(CHECK_FAILURE)?);
-        }
         Ok(())
     }
 }
 
-/// Upserts, updates and deletes the rows of `group`.
-async fn write_group(session: Session, group: u32) -> Result<String> {
+/// Upserts, updates and deletes the rows of `group`. Returns whether all three were acknowledged.
+async fn write_group(
+    session: &Session,
+    group: u32,
+    jumps: &ClockJumps,
+    requires_deleted_count: bool,
+) -> Result<bool> {
     let creation = session.create_collection(COLLECTION, DIMENSION as u32, Metric::L2);
-    if allow_outage(creation.await)?.is_none() {
-        return Ok("no heavy write was sent".into());
+    if jumps.send_write(creation).await?.is_none() {
+        return Ok(false);
     }
     let [mut upsert, mut update, mut delete] = [(); 3].map(|()| WriteRequest {
         collection: COLLECTION.into(),
@@ -99,65 +98,45 @@ async fn write_group(session: Session, group: u32) -> Result<String> {
         (0..FILTER_ALTERNATIVE_COUNT).map(|document| json!({"group": group, "document": document}));
     delete.delete_filter = json!({"$or": Value::from_iter(alternatives)}).to_string();
 
-    let mut write_count = 0;
     for (write, attribute, deleted_count) in [
         (upsert, "group", 0),
         (update, "updated_group", 0),
         (delete, "group", GROUP_ROW_COUNT),
     ] {
-        let filter = json!({attribute: group});
-        let result = tokio::select! {
-            result = session.write(write) => result,
-            Err(error) = watch_atomicity(&session, &filter) => return Err(error),
+        let rows = RowGroup {
+            collection: COLLECTION,
+            filter: json!({attribute: group}),
+            row_count: GROUP_ROW_COUNT,
         };
-        let Some(response) = allow_outage(result)? else {
-            break;
+        let response = tokio::select! {
+            result = jumps.send_write(session.write(write)) => result?,
+            Err(error) = watch_atomicity(session, &rows) => return Err(error),
+        };
+        let Some(response) = response else {
+            rows.wait_for_count(session, Consistency::Strong).await?;
+            return Ok(false);
         };
         ensure!(
-            response
-                .deleted_count
-                .is_none_or(|count| count == deleted_count),
+            (response.deleted_count)
+                .map_or(!requires_deleted_count, |count| count == deleted_count),
             "deleted_count is {:?}, expected {deleted_count}",
             response.deleted_count
         );
-        let (count, expected) = (
-            count_rows(&session, &filter).await?,
-            GROUP_ROW_COUNT - deleted_count,
-        );
+        let count = rows.wait_for_count(session, Consistency::default()).await?;
+        let expected = GROUP_ROW_COUNT - deleted_count;
         ensure!(
-            count.is_none_or(|count| count == expected),
-            "{count:?} rows match {filter}, expected {expected}"
+            count == expected,
+            "{count} rows match {}, expected {expected}",
+            rows.filter
         );
-        write_count += 1;
     }
-    Ok(format!("{write_count} of 3 heavy writes acknowledged"))
+    Ok(true)
 }
 
-/// Returns only an error, once a count sees a part of the group.
-async fn watch_atomicity(session: &Session, filter: &Value) -> Result<()> {
+/// Returns only an error, once a count sees a part of `rows`.
+async fn watch_atomicity(session: &Session, rows: &RowGroup) -> Result<()> {
     loop {
-        let count = count_rows(session, filter).await?.unwrap_or(0);
-        ensure!(
-            [0, GROUP_ROW_COUNT].contains(&count),
-            "{count} rows match {filter}, expected 0 or {GROUP_ROW_COUNT}"
-        );
+        rows.count_rows(session, Consistency::default()).await?;
         sleep(COUNT_INTERVAL).await;
-    }
-}
-
-async fn count_rows(session: &Session, filter: &Value) -> Result<Option<u64>> {
-    let request = CountRequest {
-        collection: COLLECTION.into(),
-        filter: filter.to_string(),
-        ..CountRequest::default()
-    };
-    Ok(allow_outage(session.read(request).await)?.map(|response| response.count))
-}
-
-/// Returns `None` for an error that another fault can cause.
-pub(super) fn allow_outage<T>(result: tidegate_core::Result<T>) -> Result<Option<T>> {
-    match result {
-        Err(error) if error.code.is_retryable() => Ok(None),
-        result => Ok(Some(result?)),
     }
 }

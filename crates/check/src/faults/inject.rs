@@ -1,6 +1,6 @@
 //! The kinds of fault, and how each is injected into a local cluster.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -11,8 +11,12 @@ use serde_json::{Value, json};
 use tokio::time::sleep;
 
 use super::disk::{self, FileDamage};
+use super::membership::Image;
 use super::runner::Runner;
 use crate::cluster::Node;
+
+/// Several election timeouts, in which nodes that must not elect a leader get the chance to.
+pub(super) const ELECTION_WAIT: Duration = Duration::from_secs(4);
 
 /// A kind of fault. Each lasts until the runner heals the cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, clap::ValueEnum)]
@@ -60,7 +64,7 @@ pub enum Fault {
     FullRestart,
     /// SIGKILL for a zone, which stays down while the other voters restart
     RestartWithZoneDown,
-    /// SIGKILL for the victims or for every node, and unsynced writes are lost (Linux only)
+    /// A reboot of the victims or of every node, and unsynced writes are lost (Linux only)
     PowerLoss,
     /// Voters lose acknowledged writes and then meet only nodes that never had them
     StaleQuorum,
@@ -76,6 +80,16 @@ pub enum Fault {
     HeavyReads,
     /// The victims get connections that never complete a request
     SilentSockets,
+    /// SIGKILL, and the flush record is removed
+    Reboot,
+    /// A replica is added
+    Grow,
+    /// A victim and at times further replicas are removed
+    Shrink,
+    /// Every node reboots, and the victims start first, with disks from before a membership change
+    EarlierMembership,
+    /// A victim's data directory is emptied, and the node is cut off early in its catch-up
+    InterruptedRefill,
 }
 
 impl Fault {
@@ -92,7 +106,24 @@ impl Fault {
                 | MissingFile
                 | StaleQuorum
                 | MembershipChange
+                | EarlierMembership
+                | InterruptedRefill
         )
+    }
+
+    /// Returns whether the fault changes the number of replicas, which needs an unsharded cluster.
+    pub(crate) fn resizes_cluster(self) -> bool {
+        matches!(self, Fault::Grow | Fault::Shrink)
+    }
+
+    /// Returns whether the first victim must be a log node.
+    pub(super) fn needs_log_victim(self) -> bool {
+        self == Fault::MembershipChange || self.revives_membership()
+    }
+
+    /// Returns whether the fault gives a node a log that ends in an earlier membership.
+    pub(super) fn revives_membership(self) -> bool {
+        matches!(self, Fault::EarlierMembership | Fault::InterruptedRefill)
     }
 
     /// Returns whether the fault is a change of the shard map, which needs a sharded cluster.
@@ -100,20 +131,12 @@ impl Fault {
         matches!(self, Fault::Reshard | Fault::IndexNodeChange)
     }
 
-    /// Returns whether release 0.1 cannot inject the fault, or does not recover from it unaided.
-    pub(super) fn needs_cluster_version_2(self) -> bool {
-        use Fault::*;
-        matches!(
-            self,
-            DiskLimit | MemoryLimit | LargeClockJump | RestartWithZoneDown
-        )
-    }
-
     /// Returns whether the fault can start only while every node is healthy.
     pub(super) fn needs_healthy_cluster(self) -> bool {
         // A disk that was damaged counts toward the minority until its node has recovered.
         self.loses_data()
             || self.changes_shard_map()
+            || self.resizes_cluster()
             || matches!(self, Fault::LargeClockJump | Fault::RestartWithZoneDown)
     }
 
@@ -122,7 +145,7 @@ impl Fault {
         use Fault::*;
         !matches!(
             self,
-            RandomPartition | FullRestart | PowerLoss | StaleQuorum
+            RandomPartition | FullRestart | PowerLoss | StaleQuorum | EarlierMembership
         )
     }
 }
@@ -188,10 +211,7 @@ impl Runner {
                 self.set_faults(victims, json!({"clock_offset_ms": offset_ms}))
                     .await
             }
-            Fault::LargeClockJump => {
-                self.allow_heavy_expiry()?;
-                self.jump_and_correct_clocks(victims).await
-            }
+            Fault::LargeClockJump => self.jump_and_correct_clocks(victims).await,
             Fault::RestartWithZoneDown => self.restart_with_zone_down().await,
             Fault::DiskFull => {
                 self.set_faults(victims, json!({"is_disk_full": true}))
@@ -214,9 +234,23 @@ impl Runner {
             Fault::MissingFile => self.damage_files(victims, FileDamage::Remove).await,
             Fault::PowerLoss => {
                 let is_total = self.rng.random_bool(0.7);
-                self.cut_power(if is_total { &all_nodes } else { victims })
-                    .await
+                let victims = if is_total { &all_nodes } else { victims };
+                self.drop_unsynced_writes(victims).await?;
+                self.cluster.reboot_nodes(victims).await
             }
+            Fault::Reboot => self.cluster.reboot_nodes(victims).await,
+            Fault::Grow => self.grow_cluster(victims[0]).await,
+            Fault::Shrink => self.shrink_cluster(victims[0]).await,
+            Fault::EarlierMembership => {
+                let is_first = self.targets_earliest_members(fault) || self.rng.random();
+                let image = if is_first {
+                    Image::First
+                } else {
+                    Image::Latest
+                };
+                self.restore_images(victims, image).await
+            }
+            Fault::InterruptedRefill => self.interrupt_refill(victims[0]).await,
             Fault::StaleQuorum => self.form_stale_quorum().await,
             Fault::MembershipChange => self.exchange_member(victims[0]).await,
             Fault::Reshard => {
@@ -237,7 +271,7 @@ impl Runner {
         Ok(())
     }
 
-    fn get_data_directory(&self, index: usize) -> PathBuf {
+    pub(super) fn get_data_directory(&self, index: usize) -> PathBuf {
         self.cluster.nodes[index].description.data_dir.clone()
     }
 
@@ -248,16 +282,19 @@ impl Runner {
     /// Copies the directories of `victims` while they are paused, for a later rollback.
     async fn save_copies(&mut self, victims: &[usize]) -> Result<()> {
         for &index in victims {
-            self.cluster.nodes[index].pause();
-            // SIGSTOP takes effect after each thread's current system call, so a file may still vanish.
-            let (source, destination) = (
-                self.get_data_directory(index),
-                self.get_copy_directory(index),
-            );
-            let copy = async || disk::copy_directory(&source, &destination);
-            crate::wait::wait_until("a copy of the directory", copy).await?;
-            self.cluster.nodes[index].resume();
+            self.save_copy(index, &self.get_copy_directory(index))
+                .await?;
         }
+        Ok(())
+    }
+
+    pub(super) async fn save_copy(&mut self, index: usize, destination: &Path) -> Result<()> {
+        self.cluster.nodes[index].pause();
+        // SIGSTOP takes effect after each thread's current system call, so a file may still vanish.
+        let source = self.get_data_directory(index);
+        let copy = async || disk::copy_directory(&source, destination);
+        crate::wait::wait_until("a copy of the directory", copy).await?;
+        self.cluster.nodes[index].resume();
         Ok(())
     }
 
@@ -276,14 +313,20 @@ impl Runner {
     async fn restore_directories(&mut self, victims: &[usize], is_rollback: bool) -> Result<()> {
         self.cluster.kill_nodes(victims).await?;
         for &index in victims {
-            let directory = self.get_data_directory(index);
-            match is_rollback {
-                true => disk::copy_directory(&self.get_copy_directory(index), &directory)?,
-                false => disk::empty_directory(&directory)?,
-            }
-            self.mark_durable(index)?;
+            let source = is_rollback.then(|| self.get_copy_directory(index));
+            self.restore_directory(index, source.as_deref())?;
         }
         Ok(())
+    }
+
+    /// Makes the directory of the stopped node at `index` a copy of `source`, or empties it.
+    pub(super) fn restore_directory(&self, index: usize, source: Option<&Path>) -> Result<()> {
+        let directory = self.get_data_directory(index);
+        match source {
+            Some(source) => disk::copy_directory(source, &directory)?,
+            None => disk::empty_directory(&directory)?,
+        }
+        self.mark_durable(index)
     }
 
     async fn damage_files(&mut self, victims: &[usize], damage: FileDamage) -> Result<()> {
@@ -304,7 +347,8 @@ impl Runner {
         }
     }
 
-    pub(super) async fn cut_power(&mut self, victims: &[usize]) -> Result<()> {
+    /// Kills `victims` and undoes their unsynced writes. Their flush records remain.
+    pub(super) async fn drop_unsynced_writes(&mut self, victims: &[usize]) -> Result<()> {
         self.cluster.kill_nodes(victims).await?;
         let simulator = self
             .power_loss
@@ -325,6 +369,7 @@ impl Runner {
     }
 
     async fn exchange_member(&mut self, index: usize) -> Result<()> {
+        self.save_images().await?;
         let mut method = self.rng.random_range(0..3);
         let is_stopped = self.rng.random();
         // Growth to an odd size is refused unless the earliest member reports its seeds.
@@ -371,6 +416,7 @@ impl Runner {
     pub(super) async fn finish_exchange(&mut self, index: usize, successor: Node) -> Result<()> {
         self.workload.wait_for_progress(50).await?;
         self.cluster.nodes[index].kill().await?;
+        self.cluster.check_logs()?;
         self.cluster.replace_node(index, successor)?;
         self.cluster.wait_until_healthy().await?;
         self.workload
@@ -413,8 +459,7 @@ impl Runner {
         damaged
             .iter()
             .try_for_each(|&index| self.cluster.nodes[index].restart())?;
-        // Several election timeouts. A correct cluster does nothing in this time.
-        sleep(Duration::from_secs(4)).await;
+        sleep(ELECTION_WAIT).await;
         Ok(())
     }
 }

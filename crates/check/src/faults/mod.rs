@@ -2,9 +2,11 @@
 
 pub mod disk;
 mod final_probe;
+mod heavy_clients;
 mod heavy_reads;
 mod heavy_writes;
 mod inject;
+mod membership;
 mod power_loss;
 mod recovery;
 mod runner;

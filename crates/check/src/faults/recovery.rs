@@ -24,6 +24,10 @@ impl Runner {
         let get_zone = |index: usize| &self.cluster.nodes[index].description.zone;
         let mut stopped = voters.clone();
         stopped.retain(|&index| get_zone(index) == get_zone(voters[0]));
+        // A majority that includes a node of release 0.1.0 waits for every member.
+        let version_1_voters = self.list_version_1_voters();
+        stopped.retain(|index| !version_1_voters.contains(index));
+        stopped.splice(..0, version_1_voters);
         stopped.truncate((voters.len() - 1) / 2);
         voters.retain(|index| !stopped.contains(index));
         self.cluster.kill_nodes(&stopped).await?;
@@ -34,7 +38,7 @@ impl Runner {
             let event = format!("{restarted:?} restart while {stopped:?} are down");
             self.note_event(event.clone());
             match self.power_loss.is_some() && self.rng.random() {
-                true => self.cut_power(restarted).await?,
+                true => self.drop_unsynced_writes(restarted).await?,
                 false => self.cluster.kill_nodes(restarted).await?,
             }
             (restarted.iter()).try_for_each(|&index| self.cluster.nodes[index].restart())?;
@@ -52,12 +56,22 @@ impl Runner {
         for (nodes, sign) in [(victims, victim_sign), (&all_nodes, 1), (&all_nodes, -1)] {
             let minutes = CLOCK_JUMP_MINUTES.choose(&mut self.rng).expect("not empty");
             let jump = json!({"clock_offset_ms": sign * minutes * 60_000});
+            let voter_count = self.cluster.replica_count;
+            let jumping_count = nodes.iter().filter(|&&index| index < voter_count).count();
+            // Half of an even number of voters also leaves no majority of correct clocks.
+            let is_majority = 2 * jumping_count >= voter_count;
+            if is_majority {
+                self.clock_jumps.record_transition();
+            }
             self.set_faults(nodes, jump).await?;
             sleep(CLOCK_JUMP_DURATION).await;
             self.set_faults(nodes, json!({"clock_offset_ms": 0}))
                 .await?;
             let progress = self.workload.wait_for_progress(30).await;
             progress.context("the cluster does not serve although its clocks are correct")?;
+            if is_majority {
+                self.clock_jumps.record_transition();
+            }
             self.note_event("the cluster serves".into());
         }
         Ok(())

@@ -9,16 +9,20 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
+use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
+use super::heavy_clients::ClockJumps;
 use super::inject::Fault;
+use super::membership::MIN_REDUNDANT_VOTERS;
 use super::power_loss::PowerLossSimulator;
 use crate::cluster::{ClusterOptions, LocalCluster};
 use crate::outcome::Outcome;
@@ -45,10 +49,16 @@ pub(super) struct Runner {
     pub rng: StdRng,
     /// Each returns a description of its outcome.
     pub heavy_clients: JoinSet<Result<String>>,
+    /// Held by the one heavy writer that may be retrying. It has the time at which the last one completed.
+    pub heavy_write_retry: Arc<Mutex<Option<Instant>>>,
+    pub clock_jumps: ClockJumps,
     pub schedule: Schedule,
+    pub initial_replica_count: usize,
+    /// The binary of release 0.1.0, until an upgrade from it has ended.
+    pub version_1_binary: Option<String>,
     start: Instant,
     events: Vec<String>,
-    fault_counts: BTreeMap<Fault, u64>,
+    pub fault_counts: BTreeMap<Fault, u64>,
 }
 
 /// Starts a cluster in `directory`, runs the schedule under load, and checks the history.
@@ -72,10 +82,22 @@ pub async fn run_upgrade(
     directory: &Path,
 ) -> Result<Outcome> {
     let loses_data = schedule.faults.iter().any(|fault| fault.loses_data());
+    let is_resized = schedule.faults.iter().any(|fault| fault.resizes_cluster());
+    // Such a schedule adds voters before each fault that loses data.
+    let may_grow = is_resized
+        || cluster_options.sharding.is_none()
+            && schedule
+                .faults
+                .iter()
+                .any(|fault| fault.revives_membership());
     ensure!(
-        !loses_data || cluster_options.replica_count >= 3,
+        !loses_data || may_grow || cluster_options.replica_count >= MIN_REDUNDANT_VOTERS,
         "faults that lose a node's data need at least 3 replicas, got {}",
         cluster_options.replica_count
+    );
+    ensure!(
+        !is_resized || cluster_options.sharding.is_none(),
+        "the faults `grow` and `shrink` need an unsharded cluster"
     );
     ensure!(
         cluster_options.sharding.is_some()
@@ -101,7 +123,11 @@ pub async fn run_upgrade(
         cluster,
         power_loss,
         heavy_clients: JoinSet::new(),
+        heavy_write_retry: Arc::default(),
+        clock_jumps: ClockJumps::default(),
         schedule,
+        initial_replica_count: cluster_options.replica_count,
+        version_1_binary: None,
         start: Instant::now(),
         events: Vec::new(),
         fault_counts: BTreeMap::new(),
@@ -179,8 +205,16 @@ impl Runner {
                 sleep(Duration::from_millis(self.rng.random_range(0..1000))).await;
             }
         }
+        while fault.loses_data() && self.cluster.replica_count < MIN_REDUNDANT_VOTERS {
+            self.add_voter().await?;
+        }
         let victims = self.start_fault(fault).await?;
-        if starts_healthy && fault.spares_majority() && self.is_minority(&victims) {
+        // A resize changes the indexes, and has its own checks of progress.
+        if starts_healthy
+            && fault.spares_majority()
+            && !fault.resizes_cluster()
+            && self.is_minority(&victims)
+        {
             let progress = self.workload.wait_for_progress(30).await;
             progress.with_context(|| {
                 format!("{fault:?} on the minority {victims:?} stopped the cluster")
@@ -240,8 +274,15 @@ impl Runner {
         sleep(if is_long { LONG_HOLD } else { short_hold }).await;
     }
 
+    /// Returns whether this injection of `fault` hits the earliest members, whose logs have the
+    /// most memberships. The first injection does, and then every second.
+    pub(super) fn targets_earliest_members(&self, fault: Fault) -> bool {
+        fault.revives_membership() && self.fault_counts[&fault] % 2 == 1
+    }
+
     /// Injects `fault` into random nodes, among them the leader half of the time, and returns them.
     async fn start_fault(&mut self, fault: Fault) -> Result<Vec<usize>> {
+        *self.fault_counts.entry(fault).or_default() += 1;
         let node_count = self.cluster.replica_count;
         let may_hit_majority = !fault.loses_data() && self.rng.random_bool(0.15);
         let maximum = if may_hit_majority {
@@ -255,17 +296,21 @@ impl Runner {
         if self.rng.random() {
             victims.sort_by_key(|&index| Some(index) != leader);
         }
+        if self.targets_earliest_members(fault) {
+            victims = self.cluster.list_indexes_by_age();
+        }
+        victims.retain(|&index| self.accepts_fault(index, fault));
         victims.truncate(self.rng.random_range(1..=maximum.max(1)));
         if fault.changes_shard_map() {
             victims.clear();
         } else if self.cluster.is_sharded() && self.rng.random_bool(0.8) {
-            if fault != Fault::MembershipChange && self.rng.random() {
+            if !fault.needs_log_victim() && self.rng.random() {
                 victims.clear();
             }
             victims.extend(self.select_index_victims());
+            victims.retain(|&index| self.accepts_fault(index, fault));
         }
         self.note_event(format!("{fault:?} on {victims:?}, leader {leader:?}"));
-        *self.fault_counts.entry(fault).or_default() += 1;
         self.inject_fault(fault, &victims).await?;
         Ok(victims)
     }

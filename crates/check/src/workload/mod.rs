@@ -37,6 +37,7 @@ use generator::STABLE_COLLECTION_COUNT;
 /// Above this many unfinished steps, new ones are skipped. Steps that wait to send a late copy count.
 const MAX_PENDING_STEPS: usize = 5000;
 const ROWS_PER_LOAD_WRITE: usize = 500;
+const VERSION_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const TICK_INTERVAL: Duration = Duration::from_millis(2);
 
 /// The shape of the workload.
@@ -63,7 +64,7 @@ pub struct WorkloadOptions {
     /// Distinguishes processes that record one run together
     #[arg(long, default_value_t = 0)]
     pub recorder: u8,
-    /// Check only what release 0.1.0 promises, because some nodes run it
+    /// Check only what release 0.1.0 promises, until every node reports a higher cluster version
     #[arg(long = "version-1-nodes")]
     pub has_version_1_nodes: bool,
 }
@@ -106,6 +107,22 @@ impl Workload {
     /// Checks all promises of this release from now on, whatever version the nodes report.
     pub fn require_current_version(&self) {
         self.context.recorder.set_version(ClusterVersion::CURRENT);
+    }
+
+    /// Raises the checked promises to each cluster version that every node reports. It never returns.
+    pub async fn follow_upgrades(&self) {
+        let recorder = &self.context.recorder;
+        loop {
+            tokio::time::sleep(VERSION_POLL_INTERVAL).await;
+            let mut version = ClusterVersion::CURRENT;
+            for target in recorder.list_targets() {
+                let status = target.endpoint.get_status().await.unwrap_or_default();
+                version = version.min(parse_version(&status["cluster_version"]));
+            }
+            if version > recorder.get_version(Uuid::max()) {
+                recorder.set_version(version);
+            }
+        }
     }
 
     /// Describes how many requests have succeeded so far.
@@ -176,11 +193,16 @@ async fn detect_version(context: &Context) {
     let mut version = ClusterVersion::CURRENT;
     for target in context.recorder.list_targets() {
         if let Ok(status) = target.endpoint.get_status().await {
-            let number = status["build"]["max_cluster_version"].as_u64().unwrap_or(1);
-            version = version.min(ClusterVersion::from_number(number as u32).unwrap_or(version));
+            version = version.min(parse_version(&status["build"]["max_cluster_version"]));
         }
     }
     context.recorder.set_version(version);
+}
+
+/// Returns the version in a `field` of a status, which release 0.1.0 omits.
+fn parse_version(field: &serde_json::Value) -> ClusterVersion {
+    let number = field.as_u64().unwrap_or(0).max(1);
+    ClusterVersion::from_number(number as u32).unwrap_or(ClusterVersion::CURRENT)
 }
 
 async fn load_collection(context: &Arc<Context>, collection: u8) -> Result<()> {

@@ -5,11 +5,14 @@ use std::time::Duration;
 use anyhow::Result;
 use tidegate_check::cluster::ClusterOptions;
 use tidegate_check::faults::{Fault, Schedule, run_upgrade};
+use tidegate_check::history::{Exchange, Mutation};
 use tidegate_check::workload::WorkloadOptions;
 
 use crate::{get_current_binary, get_released_binary};
 
-async fn check_upgrade(cluster: ClusterOptions, seed: u64) -> Result<()> {
+const BASIC_FAULTS: [Fault; 3] = [Fault::Kill, Fault::Partition, Fault::EmptyDirectory];
+
+async fn check_upgrade(cluster: ClusterOptions, seed: u64, faults: &[Fault]) -> Result<()> {
     let directory = tempfile::tempdir()?;
     let workload = WorkloadOptions {
         seed,
@@ -22,7 +25,7 @@ async fn check_upgrade(cluster: ClusterOptions, seed: u64) -> Result<()> {
         recorder: 0,
     };
     let schedule = Schedule {
-        faults: vec![Fault::Kill, Fault::Partition, Fault::EmptyDirectory],
+        faults: faults.to_vec(),
         minimum_duration: Duration::ZERO,
         is_verbose: true,
     };
@@ -32,13 +35,27 @@ async fn check_upgrade(cluster: ClusterOptions, seed: u64) -> Result<()> {
     for statistic in ["writes_acknowledged", "reads_checked", "rows_read_back"] {
         assert!(outcome.report.get_statistic(statistic) > 0, "{outcome}");
     }
+    // The workload sends no `delete_if` while it makes exemptions for release 0.1.0.
+    let has_conditional_delete = outcome.history.operations.iter().any(|operation| {
+        matches!(
+            &operation.exchange,
+            Exchange::Write { mutation: Mutation::Rows(changes), result: Ok(_), .. }
+                if changes.delete_if.is_some()
+        )
+    });
+    assert!(has_conditional_delete, "no delete_if was acknowledged");
     Ok(())
 }
 
 #[tokio::test]
 #[ignore = "needs the released binary"]
 async fn an_upgrade_keeps_every_promise() -> Result<()> {
-    check_upgrade(ClusterOptions::new(get_released_binary(), 3), 21).await
+    check_upgrade(
+        ClusterOptions::new(get_released_binary(), 3),
+        21,
+        &BASIC_FAULTS,
+    )
+    .await
 }
 
 #[tokio::test]
@@ -47,6 +64,40 @@ async fn an_upgrade_of_a_sharded_cluster_keeps_every_promise() -> Result<()> {
     check_upgrade(
         ClusterOptions::new(get_released_binary(), 3).with_shards(2, 1),
         22,
+        &BASIC_FAULTS,
+    )
+    .await
+}
+
+#[tokio::test]
+#[ignore = "needs the released binary"]
+async fn an_upgrade_keeps_every_promise_through_space_limits() -> Result<()> {
+    check_upgrade(
+        ClusterOptions::new(get_released_binary(), 3),
+        23,
+        &[Fault::DiskLimit, Fault::MemoryLimit],
+    )
+    .await
+}
+
+#[tokio::test]
+#[ignore = "needs the released binary"]
+async fn an_upgrade_keeps_every_promise_through_restarts_with_a_zone_down() -> Result<()> {
+    check_upgrade(
+        ClusterOptions::new(get_released_binary(), 3),
+        24,
+        &[Fault::RestartWithZoneDown],
+    )
+    .await
+}
+
+#[tokio::test]
+#[ignore = "needs the released binary"]
+async fn an_upgrade_keeps_every_promise_through_large_clock_jumps() -> Result<()> {
+    check_upgrade(
+        ClusterOptions::new(get_released_binary(), 3),
+        25,
+        &[Fault::LargeClockJump],
     )
     .await
 }
