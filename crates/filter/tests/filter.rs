@@ -255,17 +255,20 @@ fn a_difference_is_no_larger_than_both_filters() {
     assert_eq!(first.subtract(&second).count_operands(), 4_000);
 }
 
+/// A node validates a delete at the current version, and replicas apply it at version 2.
 #[test]
-fn two_array_equalities_count_as_one_condition_from_version_3() {
-    let parse_equalities = |count, version| {
-        let text = format!(r#"{{"$or":[{}]}}"#, vec![r#"{"a":[1]}"#; count].join(","));
-        Filter::parse_at_version(&text, version)
-    };
-    for (limit, version) in [
-        (MAX_FILTER_CONDITIONS, ClusterVersion::V2),
-        (2 * MAX_FILTER_CONDITIONS, ClusterVersion::V3),
-    ] {
-        assert!(parse_equalities(limit, version).is_ok());
-        assert!(parse_equalities(limit + 1, version).is_err());
+fn condition_limit_is_the_same_at_every_version() {
+    for condition in [r#"{"a":[1]}"#, r#"{"a":{"$gt":1}}"#] {
+        for count in [MAX_FILTER_CONDITIONS, MAX_FILTER_CONDITIONS + 1] {
+            let text = format!(r#"{{"$or":[{}]}}"#, vec![condition; count].join(","));
+            for version in [
+                ClusterVersion::V1,
+                ClusterVersion::V2,
+                ClusterVersion::CURRENT,
+            ] {
+                let result = Filter::parse_at_version(&text, version);
+                assert_eq!(result.is_ok(), count == MAX_FILTER_CONDITIONS);
+            }
+        }
     }
 }
