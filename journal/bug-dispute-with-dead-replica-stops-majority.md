@@ -2,21 +2,25 @@
 
 **Found by:** An independent tester of the fixes to checksums and space alarms (a model).
 
+Status: open
+
 **How it showed:** A damaged replica disputed with an intact one and died. The third needed a checkpoint, which the
 intact one refused, so nothing committed. Before the fix of bug 11, silence ended the dispute.
 
 **Cause:** A disputed replica sends no checkpoint, and only an answer or a committed removal ends a dispute.
 
-**Fix:** From cluster version 3, a disputed replica sends its checkpoint after 10 comparisons in which no opponent
-answered, or only ones with a load mismatch. Bug 11 does not return: the copy is unverified, so it outvotes nobody, and it
-inherits the dispute. A replica refuses a checkpoint whose dispute names it, unless its own rows are proven damaged. So
-both versions of the rows last until an operator or a load mismatch decides.
+**Why it is open:** Sending a checkpoint while the opponent is silent breaks the documented rule, and would let a
+damaged survivor spread its rows, which is bug 11. Starting an empty node at the URL of the dead one
+ends the outage; `checksum.problem` and docs/checksums.md now say so.
 
-**Cost:** Writes stop for about 10 s. If the survivor is the wrong one and nothing shows it, the lagging replica's old
-rows are replaced, and two `disputed` replicas serve the wrong rows instead of one. An opponent that returns after the log
-was truncated cannot catch up until the dispute is decided.
+**An attempt that was undone (0a6394e):** A disputed replica sent its checkpoint after 10 comparisons in which no opponent
+answered, or only ones with a load mismatch. The copy was unverified and inherited the dispute, and the opponent refused
+such a checkpoint, so both versions of the rows lasted. Writes resumed after about 10 s. But a damaged survivor spread its
+rows, and [the intact replica could not win](bug-intact-replica-cannot-win-dispute.md). Without a load mismatch, a survivor
+sees the same whether it or its opponent is wrong, so no rule on silence is safe. Wrong rows are worse than an outage with
+a remedy. Not tried: recording that the opponent reported a load mismatch, and sending only then.
 
-**Tests:** `a_majority_commits_without_an_opponent_and_does_not_replace_its_rows` and
-`an_opponent_with_a_load_mismatch_blocks_no_state_transfer`.
-The script of bug 11 now fails its setup: its damaged replica has a load mismatch, so the dispute ends before the
-script's trigger.
+**Tests:** `a_dispute_outlasts_silence_and_a_restart_and_ends_when_a_disk_is_emptied` shows both the refusal and the
+remedy.
+
+**Expected failure.** `tests/known_bugs/timing_dependent/dispute_with_dead_replica_stops_majority.py`.

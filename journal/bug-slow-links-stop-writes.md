@@ -10,7 +10,8 @@ more, which changes nothing on fast links. A strong read's confirmation waits fo
 
 **Cost.** openraft ties the lease to the election timeout, and cannot change either while it runs. The fallback election
 therefore starts after 1.2 to 2 s instead of 0.6 to 0.8 s, and a split vote is repeated after up to 1 s instead of 0.4 s.
-The [usual failover](fast-failover.md) does not wait for either. Round trips of 1 s or more still stop writes.
+The [usual failover](fast-failover.md) does not wait for either, and
+[neither does a repeated one](bug-second-stall-delays-failover.md). Round trips of 1 s or more still stop writes.
 
 **Test.** `writes_strong_reads_and_elections_succeed_at_round_trips_of_half_a_second`. In the tester's script, 35 of 35
 writes succeed, with no handover.

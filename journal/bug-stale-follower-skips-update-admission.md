@@ -13,4 +13,7 @@ would not do, because a second of writes can widen thousands of rows.
 **Cost.** A round trip to the leader and its quorum for each write with 8 or more updates, and for every update on a
 lagging node. Below cluster version 3 the leader cannot be asked.
 
+**Replaced.** That measurement could be outdated too. [A bound in the command](bug-queued-updates-abort-replicas.md) now
+covers this case, and the round trip is gone.
+
 **Test.** `a_follower_with_smaller_versions_refuses_an_update_that_does_not_fit`.

@@ -62,6 +62,26 @@ pub enum Operation<'a> {
     /// Advances a write that is too costly for one command.
     #[serde(borrow)]
     Staged(staged::StagedCommand<'a>),
+    /// Like [`ChangeRows`](Self::ChangeRows), with a bound on what its updates copy. It needs
+    /// cluster version 3.
+    BoundedChangeRows {
+        /// The changes.
+        #[serde(borrow)]
+        changes: RowChanges<'a>,
+        /// The [`cost`] that the accepting node estimated from its rows.
+        cost: Duration,
+        /// If the stored rows that it updates are larger, the result is [`Progress::RowsTooLarge`].
+        max_row_bytes: usize,
+    },
+    /// Like [`Staged`](Self::Staged), with the same bound on the preparation and the commit. It
+    /// needs cluster version 3.
+    BoundedStaged {
+        /// The command.
+        #[serde(borrow)]
+        staged: staged::StagedCommand<'a>,
+        /// See [`BoundedChangeRows`](Self::BoundedChangeRows).
+        max_row_bytes: usize,
+    },
 }
 
 /// Everything that one write can ask for. All of it applies, or none.
@@ -184,7 +204,23 @@ impl<'a> Upsert<'a> {
     }
 }
 
-impl Operation<'_> {
+impl<'a> Operation<'a> {
+    /// Returns the operation that applies `changes`, which is bounded if `max_row_bytes` is given.
+    pub fn from_changes(
+        changes: RowChanges<'a>,
+        cost: Duration,
+        max_row_bytes: Option<usize>,
+    ) -> Self {
+        match max_row_bytes {
+            Some(max_row_bytes) => Self::BoundedChangeRows {
+                changes,
+                cost,
+                max_row_bytes,
+            },
+            None => Self::ChangeRows { changes, cost },
+        }
+    }
+
     /// Returns whether the operation can make the rows or the indexes larger.
     pub fn may_grow_data(&self) -> bool {
         let adds_rows = |base: &ConditionalWrite<'_>| {
@@ -194,8 +230,10 @@ impl Operation<'_> {
             Self::CreateCollection(_) | Self::SetIndexKind(_) => true,
             Self::Write(write) => !write.upserts.is_empty(),
             Self::ConditionalWrite(write) => adds_rows(write),
-            Self::ChangeRows { changes, .. } => adds_rows(&changes.base),
-            Self::Staged(command) => match command.action {
+            Self::ChangeRows { changes, .. } | Self::BoundedChangeRows { changes, .. } => {
+                adds_rows(&changes.base)
+            }
+            Self::Staged(staged) | Self::BoundedStaged { staged, .. } => match staged.action {
                 staged::StagedAction::AddPart { part, .. } => {
                     RowChanges::decode_part(part).is_ok_and(|changes| adds_rows(&changes.base))
                 }

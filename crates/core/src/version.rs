@@ -80,6 +80,7 @@ impl Operation<'_> {
     #[deny(clippy::wildcard_enum_match_arm)]
     pub fn get_required_version(&self) -> ClusterVersion {
         match self {
+            Self::BoundedChangeRows { .. } | Self::BoundedStaged { .. } => ClusterVersion::V3,
             Self::CreateCollection(_)
             | Self::DropCollection
             | Self::Write(_)

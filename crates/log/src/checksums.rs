@@ -8,7 +8,7 @@ mod votes;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::{OptionFuture, join_all};
@@ -29,8 +29,6 @@ use crate::{ReplicatedLog, admin};
 const COMPARISON_INTERVAL: Duration = Duration::from_secs(1);
 /// Replicas that are more seconds apart than this are not compared.
 const REPORTED_SAMPLE_COUNT: usize = 16;
-/// A replica in a dispute sends checkpoints after this many comparisons without an opponent's answer.
-const MAX_SILENT_COMPARISON_COUNT: u32 = 10;
 
 /// The voters whose rows differ from a node's, each with the timestamp of a sample that differed.
 pub(crate) type Disputes = BTreeMap<ReplicaId, Timestamp>;
@@ -68,10 +66,6 @@ pub(crate) struct Checksums {
     is_divergent: AtomicBool,
     /// Signals that a majority without this divergent node has just reported intact data.
     replacement_confirmed: Notify,
-    /// The consecutive comparisons of a dispute that no opponent without a load mismatch answered.
-    silent_comparison_count: AtomicU32,
-    /// The disputes of the source of the last accepted checkpoint offer.
-    source_disputes: Mutex<Disputes>,
 }
 
 impl Checksums {
@@ -109,65 +103,28 @@ impl Checksums {
         self.update_markers(|markers| {
             self.history.clear();
             markers.is_unverified = true;
-            markers.disputes.append(&mut self.source_disputes.lock());
         });
         self.save_markers(store)
     }
 
-    /// Records that a peer's rows have replaced those of `store`. It blocks.
-    pub(crate) fn clear_load_mismatch(&self, store: &Store) {
-        self.update_markers(|markers| markers.has_load_mismatch = false);
+    pub(crate) fn has_load_mismatch(&self) -> bool {
+        self.markers.lock().has_load_mismatch
+    }
+
+    pub(crate) fn is_unverified(&self) -> bool {
+        self.markers.lock().is_unverified
+    }
+
+    /// Undoes [`Self::mark_unverified`] after an installation that changed nothing. It blocks.
+    pub(crate) fn clear_unverified(&self, store: &Store) {
+        self.update_markers(|markers| markers.is_unverified = false);
         self.try_save_markers(store);
     }
 
-    /// Fails unless this node may send a checkpoint, and returns the disputes that a copy inherits.
-    ///
-    /// Rows that may be wrong are sent only if no replica with credible other rows is available.
-    pub(crate) fn authorize_offer(&self, version: ClusterVersion) -> Result<Disputes> {
-        let markers = self.markers.lock();
-        if markers.has_load_mismatch {
-            return Err(Error::unavailable(
-                "the node loaded other rows than its checkpoint was written from",
-            ));
-        }
-        let is_unopposed = version >= ClusterVersion::V3
-            && self.silent_comparison_count.load(Ordering::Relaxed) >= MAX_SILENT_COMPARISON_COUNT;
-        match markers.get_state() {
-            ChecksumState::Consistent => Ok(Disputes::new()),
-            ChecksumState::Disputed if is_unopposed => Ok(markers.disputes.clone()),
-            _ => Err(Error::unavailable(
-                "the node's rows differ from another replica's",
-            )),
-        }
-    }
-
-    /// Keeps the `disputes` of a checkpoint's source for its installation. Fails if one is with this
-    /// node, `replica`, whose rows may be the only right ones.
-    pub(crate) fn accept_offer(
-        &self,
-        replica: ReplicaId,
-        mut disputes: Disputes,
-    ) -> io::Result<()> {
-        let is_damaged = self.is_divergent() || self.markers.lock().has_load_mismatch;
-        if disputes.remove(&replica).is_some() && !is_damaged {
-            return Err(io::Error::other(
-                "the source's rows are in a dispute with this node's; empty the disks of the wrong replicas",
-            ));
-        }
-        *self.source_disputes.lock() = disputes;
-        Ok(())
-    }
-
-    fn count_silent_comparison(&self, disputes: &Disputes, credible_voters: &[ReplicaId]) {
-        if disputes.is_empty()
-            || credible_voters
-                .iter()
-                .any(|voter| disputes.contains_key(voter))
-        {
-            self.silent_comparison_count.store(0, Ordering::Relaxed);
-        } else {
-            self.silent_comparison_count.fetch_add(1, Ordering::Relaxed);
-        }
+    /// Records that all rows that `store` loaded have been replaced. It blocks.
+    pub(crate) fn clear_load_mismatch(&self, store: &Store) {
+        self.update_markers(|markers| markers.has_load_mismatch = false);
+        self.try_save_markers(store);
     }
 
     fn update_markers<T>(&self, update: impl FnOnce(&mut Markers) -> T) -> T {
@@ -218,7 +175,7 @@ impl ReplicatedLog {
     /// Returns whether a start loaded other rows than its checkpoint was written from, and no
     /// majority has shared them since.
     pub fn has_load_mismatch(&self) -> bool {
-        self.context.checksums.markers.lock().has_load_mismatch
+        self.context.checksums.has_load_mismatch()
     }
 
     /// Returns this node's recent checksums that a majority of the voters shares.
@@ -244,12 +201,7 @@ pub(crate) fn report_checksums(context: &Context) -> Result<Response, RequestErr
         return Err(RequestError::Recovering);
     }
     let markers = context.checksums.markers.lock();
-    if markers.has_load_mismatch && context.required_version.get() >= ClusterVersion::V3 {
-        Ok(Response::ChecksumsWithLoadMismatch {
-            report: build_report(context),
-            is_unverified: markers.is_unverified,
-        })
-    } else if !markers.is_unverified {
+    if !markers.is_unverified {
         Ok(Response::Checksums(build_report(context)))
     } else if context.required_version.get() >= ClusterVersion::V3 {
         Ok(Response::UnverifiedChecksums(build_report(context)))
@@ -317,15 +269,6 @@ pub(crate) async fn run_comparisons(context: Arc<Context>) {
         let (responses, ()) =
             tokio::join!(join_all(requests), end_obsolete_disputes(&context, &voters));
         let is_admitted = context.get_recovery_cause().is_none();
-        let credible_voters = Vec::from_iter(responses.iter().flatten().filter_map(
-            |(replica, response)| {
-                matches!(
-                    response,
-                    Response::Checksums(_) | Response::UnverifiedChecksums(_)
-                )
-                .then_some(*replica)
-            },
-        ));
         // The lock keeps samples of the rows before an installation from verifying the new ones.
         checksums.update_markers(|markers| {
             let own = build_report(&context);
@@ -338,7 +281,6 @@ pub(crate) async fn run_comparisons(context: Arc<Context>) {
                     (votes.unverified).extend(markers.is_unverified.then_some(replica));
                 }
                 is_divergence_final = record_comparison(checksums, markers, &votes, own);
-                checksums.count_silent_comparison(&markers.disputes, &credible_voters);
             } else if votes.has_any_majority() {
                 // These requests followed this node's own verdict. Of two nodes that counted each
                 // other toward their verdicts, at least one therefore lacks the other's answer now.
@@ -415,10 +357,6 @@ fn collect_votes(
         let (report, is_unverified) = match response {
             Response::Checksums(report) => (report, false),
             Response::UnverifiedChecksums(report) => (report, true),
-            Response::ChecksumsWithLoadMismatch {
-                report,
-                is_unverified,
-            } => (report, is_unverified),
             _ => continue,
         };
         unverified.extend(is_unverified.then_some(replica));

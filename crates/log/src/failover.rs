@@ -26,8 +26,8 @@ use crate::transport::{Request, Response};
 
 /// The leader is pinged when its next message is overdue by this time.
 const PING_DELAY: Duration = Duration::from_millis(12);
-/// The ping's timeout, unless the interval between the leader's messages or twice the longest recent
-/// round trip is more.
+/// The ping's timeout, unless the interval between the leader's messages or the recent round trips
+/// require more.
 const MIN_PING_TIMEOUT: Duration = Duration::from_millis(35);
 const PRE_VOTE_RETRY_INTERVAL: Duration = Duration::from_millis(3);
 
@@ -127,9 +127,16 @@ pub(crate) async fn run_failure_detector(context: &Arc<Context>, consensus: &Con
     loop {
         context.detector.set_leader(None);
         let leader = context.wait_for_leader().await;
+        let leader_change = async {
+            context
+                .wait_for_view(|view| view.leader != Some(leader))
+                .await;
+            // The view forgets a silent leader before its lease ends, which only a suspicion overrides.
+            timeout(LEADER_LEASE, context.wait_for_leader()).await
+        };
         tokio::select! {
             biased;
-            _ = context.wait_for_view(|view| view.leader != Some(leader)) => {}
+            _ = leader_change => {}
             () = watch_leader(context, consensus, leader), if leader != context.get_replica() => {}
         }
     }
@@ -171,7 +178,7 @@ async fn watch_leader(context: &Arc<Context>, consensus: &Consensus, leader: Rep
 
 /// The timeout starts with the ping, so a stall of this node before it is not held against the leader.
 async fn is_leader_alive(context: &Arc<Context>, leader: ReplicaId, min_timeout: Duration) -> bool {
-    let ping_timeout = min_timeout.max(2 * context.health.get_max_round_trip(leader));
+    let ping_timeout = min_timeout.max(context.health.compute_ping_timeout(leader));
     let sent_at = Instant::now();
     // A task of its own records a late answer too, which lengthens the next timeout.
     let ping = tokio::spawn(ping_peer(context.clone(), leader, sent_at));

@@ -7,7 +7,7 @@ use openraft::LinearizerOption;
 use tidegate_core::Error;
 
 use crate::batch::{BatchPart, CommandBatch};
-use crate::checksums::report_checksums;
+use crate::checksums::{ChecksumState, report_checksums};
 use crate::consensus::{Consensus, LEADER_LEASE};
 use crate::context::Context;
 use crate::proposer::FORWARD_TIMEOUT;
@@ -114,7 +114,18 @@ pub(crate) async fn handle_request(
         Request::FetchEntries { after } => {
             Response::Entries(catch_up::read_committed_entries(&consensus, after).await?)
         }
-        Request::FetchCheckpointOffer => transfer::offer_checkpoint(context, &consensus)?,
+        // Rows that may be wrong must not spread.
+        Request::FetchCheckpointOffer
+            if context.checksums.get_state() != ChecksumState::Consistent =>
+        {
+            return Err(Error::unavailable(
+                "the node's rows differ from another replica's or from the saved ones",
+            )
+            .into());
+        }
+        Request::FetchCheckpointOffer => {
+            Response::CheckpointOffer(transfer::offer_checkpoint(context, &consensus)?)
+        }
         Request::FetchChecksums => report_checksums(context)?,
         Request::FetchFreeMemory => Response::FreeMemory(context.health.get_free_memory_bytes()),
         Request::FindMemoryShortage { needed_bytes } => {

@@ -10,11 +10,9 @@ use openraft::storage::{ApplyResponder, EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, LogIdOptionExt, RaftSnapshotBuilder, alias};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidegate_core::{ClusterVersion, Watermark};
-use tidegate_store::file::create_corruption_error;
+use tidegate_core::{ClusterVersion, CollectionId, Watermark};
 use tidegate_store::{Checksum, Store, StoreWriter};
 
-use crate::TIMING_TARGET;
 use crate::apply_policy::ApplyPolicy;
 use crate::context::Context;
 use crate::host::read_boot_time;
@@ -24,6 +22,7 @@ use crate::raft_types::{
     CommandResults, Entry, LogId, Proposal, SnapshotMeta, StoredMembership, Types, get_term,
 };
 use crate::rejoin::get_epoch;
+use crate::{ReplicatedLog, TIMING_TARGET};
 
 const STATE_FORMAT_VERSION: u32 = 1;
 
@@ -75,6 +74,21 @@ impl AppliedState {
     }
 }
 
+impl ReplicatedLog {
+    /// Fails if a checkpoint's `log_state` has another checksum than `loaded`, that of its rows.
+    pub fn verify_checkpoint_rows(log_state: &[u8], loaded: Checksum) -> io::Result<()> {
+        match AppliedState::decode_with_checksum(log_state)? {
+            (_, Some(saved)) if saved != loaded => Err(io::Error::new(
+                io::ErrorKind::InvalidData,
+                format!(
+                    "the checkpoint's rows have checksum {loaded}, but were saved with {saved}"
+                ),
+            )),
+            _ => Ok(()),
+        }
+    }
+}
+
 /// Returns the state in the newest durable checkpoint.
 pub(crate) fn get_checkpoint_state(store: &Store) -> io::Result<AppliedState> {
     Ok(decode_checkpoint(store)?.0)
@@ -99,6 +113,8 @@ struct Inner {
     writer: StoreWriter,
     state: AppliedState,
     policy: ApplyPolicy,
+    /// The remaining collections of a start with a load mismatch.
+    suspect_collections: Vec<CollectionId>,
 }
 
 impl Applier {
@@ -111,12 +127,22 @@ impl Applier {
         let has_load_mismatch =
             saved_checksum.is_some_and(|saved| saved != writer.compute_checksum());
         (context.checksums).load_markers(&context.store, has_load_mismatch)?;
+        let mut suspect_collections = Vec::new();
+        if context.checksums.has_load_mismatch() {
+            let snapshot = context.store.pin_latest();
+            suspect_collections.extend(
+                snapshot
+                    .list_tables()
+                    .map(|table| table.get_collection().id),
+            );
+        }
         Ok(Self {
             context,
             inner: Mutex::new(Inner {
                 writer,
                 state,
                 policy: ApplyPolicy::default(),
+                suspect_collections,
             }),
             checkpoint_lock: Mutex::new(()),
             generation: AtomicU64::new(0),
@@ -229,7 +255,21 @@ impl Applier {
             }
             unsent = responder.zip(Some(self.apply_entry(inner, entry)));
         }
+        self.end_obsolete_load_mismatch(inner);
         Ok(unsent)
+    }
+
+    /// A sole voter has no peer to compare with. Its load mismatch ends once every collection that
+    /// it loaded has been dropped or replaced by a restore.
+    fn end_obsolete_load_mismatch(&self, inner: &mut Inner) {
+        if inner.suspect_collections.is_empty() || inner.state.membership.voter_ids().count() > 1 {
+            return;
+        }
+        let snapshot = self.context.store.pin_latest();
+        if (inner.suspect_collections.iter()).all(|&id| snapshot.get_table(id).is_none()) {
+            inner.suspect_collections.clear();
+            (self.context.checksums).clear_load_mismatch(&self.context.store);
+        }
     }
 
     fn apply_entry(&self, inner: &mut Inner, entry: Entry) -> CommandResults {
@@ -237,6 +277,7 @@ impl Applier {
             writer,
             state,
             policy,
+            ..
         } = inner;
         state.last_applied = Some(entry.log_id);
         let epoch = get_epoch(get_term(&entry.log_id));
@@ -297,22 +338,25 @@ impl Applier {
         let _checkpoint_guard = self.checkpoint_lock.lock();
         let mut inner = self.inner.lock();
         self.check_generation(generation)?;
-        (self.context.checksums).mark_unverified(&self.context.store)?;
-        let verify_rows =
-            |log_state: &[u8], loaded| match AppliedState::decode_with_checksum(log_state)? {
-                (_, Some(saved)) if saved != loaded => Err(create_corruption_error(
-                    directory,
-                    format!("its rows have checksum {loaded}, but were saved with {saved}"),
-                )),
-                _ => Ok(()),
-            };
-        let installed = (inner.writer).install_verified_checkpoint(directory, verify_rows);
+        let Context {
+            checksums, store, ..
+        } = &*self.context;
+        let mut may_have_copy = checksums.is_unverified();
+        // The marker precedes the verification, because a start finishes an interrupted installation.
+        checksums.mark_unverified(store)?;
+        let installed =
+            (inner.writer).install_verified_checkpoint(directory, |log_state, loaded| {
+                ReplicatedLog::verify_checkpoint_rows(log_state, loaded)
+                    .inspect(|()| may_have_copy = true)
+            });
         if let Err(error) = fs::remove_dir_all(directory) {
             tracing::debug!(%error, ?directory, "cannot remove the download directory");
+        } else if !may_have_copy {
+            checksums.clear_unverified(store);
         }
         inner.state = AppliedState::decode(&installed.map_err(io::Error::other)?.log_state)?;
         (self.context.identity).set_epoch_starts(&inner.state.epoch_starts);
-        (self.context.checksums).clear_load_mismatch(&self.context.store);
+        checksums.clear_load_mismatch(store);
         Ok(())
     }
 }
@@ -478,6 +522,12 @@ mod tests {
         let result = applier.install_checkpoint(0, &directories[0].path().join("rows"));
         assert!(result.unwrap_err().to_string().contains("were saved with"));
         assert!(store.get_checkpoint().is_none());
+        assert!(
+            !directories[1]
+                .path()
+                .join("rows/checksum-unverified")
+                .exists()
+        );
         assert!(
             directories[1]
                 .path()

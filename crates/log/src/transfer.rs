@@ -92,8 +92,7 @@ impl CheckpointLeases {
 pub(crate) fn offer_checkpoint(
     context: &Context,
     consensus: &Consensus,
-) -> Result<Response, RequestError> {
-    let disputes = (context.checksums).authorize_offer(context.required_version.get())?;
+) -> Result<CheckpointOffer, RequestError> {
     let checkpoint = context
         .store
         .get_checkpoint()
@@ -108,10 +107,7 @@ pub(crate) fn offer_checkpoint(
         files: files.collect(),
     };
     (context.checkpoint_leases.leases.lock()).push((checkpoint, Instant::now()));
-    Ok(match disputes.is_empty() {
-        true => Response::CheckpointOffer(offer),
-        false => Response::DisputedCheckpointOffer(offer, disputes),
-    })
+    Ok(offer)
 }
 
 pub(crate) async fn read_chunk(context: &Context, request: ChunkRequest) -> Result<Bytes, Error> {
@@ -136,12 +132,9 @@ pub(crate) async fn download_checkpoint(
 ) -> io::Result<(Vote, Vec<EpochStart>, Snapshot)> {
     let peer = Peer::from_member(context, source);
     let response = peer.call(Lane::CatchUp, Request::FetchCheckpointOffer, FETCH_TIMEOUT);
-    let (offer, disputes) = match response.await.map_err(io::Error::other)? {
-        Response::CheckpointOffer(offer) => (offer, Default::default()),
-        Response::DisputedCheckpointOffer(offer, disputes) => (offer, disputes),
-        _ => return Err(io::Error::other("the source offered no checkpoint")),
+    let Response::CheckpointOffer(offer) = response.await.map_err(io::Error::other)? else {
+        return Err(io::Error::other("the source offered no checkpoint"));
     };
-    (context.checksums).accept_offer(context.get_replica(), disputes)?;
     let state = AppliedState::decode(&offer.log_state)?;
     if state.last_applied <= committed {
         return Err(io::Error::other("the source's checkpoint is not newer"));

@@ -137,7 +137,7 @@ fn open_store(config: &NodeConfig) -> io::Result<(Arc<Store>, StoreWriter)> {
     let options = StoreOptions {
         checkpoint_interval_bytes: default_interval_bytes.min(config.log_retention_bytes / 2),
     };
-    match Store::open(&rows_directory, options) {
+    match Store::open_verified(&rows_directory, options, ReplicatedLog::verify_checkpoint_rows) {
         Err(error) if error.is_corruption() && config.has_peer_seeds() && !is_sole_copy(&config.build_log_config().directory)? => {
             let quarantine = config.data_directory.join(format!("corrupt-{:08x}", rand::random::<u32>()));
             tracing::error!(%error, ?quarantine, "the row store is corrupt; moving it aside and rejoining");

@@ -45,9 +45,19 @@ impl Store {
         directory: &Path,
         options: StoreOptions,
     ) -> Result<(Arc<Self>, StoreWriter), StoreError> {
+        Self::open_verified(directory, options, |_, _| Ok(()))
+    }
+
+    /// Like [`open`](Self::open), but finishes an interrupted installation only if `verify_rows`
+    /// accepts it, as in [`StoreWriter::install_verified_checkpoint`].
+    pub fn open_verified(
+        directory: &Path,
+        options: StoreOptions,
+        verify_rows: impl FnOnce(&[u8], crate::Checksum) -> std::io::Result<()>,
+    ) -> Result<(Arc<Self>, StoreWriter), StoreError> {
         let checkpoint = Arc::default();
         let (checkpointer, state) =
-            Checkpointer::open(directory, options, Arc::clone(&checkpoint))?;
+            Checkpointer::open(directory, options, Arc::clone(&checkpoint), verify_rows)?;
         Ok(Self::assemble(state, checkpoint, Some(checkpointer)))
     }
 

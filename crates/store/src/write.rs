@@ -20,6 +20,7 @@ use tidegate_core::validation::{
 use tidegate_core::{ClusterVersion, CollectionSettings, Error, ErrorCode, Result, Timestamp};
 use tidegate_filter::Filter;
 
+pub(crate) use self::cost::measure_updated_rows;
 pub(crate) use self::preparation::Preparation;
 use self::preparation::find_current;
 use self::update::{compute_attributes, stage_update};

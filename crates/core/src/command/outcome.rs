@@ -12,7 +12,7 @@ pub struct CommandOutcome {
     /// The rows that a write's deletes and filter removed. Messages and checkpoints of cluster
     /// version 1 do not carry it.
     pub deleted_count: Option<u32>,
-    /// Only the preparation of a staged write can be other than complete.
+    /// Only a bounded command or the preparation of a staged write can be other than complete.
     pub progress: Progress,
 }
 
@@ -25,6 +25,9 @@ pub enum Progress {
     Incomplete,
     /// Another staged write is preparing updates of the same collection.
     Blocked,
+    /// The updated rows exceed the command's `max_row_bytes`. No row has changed, and the
+    /// `request_id` is not recorded. For a command that would change rows, all replicas agree on this.
+    RowsTooLarge,
 }
 
 impl CommandOutcome {

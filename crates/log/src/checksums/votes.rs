@@ -216,13 +216,14 @@ mod tests {
 
     #[test]
     fn a_load_mismatch_proves_divergence_only_with_an_opposing_majority() {
-        for (replicas, expected) in [
-            (["x", "a", "A"], Divergent),
-            (["x", "a", "-"], Disputed),
-            (["x", "X", "a"], Disputed),
-            (["a", "A", "-"], Disputed),
-            (["a", "a", "-"], Consistent),
-            (["ax", "ab", "-B"], Disputed),
+        // The mismatch alone makes the state `Disputed`, so the opponents are compared too.
+        for (replicas, expected, expected_opponents) in [
+            (["x", "a", "A"], Divergent, vec![]),
+            (["x", "a", "-"], Disputed, vec![1]),
+            (["x", "X", "a"], Disputed, vec![2]),
+            (["a", "A", "-"], Disputed, vec![]),
+            (["a", "a", "-"], Consistent, vec![]),
+            (["ax", "ab", "-B"], Disputed, vec![1, 2]),
         ] {
             let mut markers = Markers {
                 has_load_mismatch: true,
@@ -230,6 +231,8 @@ mod tests {
             };
             let state = update_state(&mut markers, &[&[0, 1, 2]], &replicas);
             assert_eq!(state, expected, "{replicas:?}");
+            let opponents = Vec::from_iter(markers.disputes.into_keys());
+            assert_eq!(opponents, expected_opponents, "{replicas:?}");
         }
     }
 

@@ -28,6 +28,8 @@ const PING_INTERVAL: Duration = Duration::from_millis(500);
 const SHORT_PING_INTERVAL: Duration = Duration::from_millis(100);
 const MEAN_WINDOW: Duration = Duration::from_millis(1500);
 const MAX_WINDOW: Duration = Duration::from_secs(3);
+/// The longest ping timeout on a fast link. It lets an election end within 800 ms of silence.
+const MAX_STALL_TIMEOUT: Duration = Duration::from_millis(600);
 /// A peer is unreachable after this long without an answer, and a node is cut off after as long again
 /// without a way to a leader.
 const REACHABILITY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -79,9 +81,18 @@ pub(crate) struct HealthMonitor {
 }
 
 impl HealthMonitor {
-    pub(crate) fn get_max_round_trip(&self, replica: ReplicaId) -> Duration {
+    /// Returns twice the longest recent round trip to `replica`. It exceeds [`MAX_STALL_TIMEOUT`]
+    /// only as far as the shortest one requires.
+    pub(crate) fn compute_ping_timeout(&self, replica: ReplicaId) -> Duration {
+        let compute_timeout = |peer: &PeerState| {
+            let timeouts = peer
+                .iter_round_trips(MAX_WINDOW)
+                .map(|round_trip| 2 * round_trip);
+            let max_timeout = timeouts.clone().min()?.max(MAX_STALL_TIMEOUT);
+            Some(timeouts.max()?.min(max_timeout))
+        };
         (self.peers.lock().get(&replica))
-            .and_then(|peer| peer.iter_round_trips(MAX_WINDOW).max())
+            .and_then(compute_timeout)
             .unwrap_or_default()
     }
 
@@ -253,5 +264,21 @@ async fn detect_cut_off(context: &Context) {
             false => isolated_time + SHORT_PING_INTERVAL,
         };
         (context.health.is_cut_off).store(isolated_time >= REACHABILITY_TIMEOUT, Ordering::Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_slow_link_extends_the_ping_timeout_beyond_the_limit() {
+        for (round_trips_ms, expected_ms) in [([1, 40], 80), ([1, 1500], 600), ([500, 500], 1000)] {
+            let monitor = HealthMonitor::default();
+            for round_trip in round_trips_ms.map(Duration::from_millis) {
+                monitor.record_answer(1, round_trip, NodeHealth::default());
+            }
+            assert_eq!(monitor.compute_ping_timeout(1).as_millis(), expected_ms);
+        }
     }
 }

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use tidegate_core::ClusterVersion;
+use tidegate_core::command::Operation;
 use tidegate_log::ChecksumState::{self, *};
 use tidegate_store::{Effect, ResolvedChange, Store, StoreOptions};
 
@@ -97,8 +99,17 @@ async fn create_dispute(cluster: &Cluster, damage_rows: fn(&Node)) -> [&Node; 3]
 
 #[tokio::test]
 async fn a_dispute_outlasts_silence_and_a_restart_and_ends_when_a_disk_is_emptied() {
+    assert_dispute_lasts_until_disk_is_emptied(delete_stored_row_and_checksum).await;
+}
+
+#[tokio::test]
+async fn a_dispute_outlasts_silence_also_if_the_opponent_has_a_load_mismatch() {
+    assert_dispute_lasts_until_disk_is_emptied(delete_stored_row).await;
+}
+
+async fn assert_dispute_lasts_until_disk_is_emptied(damage_rows: fn(&Node)) {
     let cluster = start_cluster().await;
-    let [intact, damaged, lagging] = create_dispute(&cluster, delete_stored_row_and_checksum).await;
+    let [intact, damaged, lagging] = create_dispute(&cluster, damage_rows).await;
     lagging.start();
     block_link(intact, damaged);
     tokio::time::sleep(2 * OBSERVATION_PERIOD).await;
@@ -230,36 +241,20 @@ async fn a_removal_that_leaves_only_a_divergent_voter_is_refused() {
 }
 
 #[tokio::test]
-async fn a_majority_commits_without_an_opponent_and_does_not_replace_its_rows() {
+async fn a_disputed_replica_sends_no_checkpoint_while_its_opponent_is_stopped() {
     let cluster = start_cluster().await;
     let [intact, damaged, lagging] = create_dispute(&cluster, delete_stored_row_and_checksum).await;
     shut_down(intact).await;
     lagging.start();
-    damaged.upsert("later").await;
-    truncate_logs([damaged, lagging]).await;
-    assert_eq!([damaged, lagging].map(get_state), [Disputed; 2]);
+    tokio::time::sleep(8 * OBSERVATION_PERIOD).await;
+    assert!(lagging.has_row(ROW_ID) && !lagging.has_row("other"));
 
     intact.start();
-    tokio::time::sleep(2 * OBSERVATION_PERIOD).await;
-    assert!(intact.has_row(ROW_ID));
-    assert_eq!(get_state(intact), Disputed);
-
-    intact.stop();
-    intact.erase_directory();
-    intact.start();
+    damaged.stop();
+    damaged.erase_directory();
+    damaged.start();
     cluster.wait_until_converged().await;
-    for node in &cluster.nodes {
-        wait_for_state(node, Consistent).await;
-    }
-}
-
-#[tokio::test]
-async fn an_opponent_with_a_load_mismatch_blocks_no_state_transfer() {
-    let cluster = start_cluster().await;
-    let [_, damaged, lagging] = create_dispute(&cluster, delete_stored_row).await;
-    lagging.start();
-    wait_until_replaceable(damaged).await;
-    assert!(lagging.has_row(ROW_ID));
+    assert!(damaged.has_row(ROW_ID));
 }
 
 #[tokio::test]
@@ -280,4 +275,29 @@ async fn a_replica_with_a_load_mismatch_sends_no_checkpoint() {
     intact.start();
     cluster.wait_until_converged().await;
     wait_for_state(source, Consistent).await;
+}
+
+#[tokio::test]
+async fn the_load_mismatch_of_a_sole_voter_ends_with_its_loaded_collections() {
+    let cluster = Cluster::create(1, |config| config.seed_urls.clear()).await;
+    let node = &cluster.nodes[0];
+    node.start();
+    node.commit(encode_create_collection()).await;
+    wait_until("cluster version 3", || {
+        node.get_log().get_cluster_version() >= ClusterVersion::V3
+    })
+    .await;
+    node.upsert(ROW_ID).await;
+    shut_down(node).await;
+    delete_stored_row(node);
+    node.start();
+    node.upsert("other").await;
+    assert_eq!(get_state(node), Disputed);
+
+    node.commit(encode_command(Operation::DropCollection)).await;
+    node.commit(encode_create_collection()).await;
+    wait_for_state(node, Consistent).await;
+    shut_down(node).await;
+    node.start();
+    assert_eq!(get_state(node), Consistent);
 }

@@ -88,8 +88,18 @@ async fn writes_strong_reads_and_elections_succeed_at_round_trips_of_half_a_seco
         .nodes
         .iter()
         .for_each(|node| delay_messages(node, 250));
-    for node in &cluster.nodes {
-        node.upsert("a").await;
+    cluster.nodes[0].upsert("a").await;
+    cluster.wait_until_converged().await;
+    let term = cluster.nodes[0].get_log().get_status().term;
+    // Each request is sent once, and all must succeed under one leader.
+    for node in cluster.nodes.iter().cycle().take(6) {
+        let (log, deadline) = (node.get_log(), Instant::now() + TIMEOUT);
+        let timestamp = log
+            .propose(encode_write(&["a"], &[]), deadline)
+            .await
+            .unwrap();
+        assert!(log.confirm_commit_timestamp(deadline).await.unwrap() >= timestamp);
+        assert_eq!(log.get_status().term, term);
     }
     let order = cluster.order_by_leadership().await;
     cluster.nodes[order[0]].stop();

@@ -347,7 +347,7 @@ pub fn encode_write(upserted_ids: &[impl AsRef<str>], deleted_ids: &[&str]) -> B
     }))
 }
 
-fn encode_command(operation: Operation<'_>) -> Bytes {
+pub fn encode_command(operation: Operation<'_>) -> Bytes {
     let command = Command {
         request_id: None,
         collection: COLLECTION,

@@ -15,6 +15,7 @@ type BlockedLinks = watch::Sender<BTreeSet<(usize, usize)>>;
 const SENDER_OFFSET: usize = 6;
 
 /// Relays each connection to the replica `target` at `address`, until its link is blocked.
+/// It then stays open and silent, as behind a firewall that drops packets.
 async fn run_proxy(
     listener: TcpListener,
     address: String,
@@ -29,13 +30,17 @@ async fn run_proxy(
             server.set_nodelay(true)?;
             let mut prefix = [0; SENDER_OFFSET + 1];
             client.read_exact(&mut prefix).await?;
-            server.write_all(&prefix).await?;
             let link = (prefix[SENDER_OFFSET].into(), target);
+            let relay = async {
+                server.write_all(&prefix).await?;
+                copy_bidirectional(&mut client, &mut server).await
+            };
             tokio::select! {
                 biased;
-                _ = blocked_links.wait_for(|links| links.contains(&link)) => Ok(()),
-                result = copy_bidirectional(&mut client, &mut server) => result.map(drop),
+                _ = blocked_links.wait_for(|links| links.contains(&link)) => {}
+                result = relay => return result,
             }
+            std::future::pending().await
         });
     }
 }

@@ -15,11 +15,12 @@ mod tests;
 
 use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tidegate_core::{Error, ErrorCode, Result, SessionToken, Timestamp, Watermark};
 use tidegate_proto::OnLag;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use self::decision::{Decision, LaggingRead, SHORT_WAIT, decide};
 pub use self::requirements::ReadRequirements;
@@ -239,6 +240,12 @@ impl<S: GateSource> Gate<S> {
         let mut watermarks = self.source.subscribe_watermarks();
         let mut permit = None;
         let mut confirmed = None;
+        // One request outlasts the steps below, since a slow link may need longer than any of them.
+        let confirmation = async {
+            let deadline = requirements.get_deadline();
+            self.source.confirm_commit_timestamp(deadline).await.ok()
+        }
+        .shared();
         let mut has_tried_confirming = false;
         let mut started_at = requirements.arrived_at;
         loop {
@@ -260,7 +267,10 @@ impl<S: GateSource> Gate<S> {
             if is_unconfirmed && permit.is_some() && !has_tried_confirming {
                 has_tried_confirming = true;
                 if let Some(deadline) = self.get_first_confirmation_deadline(requirements) {
-                    confirmed = self.source.confirm_commit_timestamp(deadline).await.ok();
+                    confirmed = timeout_at(deadline, confirmation.clone())
+                        .await
+                        .ok()
+                        .flatten();
                     // The round trip to the leader is not lag, so the short wait starts after it.
                     started_at = Instant::now().min(requirements.get_deadline());
                     continue;
@@ -278,6 +288,12 @@ impl<S: GateSource> Gate<S> {
                 can_queue: permit.is_some(),
             };
             match decide(&read) {
+                Decision::Wait(duration) if is_unconfirmed && confirmation.peek().is_none() => {
+                    confirmed = timeout_at(now + duration, confirmation.clone())
+                        .await
+                        .ok()
+                        .flatten();
+                }
                 Decision::Wait(duration) if is_unconfirmed => {
                     confirmed = self
                         .source
@@ -294,8 +310,25 @@ impl<S: GateSource> Gate<S> {
                 Decision::Forward => {
                     permit = None;
                     let forward = forward.take().expect("a read is forwarded at most once");
-                    // Half of the time is kept for a local wait, in case no replica answers.
-                    match forward((requirements.get_deadline() - now) / 2).await {
+                    let local_coverage = async {
+                        confirmed = confirmation.clone().await;
+                        while self
+                            .try_open_view(requirements, open_view, Some(confirmed?))
+                            .ok()?
+                            .is_err()
+                        {
+                            sleep(LONG_WAIT_POLL_INTERVAL).await;
+                        }
+                        Some(())
+                    };
+                    let answer = tokio::select! {
+                        biased;
+                        // Half of the time is kept for a local wait, in case no replica answers.
+                        answer = forward((requirements.get_deadline() - now) / 2) => answer,
+                        // The other replicas need a confirmation too, which may be no faster.
+                        Some(()) = local_coverage, if is_unconfirmed && requirements.is_strong => continue,
+                    };
+                    match answer {
                         Err(error) if error.code.is_retryable() => {}
                         answer => {
                             self.forwarded.increment();

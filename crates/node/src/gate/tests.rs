@@ -23,6 +23,7 @@ struct State {
     floor: Option<u64>,
     /// `None` while the replica is cut off from the leader.
     commit_position: Option<u64>,
+    confirmation_delay: Duration,
 }
 
 #[derive(Clone)]
@@ -74,8 +75,9 @@ impl GateSource for FakeReplica {
 
     async fn confirm_commit_timestamp(&self, deadline: Instant) -> Result<Timestamp> {
         let position = self.0.0.lock().commit_position;
+        let delay = self.0.0.lock().confirmation_delay;
         sleep_until(if position.is_some() {
-            Instant::now() + ROUND_TRIP
+            Instant::now() + ROUND_TRIP + delay
         } else {
             deadline
         })
@@ -100,6 +102,7 @@ fn create_gate() -> (Gate<FakeReplica>, FakeReplica) {
         watermark: 1000,
         floor: Some(900),
         commit_position: Some(3000),
+        ..State::default()
     };
     let replica = FakeReplica(Arc::new((Mutex::new(state), watch::Sender::new(()))));
     (Gate::new(replica.clone()), replica)
@@ -276,4 +279,41 @@ async fn wait_queue_is_bounded_and_drains() {
         .collect();
     assert_eq!(refused, [0; 10]);
     assert_eq!(gate.get_metrics().wait_queue_length, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_confirmation_ends_a_forward_only_if_the_node_covers_it() {
+    for (watermark, delay_ms, peer_answer, expected) in [
+        (
+            3000,
+            298,
+            Err(Error::unavailable("no peer")),
+            (build_local(3000), 300),
+        ),
+        (
+            3000,
+            898,
+            Err(Error::unavailable("no peer")),
+            (build_local(3000), 900),
+        ),
+        (1000, 298, Ok(()), (Ok(GateOutcome::Forwarded(())), 550)),
+    ] {
+        let (gate, replica) = create_gate();
+        replica.set_watermark(watermark);
+        replica.0.0.lock().confirmation_delay = Duration::from_millis(delay_ms);
+        let options = ReadOptions {
+            consistency: Consistency::Strong.into(),
+            ..ReadOptions::default()
+        };
+        let requirements = ReadRequirements::parse(&options).unwrap();
+        let forward = |timeout| async move {
+            sleep(timeout).await;
+            peer_answer
+        };
+        let outcome = gate.admit(&requirements, (), forward).await;
+        assert_eq!(
+            (outcome, requirements.arrived_at.elapsed().as_millis()),
+            expected
+        );
+    }
 }

@@ -4,7 +4,7 @@
 use std::time::{Duration, Instant};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tidegate_core::command::cost::{MAX_COMMAND_COST, estimate_update_cost};
+use tidegate_core::command::cost::MAX_COMMAND_COST;
 use tidegate_core::command::staged::{StagedAction, StagedCommand};
 use tidegate_core::command::{CommandOutcome, Operation, Progress, RowChanges};
 use tidegate_core::limits::MAX_ATTRIBUTES_BYTES;
@@ -25,11 +25,23 @@ const BLOCKED_STEP_INTERVAL: Duration = Duration::from_millis(10);
 /// A longer filter takes its turn before the first step, in which every replica starts to parse it.
 const MAX_SHORT_FILTER_BYTES: usize = 64 << 10;
 
-/// A node that may be further behind asks the leader for the size of all updated rows.
-const MAX_ROW_SIZE_STALENESS: Duration = Duration::from_secs(1);
-
 /// If an abort does not reach the log within this time, the parts stay until their lease ends.
 const ABORT_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Returns the size up to which `changes` may apply, if the rows that it updates were measured at
+/// `row_bytes`. The margin keeps ordinary concurrent writes from causing a second attempt.
+fn compute_row_limit(
+    version: ClusterVersion,
+    changes: &RowChanges<'_>,
+    row_bytes: usize,
+) -> Option<usize> {
+    (version >= ClusterVersion::V3 && !changes.base.updates.is_empty())
+        .then_some(row_bytes + row_bytes / 8 + MAX_ATTRIBUTES_BYTES)
+}
+
+fn list_updated_ids<'a>(changes: &RowChanges<'a>) -> Vec<&'a str> {
+    Vec::from_iter(changes.base.updates.iter().map(|update| update.id))
+}
 
 impl LogNode {
     /// Commits the command of a `WriteRequest`.
@@ -73,15 +85,23 @@ impl LogNode {
                     .await;
             }
             Operation::ChangeRows { changes, .. } => {
-                let cost = self
-                    .estimate_write_cost(command.collection, &changes, write.deadline)
-                    .await?;
-                let Some(cost) = cost else {
+                let snapshot = self.replica.store.pin_latest();
+                let Some(cost) = snapshot.estimate_write_cost(command.collection, &changes) else {
+                    drop(snapshot);
                     return self
-                        .commit_staged(write, command.request_id, command.collection, changes)
+                        .commit_staged(
+                            write,
+                            version,
+                            command.request_id,
+                            command.collection,
+                            &changes,
+                        )
                         .await;
                 };
-                Operation::ChangeRows { changes, cost }
+                let row_bytes =
+                    snapshot.measure_rows(command.collection, &list_updated_ids(&changes));
+                let max_row_bytes = compute_row_limit(version, &changes, row_bytes);
+                Operation::from_changes(changes, cost, max_row_bytes)
             }
             Operation::Write(rows)
                 if version > ClusterVersion::V1 && rows.estimate_cost() > MAX_COMMAND_COST =>
@@ -89,7 +109,13 @@ impl LogNode {
                 let mut changes = RowChanges::default();
                 changes.base.write = rows;
                 return self
-                    .commit_staged(write, command.request_id, command.collection, changes)
+                    .commit_staged(
+                        write,
+                        version,
+                        command.request_id,
+                        command.collection,
+                        &changes,
+                    )
                     .await;
             }
             operation => operation,
@@ -98,38 +124,24 @@ impl LogNode {
             self.wait_for_background_work(command.collection, write.deadline)
                 .await?;
         }
-        self.propose_by_cost(&command, write, Backpressure::Indexes)
-            .await
-    }
-
-    /// Returns the cost of `changes` as one command, or `None` if they must be staged.
-    ///
-    /// This node may have older and smaller versions of the updated rows. Its sizes suffice only if
-    /// it is current and the rows are too few to exceed the limit at any size.
-    async fn estimate_write_cost(
-        &self,
-        collection: &str,
-        changes: &RowChanges<'_>,
-        deadline: Instant,
-    ) -> Result<Option<Duration>> {
-        let (log, updates) = (&self.replica.log, &changes.base.updates);
-        let snapshot = self.replica.store.pin_latest();
-        let Some(local_cost) = snapshot.estimate_write_cost(collection, changes) else {
-            return Ok(None);
-        };
-        let is_current = (log.get_freshness_floor(MAX_ROW_SIZE_STALENESS))
-            .is_some_and(|floor| floor <= snapshot.get_timestamp());
-        let max_cost = estimate_update_cost(0, updates.len() * MAX_ATTRIBUTES_BYTES);
-        if updates.is_empty() || (is_current && max_cost <= MAX_COMMAND_COST) {
-            return Ok(Some(local_cost));
+        let outcome = self
+            .propose_by_cost(&command, write, Backpressure::Indexes)
+            .await?;
+        match &command.operation {
+            Operation::BoundedChangeRows { changes, .. }
+                if outcome.progress == Progress::RowsTooLarge =>
+            {
+                self.commit_staged(
+                    write,
+                    version,
+                    command.request_id,
+                    command.collection,
+                    changes,
+                )
+                .await
+            }
+            _ => Ok(outcome),
         }
-        let ids = Vec::from_iter(updates.iter().map(|update| update.id));
-        let local_bytes = snapshot.measure_rows(collection, &ids);
-        drop(snapshot);
-        let leader_bytes = log.measure_rows(collection, &ids, deadline).await?;
-        let added_cost = estimate_update_cost(0, leader_bytes)
-            .saturating_sub(estimate_update_cost(0, local_bytes));
-        Ok(Some(local_cost + added_cost).filter(|&cost| cost <= MAX_COMMAND_COST))
     }
 
     /// Storing and indexing rows outrank reads. While the node has many reads, the bulk writes of a
@@ -155,18 +167,52 @@ impl LogNode {
         wait_for_admission(write.deadline, turn).await
     }
 
+    /// Repeats the admission whenever the updated rows have outgrown the size that it was based on.
     async fn commit_staged(
         &self,
         write: &PreparedWrite,
+        version: ClusterVersion,
         request_id: Option<[u8; 16]>,
         collection: &str,
-        changes: RowChanges<'_>,
+        changes: &RowChanges<'_>,
     ) -> Result<CommandOutcome> {
+        let updated_ids = list_updated_ids(changes);
+        loop {
+            let updated_bytes = (self.replica.log)
+                .measure_rows(collection, &updated_ids, write.deadline)
+                .await?;
+            let attempt = self.try_commit_staged(
+                write,
+                version,
+                request_id,
+                collection,
+                changes,
+                updated_bytes,
+            );
+            if let Some(outcome) = attempt.await? {
+                return Ok(outcome);
+            }
+            if Instant::now() + MIN_PROPOSAL_TIMEOUT > write.deadline {
+                let message = "the write was not applied: the rows in updates kept growing for its whole timeout_ms";
+                return Err(Error::overloaded(
+                    message,
+                    RETRY_INTERVAL.as_millis() as u32,
+                ));
+            }
+        }
+    }
+
+    /// Returns `None`, with no row changed, if the updated rows have outgrown `updated_bytes`.
+    async fn try_commit_staged(
+        &self,
+        write: &PreparedWrite,
+        version: ClusterVersion,
+        request_id: Option<[u8; 16]>,
+        collection: &str,
+        changes: &RowChanges<'_>,
+        updated_bytes: usize,
+    ) -> Result<Option<CommandOutcome>> {
         let admission = &self.write_admission;
-        let updated_ids = Vec::from_iter(changes.base.updates.iter().map(|update| update.id));
-        let updated_bytes = (self.replica.log)
-            .measure_rows(collection, &updated_ids, write.deadline)
-            .await?;
         let acquire_permits = async {
             let update_guard = match changes.base.updates.is_empty() {
                 true => None,
@@ -189,15 +235,19 @@ impl LogNode {
             write,
             collection,
             write_id: rand::random(),
+            max_row_bytes: compute_row_limit(version, changes, updated_bytes),
             is_committed: false,
         };
-        let part_count = staged.prepare_commit(&changes).await.map_err(|error| match error.code {
+        let part_count = staged.prepare_commit(changes).await.map_err(|error| match error.code {
             // Only the commit changes rows, and it has not been sent.
             ErrorCode::OutcomeUnknown | ErrorCode::Unavailable => Error::unavailable(
                 "the write was not applied: its preparation exceeded timeout_ms or lost the leader",
             ),
             _ => error,
         })?;
+        let Some(part_count) = part_count else {
+            return Ok(None);
+        };
         let id_count = changes.count_ids() as u32;
         let commit = Command {
             request_id,
@@ -210,7 +260,7 @@ impl LogNode {
             .propose_by_cost(&commit, write, Backpressure::Log)
             .await;
         staged.is_committed = result.is_ok();
-        result
+        Ok(Some(result?).filter(|outcome| outcome.progress != Progress::RowsTooLarge))
     }
 
     /// Waits while the indexes or the checkpoints are behind, which would otherwise slow all writes.
@@ -251,6 +301,7 @@ struct StagedWrite<'a> {
     write: &'a PreparedWrite,
     collection: &'a str,
     write_id: u128,
+    max_row_bytes: Option<usize>,
     is_committed: bool,
 }
 
@@ -259,13 +310,20 @@ impl<'a> StagedWrite<'a> {
     where
         'a: 'b,
     {
+        let staged = StagedCommand {
+            write_id: self.write_id,
+            action,
+        };
         Command {
             request_id: None,
             collection: self.collection,
-            operation: Operation::Staged(StagedCommand {
-                write_id: self.write_id,
-                action,
-            }),
+            operation: match self.max_row_bytes {
+                Some(max_row_bytes) => Operation::BoundedStaged {
+                    staged,
+                    max_row_bytes,
+                },
+                None => Operation::Staged(staged),
+            },
         }
     }
 
@@ -278,8 +336,8 @@ impl<'a> StagedWrite<'a> {
     }
 
     /// Adds the parts of `changes`, and sends steps until the leader has no work left. Returns the
-    /// number of parts.
-    async fn prepare_commit(&self, changes: &RowChanges<'_>) -> Result<u32> {
+    /// number of parts, or `None` if the updated rows exceed `max_row_bytes`.
+    async fn prepare_commit(&self, changes: &RowChanges<'_>) -> Result<Option<u32>> {
         /// Parts that wait for admission or for their result.
         const MAX_PENDING_PARTS: usize = 8;
         let parts = &changes.split_into_parts();
@@ -307,7 +365,8 @@ impl<'a> StagedWrite<'a> {
                 .propose_action(StagedAction::Prepare { budget })
                 .await?
             {
-                Progress::Complete => return Ok(parts.len() as u32),
+                Progress::Complete => return Ok(Some(parts.len() as u32)),
+                Progress::RowsTooLarge => return Ok(None),
                 Progress::Incomplete => budget = MAX_COMMAND_COST.min(8 * budget),
                 Progress::Blocked => tokio::time::sleep(BLOCKED_STEP_INTERVAL).await,
             }

@@ -12,6 +12,7 @@ use super::directory::find_manifest;
 use super::load::load_checkpoint;
 use super::manifest::{FileId, FileKind, Manifest};
 use super::save::SavedState;
+use crate::Checksum;
 use crate::file::sync_directory;
 use crate::state::State;
 
@@ -28,10 +29,14 @@ pub(super) struct StagedCheckpoint {
 }
 
 impl StagedCheckpoint {
-    fn read(source: &Path) -> io::Result<Self> {
+    fn read(
+        source: &Path,
+        verify_rows: impl FnOnce(&[u8], Checksum) -> io::Result<()>,
+    ) -> io::Result<Self> {
         let id = find_manifest(source)?;
         let manifest = Manifest::read(&id.get_path(FileKind::Manifest, source))?;
         let (state, saved_state) = load_checkpoint(source, &manifest)?;
+        verify_rows(&manifest.log_state, state.catalog.compute_checksum())?;
         Ok(Self {
             source: source.to_owned(),
             id,
@@ -42,25 +47,33 @@ impl StagedCheckpoint {
     }
 
     /// Loads the checkpoint in `source` for the store in `directory`.
-    pub fn load(directory: &Path, source: &Path) -> io::Result<Self> {
+    pub fn load(
+        directory: &Path,
+        source: &Path,
+        verify_rows: impl FnOnce(&[u8], Checksum) -> io::Result<()>,
+    ) -> io::Result<Self> {
         let Some(Ok(relative_path)) = directory.parent().map(|parent| source.strip_prefix(parent))
         else {
-            return Self::read(source);
+            return Self::read(source, verify_rows);
         };
         let marker = directory.join(MARKER_FILE_NAME);
         fs::write(&marker, relative_path.as_os_str().as_bytes())?;
-        let result = Self::read(source);
+        let result = Self::read(source, verify_rows);
         fs::remove_file(marker)?;
         // After a power loss the marker would name a later download, which the log has not accepted.
         sync_directory(directory).and(result)
     }
 
     /// Repeats an interrupted [`load`](Self::load), once. A failure leaves the current checkpoint.
-    pub fn resume(directory: &Path) -> Option<Self> {
+    pub fn resume(
+        directory: &Path,
+        verify_rows: impl FnOnce(&[u8], Checksum) -> io::Result<()>,
+    ) -> Option<Self> {
         let marker = directory.join(MARKER_FILE_NAME);
         let relative_path = fs::read(&marker).ok()?;
         fs::remove_file(marker).ok()?;
-        Self::read(&directory.parent()?.join(OsStr::from_bytes(&relative_path)))
+        let source = directory.parent()?.join(OsStr::from_bytes(&relative_path));
+        Self::read(&source, verify_rows)
             .inspect_err(|error| tracing::warn!(%error, "cannot finish installing a checkpoint"))
             .ok()
     }
@@ -74,7 +87,7 @@ mod tests {
     use crate::{Store, StoreOptions};
 
     #[test]
-    fn a_start_finishes_an_interrupted_installation_unless_its_files_are_missing() {
+    fn a_start_finishes_an_interrupted_installation_unless_its_files_are_missing_or_refused() {
         let parent = tempfile::tempdir().unwrap();
         let open_store =
             |name| Store::open(&parent.path().join(name), StoreOptions::default()).unwrap();
@@ -83,6 +96,11 @@ mod tests {
             writer.apply_tick(Timestamp(timestamp));
             writer.write_checkpoint(Vec::new()).unwrap();
         }
+        let directory = parent.path().join("rows");
+        fs::write(directory.join(MARKER_FILE_NAME), "download").unwrap();
+        let refuse_rows = |_: &[u8], _| Err(io::Error::other("another checksum"));
+        let opened = Store::open_verified(&directory, StoreOptions::default(), refuse_rows);
+        assert_eq!(opened.unwrap().0.get_applied_timestamp(), Timestamp(1));
         for (source, expected) in [("missing", 1), ("download", 2), ("download", 2)] {
             fs::write(parent.path().join("rows").join(MARKER_FILE_NAME), source).unwrap();
             assert_eq!(

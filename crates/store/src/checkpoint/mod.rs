@@ -239,11 +239,12 @@ impl Checkpointer {
         path: &Path,
         options: StoreOptions,
         current: Arc<ArcSwapOption<Checkpoint>>,
+        verify_rows: impl FnOnce(&[u8], Checksum) -> std::io::Result<()>,
     ) -> Result<(Self, State), StoreError> {
         let (mut directory, manifest_id) = CheckpointDirectory::open(path, current)?;
         let (mut state, mut saved_state) = (State::default(), SavedState::default());
         finish_erasure(path)?;
-        if let Some(staged) = StagedCheckpoint::resume(path) {
+        if let Some(staged) = StagedCheckpoint::resume(path, verify_rows) {
             directory.move_files(&staged.source, staged.id, &staged.manifest)?;
             directory.commit(staged.id, staged.manifest)?;
             (state, saved_state) = (staged.state, staged.saved_state);
@@ -406,8 +407,7 @@ impl Checkpointer {
             mut state,
             saved_state,
             ..
-        } = StagedCheckpoint::load(&self.path, source)?;
-        verify_rows(&manifest.log_state, state.catalog.compute_checksum())?;
+        } = StagedCheckpoint::load(&self.path, source, verify_rows)?;
         state.requests.enable_checkpoints();
 
         self.cancel_jobs();

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use slab::Slab;
 use tidegate_core::command::restore::RestoreCommit;
-use tidegate_core::command::{CommandOutcome, MetadataUpdate, Operation};
+use tidegate_core::command::{CommandOutcome, MetadataUpdate, Operation, Progress};
 use tidegate_core::limits::MAX_DIMENSION;
 use tidegate_core::validation::{quote, validate_collection_name, validate_range};
 use tidegate_core::{
@@ -24,7 +24,7 @@ use crate::metadata::check_update;
 use crate::pins::PinRegistry;
 use crate::schedule::TableSchedule;
 use crate::table::{PREFETCH_GROUP_SIZE, TableWriter, has_external_vectors, prefetch_rows};
-use crate::write::{Preparation, WritePlan, iterate_ids};
+use crate::write::{Preparation, WritePlan, iterate_ids, measure_updated_rows};
 use crate::{CatalogChange, CatalogEvent, ChangeBatch, Collection, Metadata};
 
 /// [`Timestamp::MAX`] is reserved as the expiry of live versions. This limit leaves room for 2^62
@@ -108,7 +108,13 @@ impl State {
                 self.timestamp = proposed.max(self.timestamp.next());
                 results.push(match command {
                     Ok(command) => match command.operation {
-                        Operation::Staged(staged) => self.apply_staged(command, staged, registry),
+                        Operation::Staged(staged) => {
+                            self.apply_staged(command, staged, None, registry)
+                        }
+                        Operation::BoundedStaged {
+                            staged,
+                            max_row_bytes,
+                        } => self.apply_staged(command, staged, Some(max_row_bytes), registry),
                         _ => self.apply_at_most_once(command, registry),
                     },
                     Err(error) => Err(error.clone()),
@@ -156,7 +162,9 @@ impl State {
         }
         let result = (self.requests.check_window(id, timestamp))
             .and_then(|()| self.apply(command, registry));
-        if is_remembered {
+        let is_undecided =
+            matches!(&result, Ok(outcome) if outcome.progress == Progress::RowsTooLarge);
+        if is_remembered && !is_undecided {
             let error_code = result.as_ref().err().map(|error| error.code);
             self.requests.insert(
                 id,
@@ -219,13 +227,16 @@ impl State {
                     WritePlan::prepare_conditional(&self.tables[key], write)?,
                 ))
             }
-            Operation::ChangeRows { changes, .. } => {
+            Operation::ChangeRows { changes, .. }
+            | Operation::BoundedChangeRows { changes, .. } => {
                 let key = get_key()?;
                 let plan =
                     WritePlan::prepare_changes(&self.tables[key], changes, &self.preparation);
                 Ok(Plan::Write(key, plan?))
             }
-            Operation::Staged(_) => unreachable!("a staged write commits as ChangeRows"),
+            Operation::Staged(_) | Operation::BoundedStaged { .. } => {
+                unreachable!("a staged write commits as ChangeRows")
+            }
             Operation::CreateCollection(settings) => plan_creation(
                 name,
                 *settings,
@@ -246,6 +257,19 @@ impl State {
 
     #[inline]
     fn apply(&mut self, command: &Command<'_>, registry: &PinRegistry) -> Result<CommandOutcome> {
+        if let Operation::BoundedChangeRows {
+            changes,
+            max_row_bytes,
+            ..
+        } = &command.operation
+            && let Some(&key) = self.table_keys.get(command.collection)
+            && measure_updated_rows(&self.tables[key], changes) > *max_row_bytes
+        {
+            return Ok(CommandOutcome {
+                progress: Progress::RowsTooLarge,
+                ..CommandOutcome::new(self.timestamp, None)
+            });
+        }
         let mut deleted_count = None;
         match self.plan(command)? {
             Plan::NoChange => {}

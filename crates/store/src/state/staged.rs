@@ -68,6 +68,7 @@ impl State {
         &mut self,
         command: &Command<'_>,
         staged: StagedCommand<'_>,
+        max_row_bytes: Option<usize>,
         registry: &PinRegistry,
     ) -> Result<CommandOutcome> {
         let key = format!("{KEY_PREFIX}{:032x}", staged.write_id);
@@ -98,12 +99,16 @@ impl State {
                         self.record_blocked_step(write.collection, staged.write_id);
                     }
                     write.blocked_step_counts.clear();
+                    let row_bytes = write.preparation.updated_row_bytes;
                     self.prepared_writes.0.insert(key, write);
                     outcome.progress = progress?;
+                    if max_row_bytes.is_some_and(|max_bytes| row_bytes > max_bytes) {
+                        outcome.progress = Progress::RowsTooLarge;
+                    }
                 }
             }
             StagedAction::Commit { part_count, .. } => {
-                let result = self.commit_staged(command, &key, part_count, registry);
+                let result = self.commit_staged(command, &key, part_count, max_row_bytes, registry);
                 self.remove_staged_write(&key);
                 return result;
             }
@@ -118,6 +123,7 @@ impl State {
         command: &Command<'_>,
         key: &str,
         part_count: u32,
+        max_row_bytes: Option<usize>,
         registry: &PinRegistry,
     ) -> Result<CommandOutcome> {
         let parts = self.list_parts(key);
@@ -132,7 +138,7 @@ impl State {
         let command = Command {
             request_id: command.request_id,
             collection: command.collection,
-            operation: Operation::ChangeRows { changes, cost },
+            operation: Operation::from_changes(changes, cost, max_row_bytes),
         };
         let Some(mut write) = self.take_prepared_write(key, command.collection) else {
             return self.apply_at_most_once(&command, registry);

@@ -9,8 +9,10 @@ use tidegate_core::command::cost::{
 use tidegate_core::limits::{MAX_ATTRIBUTES_BYTES, MAX_DIMENSION};
 use tidegate_filter::Filter;
 
-use crate::Snapshot;
+use super::prefetch_group;
 use crate::filter_matcher::estimate_match_cost;
+use crate::table::TableWriter;
+use crate::{Row, Snapshot};
 
 /// Parsing a filter takes this many times as long as copying it.
 const PARSE_COST_FACTOR: usize = 32;
@@ -19,12 +21,27 @@ pub(super) fn estimate_parse_cost(changes: &RowChanges<'_>) -> Duration {
     estimate_copy_cost(PARSE_COST_FACTOR * changes.get_filter_bytes())
 }
 
+/// Returns the bytes that an update of `row` copies.
+pub(super) fn measure_row(row: Row<'_>) -> usize {
+    row.vector.get_size_bytes() + row.attributes.len()
+}
+
+/// Returns the size of the live rows that `changes` updates.
+pub(crate) fn measure_updated_rows(table: &TableWriter, changes: &RowChanges<'_>) -> usize {
+    let updates = &changes.base.updates;
+    let rows = updates.iter().enumerate().filter_map(|(index, update)| {
+        prefetch_group(table, updates, index, |update| update.id);
+        table.find_live_row(update.id)
+    });
+    rows.map(measure_row).sum()
+}
+
 impl Snapshot {
     /// Returns the size of the stored rows with `ids`.
     pub fn measure_rows(&self, collection: &str, ids: &[&str]) -> usize {
         let tables = self.find_table(collection).into_iter();
         (tables.flat_map(|table| table.find_rows(ids)))
-            .map(|row| row.vector.get_size_bytes() + row.attributes.len())
+            .map(measure_row)
             .sum()
     }
 

@@ -13,7 +13,7 @@ use tidegate_core::command::{AttributeUpdate, Progress, Upsert};
 use tidegate_core::priority::ThreadPriority;
 use tidegate_core::{Result, Timestamp};
 
-use super::cost::estimate_parse_cost;
+use super::cost::{estimate_parse_cost, measure_row};
 use super::update::{compute_attributes, stage_update};
 use super::{WriteFilters, validate_upsert};
 use crate::Row;
@@ -47,6 +47,8 @@ pub(crate) struct Preparation {
     /// Whether each row passes `delete_if`.
     pub(super) deletes: Vec<Option<Derived<bool>>>,
     pub(super) updates: Vec<Option<Derived<StagedSlot>>>,
+    /// The size of the row versions from which `updates` were computed.
+    pub updated_row_bytes: usize,
     /// Parses filters that are too long for one step.
     parser: Option<JoinHandle<Result<WriteFilters>>>,
     /// The position of the next row to prepare.
@@ -175,6 +177,7 @@ impl Preparation {
         budget: &mut Duration,
     ) {
         let row = table.find_live_row(update.id);
+        self.updated_row_bytes += row.map_or(0, measure_row);
         let row_bytes = row.map_or(0, |row| row.attributes.len());
         let filter = filters.get_update_filter();
         let dimension = table.collection.settings.dimension;

@@ -110,7 +110,10 @@ impl Model {
             Operation::ConditionalWrite(write) => apply_write(rows, &write, dimension, timestamp)?,
             Operation::SetMetadata(_) => unreachable!("the generator writes no metadata"),
             Operation::CommitRestore(_) => unreachable!("the generator restores nothing"),
-            Operation::ChangeRows { .. } | Operation::Staged(_) => {
+            Operation::ChangeRows { .. }
+            | Operation::Staged(_)
+            | Operation::BoundedChangeRows { .. }
+            | Operation::BoundedStaged { .. } => {
                 unreachable!("the generator writes at cluster version 1")
             }
         }

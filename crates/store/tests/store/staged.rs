@@ -8,7 +8,7 @@ use tidegate_core::command::staged::{StagedAction, StagedCommand};
 use tidegate_core::command::{
     AttributeUpdate, CommandOutcome, MetadataUpdate, Operation, Progress, RowChanges, Upsert,
 };
-use tidegate_core::{ClusterVersion, ErrorCode, Result, Timestamp};
+use tidegate_core::{ClusterVersion, Command, ErrorCode, Result, Timestamp};
 use tidegate_store::{Store, StoreWriter};
 
 use crate::support::*;
@@ -310,4 +310,74 @@ fn an_idle_subscriber_keeps_no_parts_of_finished_writes() {
     let part = Arc::downgrade(&store.pin_latest().list_metadata().last().unwrap().1.value);
     apply(&mut writer, &encode_commit(1, 1)).unwrap();
     assert_eq!(part.strong_count(), 0);
+}
+
+fn add_row_limit(command: &[u8], max_row_bytes: usize) -> Vec<u8> {
+    encode(match Command::decode(command).unwrap().operation {
+        Operation::Staged(staged) => Operation::BoundedStaged {
+            staged,
+            max_row_bytes,
+        },
+        Operation::ChangeRows { changes, cost } => {
+            Operation::from_changes(changes, cost, Some(max_row_bytes))
+        }
+        operation => panic!("{operation:?} has no bounded form"),
+    })
+}
+
+#[test]
+fn an_update_applies_only_within_its_row_limit_and_at_most_once() {
+    const ROW_BYTES: usize = 2 * size_of::<f32>() + r#"{"value":1}"#.len();
+    for is_staged in [false, true] {
+        let (store, mut writer) = Store::open_in_memory();
+        create_rows(&mut writer, 2, 2);
+        let changes = create_changes(None, &["0", "1"]);
+        let commit_changes = |writer: &mut StoreWriter, max_row_bytes| {
+            let mut command = encode_changes(changes.clone());
+            if is_staged {
+                apply(writer, &encode_part(1, 0, &changes)).unwrap();
+                command = encode_commit(1, 1);
+            }
+            let command = add_row_limit(&command, max_row_bytes);
+            execute_command(
+                writer,
+                &add_request_id(&command, create_request_id(START_MS, 1)),
+            )
+            .unwrap()
+        };
+        // The second digit adds one byte.
+        apply(&mut writer, &encode_upsert("1", 10, 2)).unwrap();
+        assert_eq!(
+            commit_changes(&mut writer, 2 * ROW_BYTES).progress,
+            Progress::RowsTooLarge
+        );
+        assert_eq!(find_value(&store.pin_latest(), "0"), Some(1));
+
+        let outcome = commit_changes(&mut writer, 2 * ROW_BYTES + 1);
+        assert_eq!(outcome.progress, Progress::Complete);
+        assert_eq!(
+            store.pin_latest().measure_rows(COLLECTION, &["1"]),
+            ROW_BYTES
+        );
+        assert_eq!(commit_changes(&mut writer, 0), outcome);
+    }
+}
+
+#[test]
+fn a_preparation_reports_the_step_that_exceeds_its_row_limit() {
+    let (_store, mut writer) = Store::open_in_memory();
+    create_rows(&mut writer, 3, 260);
+    apply(
+        &mut writer,
+        &encode_part(1, 0, &create_changes(None, &["0", "1", "2"])),
+    )
+    .unwrap();
+    // Each step copies one row of about 1 kB.
+    let step = add_row_limit(&encode_step(1, 1), 1500);
+    for expected in [Progress::Incomplete, Progress::RowsTooLarge] {
+        assert_eq!(
+            execute_command(&mut writer, &step).unwrap().progress,
+            expected
+        );
+    }
 }
