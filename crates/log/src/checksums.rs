@@ -23,6 +23,7 @@ use self::votes::Votes;
 use crate::config::ReplicaId;
 use crate::context::Context;
 use crate::host::spawn_blocking;
+use crate::rejoin::LogPosition;
 use crate::transport::{PeerError, Request, RequestError, Response};
 use crate::{ReplicatedLog, admin};
 
@@ -31,7 +32,9 @@ const COMPARISON_INTERVAL: Duration = Duration::from_secs(1);
 const REPORTED_SAMPLE_COUNT: usize = 16;
 
 /// The voters whose rows differ from a node's, each with the timestamp of a sample that differed.
-pub(crate) type Disputes = BTreeMap<ReplicaId, Timestamp>;
+type Disputes = BTreeMap<ReplicaId, Timestamp>;
+/// The committed entry and the applied timestamp that each of those voters has reached.
+type OpponentPositions = BTreeMap<ReplicaId, (Option<LogPosition>, Timestamp)>;
 
 /// The result of comparing checksums, from best to worst.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -253,6 +256,7 @@ pub(crate) async fn run_comparisons(context: Arc<Context>) {
     // A divergence from before the start must be proven again, because the start has reloaded the
     // rows. One that this process has proven is final, because a rebuild may be under way.
     let mut is_divergence_final = false;
+    let mut opponent_positions = OpponentPositions::new();
     loop {
         tokio::time::sleep(COMPARISON_INTERVAL).await;
         let membership = context.view.borrow().membership.clone();
@@ -266,8 +270,13 @@ pub(crate) async fn run_comparisons(context: Arc<Context>) {
                 call_peer(&context, replica, Request::FetchChecksums).await?,
             ))
         });
-        let (responses, ()) =
-            tokio::join!(join_all(requests), end_obsolete_disputes(&context, &voters));
+        let responses = join_all(requests).await;
+        let opponents = list_opponents(&context, responses.iter().flatten());
+        opponent_positions.retain(|replica, _| opponents.contains(replica));
+        for replica in opponents {
+            opponent_positions.entry(replica).or_default();
+        }
+        end_obsolete_disputes(&context, &voters, &mut opponent_positions).await;
         let is_admitted = context.get_recovery_cause().is_none();
         // The lock keeps samples of the rows before an installation from verifying the new ones.
         checksums.update_markers(|markers| {
@@ -314,16 +323,44 @@ async fn call_peer(
     response.ok()?.ok()?.ok()
 }
 
+/// Returns the replicas that are in a dispute with this node, or whose `responses` may start one.
+fn list_opponents<'a>(
+    context: &Context,
+    responses: impl Iterator<Item = &'a (ReplicaId, Response)>,
+) -> BTreeSet<ReplicaId> {
+    let own_samples = build_report(context).samples;
+    let is_different = |other: &ChecksumSample| {
+        (own_samples.iter())
+            .any(|own| own.timestamp == other.timestamp && own.checksum != other.checksum)
+    };
+    let mut opponents =
+        BTreeSet::from_iter(context.checksums.markers.lock().disputes.keys().copied());
+    for (replica, response) in responses {
+        if let Response::Checksums(report) | Response::UnverifiedChecksums(report) = response
+            && report.samples.iter().any(is_different)
+        {
+            opponents.insert(*replica);
+        }
+    }
+    opponents
+}
+
 /// Ends the disputes with replicas that have been removed or emptied. An empty one may need this
 /// node's checkpoint before it can be compared again.
-async fn end_obsolete_disputes(context: &Arc<Context>, voters: &BTreeSet<ReplicaId>) {
+async fn end_obsolete_disputes(
+    context: &Arc<Context>,
+    voters: &BTreeSet<ReplicaId>,
+    positions: &mut OpponentPositions,
+) {
     let disputes = context.checksums.markers.lock().disputes.clone();
-    join_all(disputes.into_iter().map(async |(replica, since)| {
+    let disputes = &disputes;
+    join_all(positions.iter_mut().map(|(&replica, position)| async move {
+        let since = disputes.get(&replica).copied().unwrap_or_default();
         let is_emptied = match call_peer(context, replica, Request::Describe).await {
             Some(Response::Description(node))
                 if node.cluster_id == context.identity.get_cluster_id() =>
             {
-                !node.has_data || has_only_older_entries(context, replica, since).await
+                !node.has_data || has_only_older_entries(context, replica, since, position).await
             }
             _ => false,
         };
@@ -334,17 +371,31 @@ async fn end_obsolete_disputes(context: &Arc<Context>, voters: &BTreeSet<Replica
     .await;
 }
 
-/// Returns whether the log of `replica` ends before `timestamp`, as it does after an emptied replica
-/// has copied a lagging one.
+/// Returns whether the log of `replica` ends before `timestamp` or before the position that it had
+/// reached, as it does after an emptied replica has copied a lagging one. Advances that position.
 async fn has_only_older_entries(
     context: &Arc<Context>,
     replica: ReplicaId,
     timestamp: Timestamp,
+    (max_committed, max_applied): &mut (Option<LogPosition>, Timestamp),
 ) -> bool {
-    context.required_version.get() >= ClusterVersion::V3
-        && matches!(call_peer(context, replica, Request::DescribeWithDetails).await,
-            Some(Response::DescriptionWithDetails(node))
-                if node.1.applied_timestamp < timestamp && node.1.committed == node.0.report.last_log)
+    if context.required_version.get() < ClusterVersion::V3 {
+        return false;
+    }
+    let Some(Response::DescriptionWithDetails(node)) =
+        call_peer(context, replica, Request::DescribeWithDetails).await
+    else {
+        return false;
+    };
+    let (last_log, committed, applied) = (
+        node.0.report.last_log,
+        node.1.committed,
+        node.1.applied_timestamp,
+    );
+    *max_committed = committed.max(*max_committed);
+    *max_applied = applied.max(*max_applied);
+    (applied < timestamp && committed == last_log)
+        || (applied < *max_applied && last_log < *max_committed)
 }
 
 fn collect_votes(

@@ -29,7 +29,7 @@ const SHORT_PING_INTERVAL: Duration = Duration::from_millis(100);
 const MEAN_WINDOW: Duration = Duration::from_millis(1500);
 const MAX_WINDOW: Duration = Duration::from_secs(3);
 /// The longest ping timeout on a fast link. It lets an election end within 800 ms of silence.
-const MAX_STALL_TIMEOUT: Duration = Duration::from_millis(600);
+const MAX_STALL_TIMEOUT: Duration = Duration::from_millis(500);
 /// A peer is unreachable after this long without an answer, and a node is cut off after as long again
 /// without a way to a leader.
 const REACHABILITY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -273,7 +273,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn only_a_slow_link_extends_the_ping_timeout_beyond_the_limit() {
-        for (round_trips_ms, expected_ms) in [([1, 40], 80), ([1, 1500], 600), ([500, 500], 1000)] {
+        for (round_trips_ms, expected_ms) in [([1, 40], 80), ([1, 1500], 500), ([500, 500], 1000)] {
             let monitor = HealthMonitor::default();
             for round_trip in round_trips_ms.map(Duration::from_millis) {
                 monitor.record_answer(1, round_trip, NodeHealth::default());

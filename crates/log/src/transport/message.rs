@@ -17,7 +17,7 @@ use tidegate_core::{BuildVersion, ClusterVersion, Error, Timestamp};
 use super::PeerError;
 use crate::batch::CommandBatch;
 use crate::branch::Branch;
-use crate::checksums::{ChecksumReport, Disputes};
+use crate::checksums::ChecksumReport;
 use crate::config::{Member, ReplicaId};
 use crate::gossip::GossipItem;
 use crate::health::NodeHealth;
@@ -275,13 +275,6 @@ pub(crate) enum Response {
     RowBytes(usize),
     /// `None` if the node took no part in that recovery.
     RecoveredLog(Option<RecoveredLog>),
-    /// Stands for `Checksums` if the rows differ from the saved ones. Needs cluster version 3.
-    ChecksumsWithLoadMismatch {
-        report: ChecksumReport,
-        is_unverified: bool,
-    },
-    /// Stands for `CheckpointOffer` if the source is in a dispute. Needs cluster version 3.
-    DisputedCheckpointOffer(CheckpointOffer, Disputes),
     /// A voter and its free bytes, or `None` if a quorum has enough.
     MemoryShortage(Option<(ReplicaId, u64)>),
 }

@@ -301,3 +301,34 @@ async fn the_load_mismatch_of_a_sole_voter_ends_with_its_loaded_collections() {
     node.start();
     assert_eq!(get_state(node), Consistent);
 }
+
+#[tokio::test]
+async fn a_dispute_ends_when_the_emptied_opponent_has_copied_entries_past_its_start() {
+    let cluster = start_cluster().await;
+    let [intact, damaged, lagging] = create_dispute(&cluster, delete_stored_row).await;
+    shut_down(intact).await;
+    // Moves the start of the dispute before the last entry of `lagging`.
+    let prefix = format!("checksum-disputed-{}-", damaged.config.member.replica);
+    let directory = intact.directory.join("rows");
+    for entry in std::fs::read_dir(&directory).unwrap().flatten() {
+        if entry.file_name().to_string_lossy().starts_with(&prefix) {
+            std::fs::remove_file(entry.path()).unwrap();
+        }
+    }
+    std::fs::write(directory.join(prefix + "1"), []).unwrap();
+    intact.start();
+    intact.upsert("later").await;
+    tokio::time::sleep(2 * OBSERVATION_PERIOD).await;
+    assert_eq!(get_state(intact), Disputed);
+
+    damaged.stop();
+    damaged.erase_directory();
+    lagging.start();
+    wait_until("the intact leader", || {
+        lagging.get_log().get_leader() == Some(intact.config.member.replica)
+    })
+    .await;
+    damaged.start();
+    cluster.wait_until_converged().await;
+    assert!(damaged.has_row(ROW_ID));
+}
