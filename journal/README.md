@@ -23,6 +23,8 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Commit timestamps and freshness](timestamps.md)
 - [Recovering from a clock jump](clock-jumps.md)
 - [The rejoin rule](rejoin.md)
+- [Witnesses of a membership change](membership-witnesses.md)
+- [Branches of epochs](epoch-branches.md)
 - [Checking the rejoin rule](rejoin-model.md)
 - [Restarting while a member is down](flush-record.md)
 
@@ -57,6 +59,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Broad filters and conjunctions](filter-columns.md)
 - [Comparing UUIDs, date-times and large integers](filter-values.md)
 - [Bounding the cost of a filter](filter-cost.md)
+- [Recall for each kind of search](recall-by-kind-of-search.md)
 
 ## Serving
 
@@ -100,55 +103,20 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Fault testing](fault-testing.md)
 - [Design review, and what the code assumes of its libraries](design-review.md)
 - [Review of the interfaces: commands, transfers, credentials and clients](interface-review.md)
+- [Memberships, reboots and vacuous passes in the fault runner](fault-runner-memberships.md)
 
 ## Open bugs
 
 - [31: with one member of three down, a reboot of another stops the cluster](bug-reboot-with-member-down-stops-majority.md)
-- [50: an index node's memory alarm outlasts the deletion of 60% of the rows](bug-index-node-alarm-ignores-deletes.md)
-- [60: one stalled reader makes half of another key's large reads fail](bug-stalled-reader-blocks-large-responses.md)
-- [63: large `Multiplex` writes on one connection deadlock for 30 s](bug-multiplex-budget-deadlock.md)
-- [64: at round trips of 400 ms no write succeeds](bug-slow-links-stop-writes.md)
-- [134: a huge delete or a wide update resets all shard copies](bug-large-delete-fails-sharded-searches.md)
-- [139: HTTP refuses one attribute key that gRPC accepts](bug-http-refuses-raw-value-key.md)
-- [`cluster up` keeps waiting after a voter's exit has left no quorum](bug-cluster-up-waits-without-quorum.md)
-- [A checkpoint from a 0.2.0 source replaces the last copy of lost writes](bug-old-source-overwrites-last-copy.md)
-- [A copy from between a shrink and a regrowth leads alone while its peers are down](bug-regrown-copy-acknowledges-lost-write.md)
 - [A dispute with a dead replica stops the intact majority](bug-dispute-with-dead-replica-stops-majority.md)
-- [A diverged node's report stops a healthy majority](bug-diverged-report-fences-majority.md)
-- [A follower that reaches only the leader delays or refuses large updates](bug-partial-partition-refuses-updates.md)
-- [A follower with older versions of rows skips the memory check of an update](bug-stale-follower-skips-update-admission.md)
-- [A forwarded search keeps running after its caller has left](bug-forwarded-search-survives-disconnect.md)
-- [A leader that only a minority can connect to keeps leading](bug-unreachable-zone-keeps-leader.md)
-- [A repair takes a surviving index node past its memory limit](bug-repair-overfills-survivor.md)
+- [A later epoch on a node of 0.2.0 counts as another branch](bug-mixed-cluster-reports-false-branch.md)
 - [A repeat in another process reports a refused key for a write that applied](bug-repeat-in-other-process-reports-not-applied.md)
-- [A replica that catches up by a state transfer skips a `rebuild`](bug-state-transfer-skips-rebuild.md)
-- [A replica that loaded changed rows sends them as a checkpoint](bug-load-mismatch-source-spreads-rows.md)
-- [A replica without a quorum keeps deleted rows in its log past the retention](bug-uncommitted-tail-blocks-retention.md)
 - [A restarted index node does not join a new cluster while a seed is silent](bug-index-node-never-joins-restored-cluster.md)
-- [A restore fails `/readyz` on all index nodes at once](bug-restore-fails-index-node-readiness.md)
-- [A resumed node of an abandoned epoch marks the healthy majority as diverged](bug-running-abandoned-node-stops-majority.md)
 - [A returning member is stopped for a write that was never acknowledged](bug-unacknowledged-write-stops-returning-member.md)
-- [A returning replacement does not stop a revived membership whose log is shorter](bug-short-fork-keeps-serving.md)
-- [A revived membership that makes its own change is not stopped](bug-changed-fork-is-never-stopped.md)
-- [A sharded search keeps running after its caller has left](bug-abandoned-search-runs-on-shards.md)
-- [A single search of over 6 s loses its watermark between its rounds](bug-long-search-loses-watermark.md)
-- [After a power loss, a single node misses the loss of its log's end](bug-power-loss-hides-lost-log-tail.md)
-- [After an upgrade, one stale seed keeps all rebooted members down](bug-upgrade-waits-for-removed-seed.md)
-- [An aligned CSV file keeps its padding](bug-csv-aligned-quoted-vectors.md)
-- [Chunks of a pandas frame get each other's range index](bug-parquet-range-attribute-wrong-without-hive.md)
+- [An emptied node of 0.2.0 revives an abandoned epoch](bug-emptied-old-node-revives-abandoned-epoch.md)
 - [Equality with a float32 array counts as two conditions](bug-array-operands-exceed-condition-limit.md)
-- [Forced recoveries by two releases mark the healthy majority as diverged](bug-mixed-recoveries-stop-majority.md)
-- [If no seed names a replacement, one old disk revives the old membership](bug-unnamed-replacement-loses-writes.md)
-- [Members that reboot just after a removal wait for the removed node](bug-reboot-after-remove-awaits-removed-voter.md)
-- [Off-topic filtered searches on a graph have a recall of 0.8](bug-graph-off-topic-filtered-recall.md)
-- [On shards, rare queries between two topics have a recall of 0.85](bug-two-topic-queries-skip-shards.md)
-- [Recall at `k` 1 is 0.87 for 2,000 searches after other traffic](bug-best-hit-recall-after-other-traffic.md)
-- [Small collections of tiny vectors keep the shard map from settling](bug-small-tiny-collections-never-settle.md)
-- [Some Parquet file names are read in neither text nor numeric order](bug-parquet-partial-padding-misorders.md)
-- [Stray quotes merge a row that has too few cells](bug-csv-stray-quote-merges-short-row.md)
-- [Stray quotes merge an invalid row with a valid one](bug-csv-stray-quote-merges-invalid-row.md)
-- [Through an index node, a long write gets `REQUEST_EXPIRED` after an outage](bug-index-node-write-expires-in-outage.md)
-- [Times in a Polars struct lose their nanoseconds](bug-polars-struct-loses-nanoseconds.md)
+- [From 85% of a node's memory, its alarm outlasts scattered deletes](bug-high-memory-alarm-ignores-deletes.md)
+- [Stray quotes merge a comma-separated row that has too few cells](bug-csv-stray-quote-merges-short-row.md)
 - [Two revisions of one data frame are refused in one command](bug-parquet-revisions-refused.md)
 
 ## Fixed bugs
@@ -202,6 +170,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [47: spares replaced no failed node while a layout waited for memory](bug-unfit-layout-stops-repairs.md)
 - [48: on a disk that another program had filled, deletes freed nothing](bug-full-disk-deletes-free-nothing.md)
 - [49: a state transfer filled the disk, and the node did not try again](bug-failed-transfer-fills-disk.md)
+- [50: an index node's memory alarm outlasts the deletion of 60% of the rows](bug-index-node-alarm-ignores-deletes.md)
 - [51: under an rlimit, a burst of reads raised an alarm that never ended](bug-rlimit-alarm-never-ends.md)
 - [52: one unreadable log block kept a replica down](bug-unreadable-log-block-stops-replica.md)
 - [53: a state transfer looped on the receiver's own damaged file](bug-transfer-reuses-damaged-file.md)
@@ -211,8 +180,11 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [57: the leader deleted the staging collections of a running restore](bug-running-restore-is-abandoned.md)
 - [58: abandoned reads through an index node blocked writes and strong reads](bug-index-node-abandoned-reads.md)
 - [59: an index node had no limit on unsent responses](bug-index-node-unsent-limit.md)
+- [60: one stalled reader makes half of another key's large reads fail](bug-stalled-reader-blocks-large-responses.md)
 - [61: ids with colliding hashes slowed all writes](bug-colliding-ids-slow-writes.md)
 - [62: a filter of large floats blocked an I/O thread](bug-large-float-filter-blocks-node.md)
+- [63: large `Multiplex` writes on one connection deadlock for 30 s](bug-multiplex-budget-deadlock.md)
+- [64: at round trips of 400 ms no write succeeds](bug-slow-links-stop-writes.md)
 - [65: an attribute update removed the session's fresh note from its token](bug-update-evicts-own-row.md)
 - [66: a clock jump removed the session's fresh note from its token](bug-clock-jump-drops-own-rows.md)
 - [67: a harmless `score_threshold` made a sharded search lose most matches](bug-score-threshold-skips-shards.md)
@@ -282,35 +254,37 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [131: an index node refused a valid JSON write](bug-index-node-refuses-valid-json-write.md)
 - [132: one large write left an index node's forwarding at idle priority](bug-index-node-forwarder-idle-priority.md)
 - [133: readers above the documented minimum rate were closed](bug-slow-reader-closed-early.md)
+- [134: a huge delete or a wide update resets all shard copies](bug-large-delete-fails-sharded-searches.md)
 - [135: three of four replicas dropped the old layout](bug-relayout-vacates-most-replicas.md)
 - [136: a new cluster admitted the old one's index nodes](bug-index-nodes-of-old-cluster-join-new-map.md)
 - [137: tiny vectors all landed in one shard, and the map never settled](bug-tiny-vectors-one-shard.md)
 - [138: stopped members' wrong clocks still counted](bug-stopped-member-clock-still-counts.md)
-- [Arrow and masked arrays lost time zones and nulls](bug-arrow-array-values-change.md)
-- [CSV rows with the missing id `NA` overwrote each other](bug-csv-missing-ids-merge-rows.md)
-- [LangChain's time-weighted retriever could not add documents](bug-langchain-add-refuses-retriever-arguments.md)
-- [Parquet names that sort by time as text were reordered](bug-parquet-sortable-names-misordered.md)
-- [Polars series and tables were refused as values](bug-array-protocol-values-refused.md)
-- [`--overwrite` kept a file's mode, but not its owner or group](bug-overwrite-changes-file-group.md)
-- [`--skip-invalid` skipped 889 valid rows between two stray quotes as one](bug-csv-stray-quotes-skip-valid-rows.md)
-- [`..` in a path dropped partition columns](bug-parquet-parent-path-drops-partition.md)
-- [`backup --overwrite` during a restore put rows into other collections](bug-restore-reads-replaced-backup.md)
-- [`cluster up --replicas 1` could not grow](bug-cluster-up-cannot-grow.md)
-- [`cluster up` stopped a serving majority when one node died during a restart](bug-cluster-up-stops-after-early-death.md)
-- [`cluster up` waited forever for a member that does not vote](bug-cluster-up-counts-learners.md)
-- [`import notes/*` gave all partitions the same ids](bug-parquet-glob-repeats-range-index.md)
-- [`proceed-without` marked an intact participant as diverged](bug-proceed-without-diverges-survivor.md)
-- [`shards --wait` hung if its node died](bug-shards-wait-hangs-on-dead-node.md)
+- [139: HTTP refuses one attribute key that gRPC accepts](bug-http-refuses-raw-value-key.md)
 - [A CSV column got a different type in each file of one import](bug-csv-parts-get-different-types.md)
+- [A LangChain delete that had partly applied raised a "did not apply" code](bug-langchain-partial-delete-reports-not-applied.md)
 - [A NumPy date operand missed stored midnights](bug-numpy-date-operand-misses-midnight.md)
 - [A NumPy date was sent as a midnight time](bug-numpy-date-becomes-midnight.md)
+- [A Parquet `VARIANT` was stored as its binary encoding](bug-parquet-variant-imports-encoding.md)
 - [A Polars Series lost its nanoseconds](bug-polars-nanoseconds-truncated.md)
 - [A Python write waited on three paused nodes](bug-write-stalls-on-three-paused-nodes.md)
 - [A `.npy` export under `flock DIRECTORY` never ended](bug-npy-export-deadlocks-under-flock.md)
+- [A checkpoint from a 0.2.0 source replaced the last copy of lost writes](bug-old-source-overwrites-last-copy.md)
+- [A checkpoint with wrong rows still affects its receiver](bug-refused-checkpoint-affects-receiver.md)
+- [A connection refused deletes after the cluster version had risen](bug-connection-keeps-old-cluster-version.md)
+- [A copy from between a shrink and a regrowth leads alone while its peers are down](bug-regrown-copy-acknowledges-lost-write.md)
 - [A copy from between a shrink and a regrowth led alone beside running peers](bug-regrown-copy-ignores-running-peers.md)
+- [A dispute can outlast the emptying of the wrong replica](bug-dispute-outlasts-emptied-opponent.md)
+- [A diverged node's report stopped a healthy majority](bug-diverged-report-fences-majority.md)
+- [A first layout on index nodes above their memory alarm stopped all upserts](bug-first-layout-stops-writes.md)
 - [A float32 array operand got extra elements](bug-float32-array-operand-changes.md)
+- [A follower that reaches only the leader delays or refuses large updates](bug-partial-partition-refuses-updates.md)
+- [A follower with older versions of rows skips the memory check of an update](bug-stale-follower-skips-update-admission.md)
+- [A forwarded search keeps running after its caller has left](bug-forwarded-search-survives-disconnect.md)
+- [A founder that returns to its machine from before a growth leads alone](bug-sole-voter-record-survives-growth.md)
 - [A lagging follower admitted an update that aborted the majority](bug-lagging-replica-admits-wide-update.md)
+- [A leader that only a minority can connect to keeps leading](bug-unreachable-zone-keeps-leader.md)
 - [A leader whose port was unreachable kept leading](bug-unreachable-leader-keeps-leading.md)
+- [A leader without a quorum blocked `proceed-without`](bug-quorumless-leader-blocks-proceed-without.md)
 - [A long batch search filled the memory of a log node](bug-long-batch-pins-log-node.md)
 - [A long batch search kept overwritten rows until writes were refused](bug-long-batch-pins-overwrites.md)
 - [A member refused to start if its member history was damaged with its log](bug-damaged-history-blocks-refill.md)
@@ -322,57 +296,145 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A purge succeeded in the middle of a shard copy's snapshot](bug-purge-during-shard-snapshot.md)
 - [A purge through a lagging replica omitted a new member](bug-purge-omits-new-nodes.md)
 - [A reflection call without a key still held 115 MiB](bug-keyless-reflection-holds-memory.md)
+- [A refused `Multiplex` stream kept its connection window](bug-refused-stream-keeps-window.md)
+- [A refused write left the session before the state that refused it](bug-refused-write-leaves-token-behind.md)
 - [A removed index node took copies again after a pause](bug-removed-node-rejoins-after-pause.md)
 - [A removed leader kept committing writes](bug-removed-leader-counts-acknowledgements.md)
 - [A removed node counted as a seed for growth](bug-removed-seed-admits-old-disk.md)
+- [A repair takes a surviving index node past its memory limit](bug-repair-overfills-survivor.md)
+- [A replica that caught up by a state transfer skipped a `rebuild`](bug-state-transfer-skips-rebuild.md)
+- [A replica that loaded changed rows sends them as a checkpoint](bug-load-mismatch-source-spreads-rows.md)
+- [A replica without a quorum keeps deleted rows in its log past the retention](bug-uncommitted-tail-blocks-retention.md)
 - [A restart during a rebuild to another kind built the new index twice](bug-restart-builds-new-kind-twice.md)
 - [A restarted divergent replica was never rebuilt](bug-divergent-replica-never-rebuilt.md)
+- [A restore fails `/readyz` on all index nodes at once](bug-restore-fails-index-node-readiness.md)
 - [A restore made `/readyz` fail on every replica at once](bug-restore-fails-readiness-everywhere.md)
+- [A restore that did not fit the index nodes stopped all searches](bug-oversized-restore-stops-searches.md)
+- [A resumed node of an abandoned epoch marked the healthy majority as diverged](bug-running-abandoned-node-stops-majority.md)
+- [A returning replacement does not stop a revived membership whose log is shorter](bug-short-fork-keeps-serving.md)
 - [A revived founder was not stopped if it reused its own term](bug-same-term-fork-goes-undetected.md)
+- [A revived membership that makes its own change is not stopped](bug-changed-fork-is-never-stopped.md)
 - [A row that was skipped for its id changed column types](bug-csv-skipped-id-changes-types.md)
+- [A second leader stall within 3 s takes up to 2 s to fail over](bug-second-stall-delays-failover.md)
+- [A seed that is an alias is not awaited after it has moved to a new member](bug-moved-alias-revives-membership.md)
+- [A sharded search keeps running after its caller has left](bug-abandoned-search-runs-on-shards.md)
 - [A short outage made a replica that was too small drop the old layout](bug-small-replica-vacated-in-outage.md)
 - [A shrink to a divergent replica made its wrong rows the only ones](bug-shrink-clears-divergence.md)
+- [A single node stays disputed after the restore that its status asks for](bug-restore-keeps-load-mismatch.md)
 - [A single node without `log/` started as an empty database](bug-missing-log-directory-founds-database.md)
+- [A single search of over 6 s loses its watermark between its rounds](bug-long-search-loses-watermark.md)
+- [A small delete ended an index node's alarm, and the resumed load destroyed its copy](bug-small-delete-lets-load-destroy-copy.md)
 - [A small replica blocked a change of layout](bug-small-replica-blocks-relayout.md)
 - [A sole voter from an earlier release set its damaged rows aside](bug-upgraded-sole-voter-drops-rows.md)
 - [A valid CSV file was refused for citations in its text](bug-csv-citations-refused.md)
 - [A write with a caller's `request_id` never reported `INVALID_TOKEN`](bug-own-request-id-hides-invalid-token.md)
 - [A wrong replica served indefinitely against two intact ones](bug-unverified-replica-keeps-wrong-rows-serving.md)
+- [After `member remove` and `member add`, one zone could hold all copies of a shard](bug-readded-replica-has-no-index-nodes.md)
 - [After `member remove`, rebooted members waited for the removed seed](bug-reboot-after-remove-waits-for-seed.md)
 - [After `member replace`, one old disk revived the old membership for good](bug-replace-revives-old-members.md)
+- [After a power loss, a single node misses the loss of its log's end](bug-power-loss-hides-lost-log-tail.md)
+- [After a recovery under a fast clock, two branches shared an epoch](bug-future-epoch-makes-recoveries-collide.md)
 - [After an upgrade from 0.2.0, off-topic recall in a graph was 0.75](bug-upgraded-graph-lacks-strata.md)
+- [After an upgrade, one stale seed keeps all rebooted members down](bug-upgrade-waits-for-removed-seed.md)
+- [After the loss of the oldest zone, every member command is refused](bug-lost-zone-blocks-member-commands.md)
 - [An Arrow `date64` operand missed stored midnights](bug-arrow-date64-operand-misses-midnight.md)
 - [An `.npz` with ids lost the attributes of its metadata file](bug-npz-with-ids-ignores-metadata.md)
 - [An abandoned epoch from a fast clock stopped the healthy majority](bug-clock-reset-reverses-recovery-epochs.md)
+- [An aligned CSV file keeps its padding](bug-csv-aligned-quoted-vectors.md)
 - [An expired certificate on the leader alone failed `/readyz` on every node](bug-leader-certificate-stops-shards.md)
 - [An import from a named pipe hung](bug-import-named-pipe-hangs.md)
 - [An incomplete layout filled the spare, and a lost shard was never rebuilt](bug-partial-layout-blocks-spare.md)
 - [An index node ended a running `count` after 1.1 s although it had no `timeout_ms`](bug-index-node-ends-reads-without-timeout.md)
+- [An index node stayed in an abandoned epoch with a higher number](bug-index-node-stays-in-abandoned-epoch.md)
+- [An index node that missed a member's replacement joined another cluster](bug-stale-member-list-joins-other-cluster.md)
+- [An index saved during a `rebuild` request counted as its result](bug-concurrent-save-cancels-rebuild.md)
+- [An intact replica that is down during a dispute cannot win it](bug-intact-replica-cannot-win-dispute.md)
 - [An old member list left a client without a usable node](bug-old-member-list-strands-client.md)
 - [An overestimate of arrays blocked the first layout](bug-array-estimate-blocks-first-layout.md)
 - [An overestimate of arrays kept a spare from rebuilding a lost shard](bug-array-estimate-blocks-repair.md)
+- [An unacknowledged write made a second `proceed-without` fail](bug-superseded-write-blocks-second-recovery.md)
+- [Another secured cluster at one seed failed requests with `UNAUTHENTICATED`](bug-foreign-seed-with-keys-fails-requests.md)
+- [Arrow and masked arrays lost time zones and nulls](bug-arrow-array-values-change.md)
 - [Beside many small rows, the history of large rows raised the memory alarm](bug-small-rows-hide-large-history.md)
+- [CSV rows with the missing id `NA` overwrote each other](bug-csv-missing-ids-merge-rows.md)
+- [Cancelled reads counted as server failures](bug-cancelled-reads-fire-failure-alert.md)
+- [Chunks of a pandas frame get each other's range index](bug-parquet-range-attribute-wrong-without-hive.md)
+- [Commands stayed with a first URL that had no leader](bug-commands-stay-with-leaderless-node.md)
+- [Copies on dead index nodes suppressed the memory alarm](bug-dead-copies-suppress-memory-alarm.md)
 - [Deleting the long rows of a collection freed no disk space](bug-deleted-long-rows-keep-disk.md)
 - [During an upgrade, `proceed-without` marked an intact participant as diverged](bug-mixed-recovery-diverges-survivor.md)
+- [Every purge failed after an index node's disk had been full](bug-purge-fails-after-full-index-disk.md)
+- [Forced recoveries by two releases marked the healthy majority as diverged](bug-mixed-recoveries-stop-majority.md)
 - [Founding a cluster from restored rows could fail a debug assertion of Raft](bug-founding-from-rows-fails-assertion.md)
+- [If no seed names a replacement, one old disk revives the old membership](bug-unnamed-replacement-loses-writes.md)
+- [In uWSGI workers, every request of an inherited Python client timed out](bug-uwsgi-worker-inherits-dead-connections.md)
+- [LangChain's time-weighted retriever could not add documents](bug-langchain-add-refuses-retriever-arguments.md)
+- [Members that reboot just after a removal wait for the removed node](bug-reboot-after-remove-awaits-removed-voter.md)
+- [NaN in `DataFrame.attrs` dropped a named range index](bug-parquet-nan-attrs-drop-index.md)
+- [Off-topic filtered searches on a graph had a recall of 0.8](bug-graph-off-topic-filtered-recall.md)
+- [On a slow link, hedges made every large read time out](bug-slow-link-hedges-fail-reads.md)
+- [On shards, rare queries between two topics had a recall of 0.85](bug-two-topic-queries-skip-shards.md)
+- [On slow links a strong read spends half of its timeout on a forward](bug-slow-link-strong-read-wastes-timeout.md)
 - [One binary id that is not UTF-8 ended an import despite `--skip-invalid`](bug-invalid-binary-id-aborts-import.md)
+- [One delete with over 1,024 array equalities stopped all replicas](bug-array-delete-filter-stops-all-replicas.md)
 - [One follower with a memory alarm refused large updates](bug-minority-alarm-refuses-updates.md)
+- [One old disk made the node with the newest epoch stop as diverged](bug-old-disk-diverges-newest-epoch.md)
+- [One temporary read error cut a replica's log for good](bug-transient-read-error-cuts-log.md)
 - [Only the first array of a `.npy` file saved in batches was imported](bug-npy-appended-arrays-dropped.md)
 - [Padded CSV kept quotes in values and spaces in ids](bug-csv-padded-cells-change-values.md)
+- [Parquet names that sort by time as text were reordered](bug-parquet-sortable-names-misordered.md)
 - [Partitions got each other's values of a range index](bug-parquet-repeated-range-attribute-wrong.md)
 - [Partitions of equal size all got the same ids](bug-parquet-repeated-range-index-loses-rows.md)
+- [Polars series and tables were refused as values](bug-array-protocol-values-refused.md)
+- [Recall at `k` 1 was 0.87 for 2,000 searches after other traffic](bug-best-hit-recall-after-other-traffic.md)
 - [Recall at `k` 2 stayed at 0.93](bug-second-hit-recall.md)
 - [Recovered entries replaced the last copy of an acknowledged write](bug-recovered-tail-overwrites-last-copy.md)
+- [Removing the only voter with current seeds lets one old disk revive a membership](bug-removed-seed-owner-revives-membership.md)
+- [Replacing the leader stops writes for as long as one follower lags](bug-leader-replacement-stalls-writes.md)
+- [Small collections of tiny vectors keep the shard map from settling](bug-small-tiny-collections-never-settle.md)
 - [Small updates of wide rows aborted a node in the attribute compactor](bug-small-updates-abort-compactor.md)
+- [Some Parquet file names are read in neither text nor numeric order](bug-parquet-partial-padding-misorders.md)
 - [Spaces in two column names trimmed all text](bug-csv-header-spaces-trim-text.md)
 - [Staged writes that changed no row stayed in memory](bug-noop-staged-writes-leak-memory.md)
+- [Stray quotes merge an invalid row with a valid one](bug-csv-stray-quote-merges-invalid-row.md)
+- [Temporary read errors at the log's end lost acknowledged writes](bug-unreadable-tail-loses-acknowledged-writes.md)
+- [The Rust client left a write on three paused nodes](bug-write-stays-on-three-paused-nodes.md)
+- [The advice for replacing a failed node beside a reused URL stops the cluster](bug-readded-member-blocks-replacement.md)
+- [The documented nginx configuration deleted a collection twice](bug-nginx-repeats-collection-delete.md)
 - [The history of copies raised the memory alarm](bug-history-raises-memory-alarm.md)
 - [The history of log nodes raised the memory alarm](bug-log-node-history-raises-alarm.md)
 - [The last instant of 9999 was imported as `+10000-01-01…`](bug-parquet-max-time-gets-year-10000.md)
+- [The map never forgot the dead index nodes of a removed replica](bug-removed-replica-keeps-dead-index-nodes.md)
 - [The numeric order of a directory let an older row win](bug-parquet-numeric-order-picks-older-row.md)
+- [The planner refused a repair that fitted](bug-fitting-repair-is-refused.md)
 - [The private fields of a dataclass were stored](bug-dataclass-private-fields-stored.md)
+- [The recall metric did not fall with the real recall](bug-sampled-recall-never-falls.md)
 - [Three smaller faults of the Python client](bug-python-client-leads.md)
+- [Three steps of erasure and installation lacked a sync or an eviction](bug-missing-syncs-in-checkpoint-files.md)
+- [Through an index node, a long write gets `REQUEST_EXPIRED` after an outage](bug-index-node-write-expires-in-outage.md)
+- [Times in a Polars struct lose their nanoseconds](bug-polars-struct-loses-nanoseconds.md)
 - [Two `--format npy` exports shared one metadata file](bug-npy-exports-share-metadata-file.md)
+- [Updates whose rows grow while they wait skip the memory check](bug-queued-updates-abort-replicas.md)
 - [Whether a CSV cell was trimmed depended on the length of its row's id](bug-csv-trimming-depends-on-id-length.md)
 - [Whole numbers in a decimal column lost digits](bug-parquet-decimal-integer-rounded.md)
 - [With a `score_threshold`, recall stayed at 0.88](bug-score-threshold-recall.md)
+- [With an `AsyncSession`, the LangChain store reported writes that it never sent](bug-langchain-async-session-drops-writes.md)
+- [With one member down, one slow clock refused every write](bug-one-slow-clock-refuses-writes.md)
+- [`--overwrite` kept a file's mode, but not its owner or group](bug-overwrite-changes-file-group.md)
+- [`--skip-invalid` skipped 889 valid rows between two stray quotes as one](bug-csv-stray-quotes-skip-valid-rows.md)
+- [`..` in a path dropped partition columns](bug-parquet-parent-path-drops-partition.md)
+- [`TidegateQuorumAtRisk` counted members without a vote](bug-quorum-alert-counts-learners.md)
+- [`TidegateRequestFailures` counted requests between nodes](bug-failure-alert-counts-internal-requests.md)
+- [`backup --overwrite` during a restore put rows into other collections](bug-restore-reads-replaced-backup.md)
+- [`cluster up --replicas 1` could not grow](bug-cluster-up-cannot-grow.md)
+- [`cluster up` keeps waiting after a voter's exit has left no quorum](bug-cluster-up-waits-without-quorum.md)
+- [`cluster up` stopped a serving majority when one node died during a restart](bug-cluster-up-stops-after-early-death.md)
+- [`cluster up` waited forever for a member that does not vote](bug-cluster-up-counts-learners.md)
+- [`import notes/*` gave all partitions the same ids](bug-parquet-glob-repeats-range-index.md)
+- [`proceed-without` marked an intact participant as diverged](bug-proceed-without-diverges-survivor.md)
+- [`purge` failed if a copy of a shard was removed meanwhile](bug-purge-fails-for-removed-copy.md)
+- [`purge` left a late duplicate of a write in the logs](bug-purge-leaves-late-duplicate.md)
+- [`restore --replace` accepted URLs of two clusters](bug-restore-accepts-two-clusters.md)
+- [`shards --wait` hung if its node died](bug-shards-wait-hangs-on-dead-node.md)
+- [`status` did not name a full disk](bug-status-hides-full-disk.md)
+- [`status` showed a restarted node as ready too early](bug-status-shows-restarted-index-node-ready.md)
