@@ -6,6 +6,8 @@ Found by the developer (a model) who fixed [oversized restores](bug-oversized-re
 nodes used about 50 MiB each, 70% of an injected limit. One write of 10,000 vectors with 1,536 dimensions was
 acknowledged. Both nodes discarded their copies, and a search of another collection failed.
 
+That happened in 4 of 5 runs with concurrent small writes, and in 2 of 5 without.
+
 **Cause.** Admission counts the earlier writes that the index nodes have not reported yet, but not the write that it
 admits.
 

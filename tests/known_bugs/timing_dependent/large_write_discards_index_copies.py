@@ -6,6 +6,8 @@ Both index nodes are at 70% of their limit, and searches of another collection t
 
 import random
 import time
+from concurrent.futures import ThreadPoolExecutor
+from uuid import uuid4
 
 from cluster_harness import Cluster, wait_until
 from limits_support import IS_CONTROL, get_port, run_check
@@ -45,7 +47,11 @@ def find_bug() -> str | None:
             set_faults(index_node, memory_limit_bytes=int((used_mib << 20) / USED_MEMORY_RATIO))
         time.sleep(3)
         assert wait_until(can_search, 10) and upsert_row(node, "note")
-        status, response = node.call("large", "write", create_write("new", ROW_COUNT))
+        # Small writes continue, so that a row arrives after the memory is exhausted.
+        with ThreadPoolExecutor() as executor:
+            write = executor.submit(node.call, "large", "write", create_write("new", ROW_COUNT))
+            wait_until(lambda: not upsert_row(node, uuid4().hex) and write.done(), 10, 0.02)
+            status, response = write.result()
         assert status in (200, 429), response
         print("write:", status)
 
