@@ -4,7 +4,8 @@ Found by an independent tester of the operator's tools (a model). Release 0.2.0 
 
 **Cause.** The index nodes of the removed replica joined replicas of other zones, and stayed there.
 
-**Fix.** A node without `--replica` stays in a replica of another zone only while its own zone has none.
+**Fix.** A node without `--replica` stays in a replica of another zone only while its own zone has none,
+or [that replica needs it](bug-new-member-collapses-shard-copies.md).
 
 **Costs and limits.** The replicas that it leaves rebuild the copies that they then lack. Nodes do not move between the
 replicas of one zone, because that changes no failure domain.

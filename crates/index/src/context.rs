@@ -55,8 +55,8 @@ pub(crate) struct EngineContext {
     pub options: EngineOptions,
     /// Holds the index checkpoints.
     pub directory: PathBuf,
-    /// When each checkpoint that existed at the start was saved.
-    checkpoint_timestamps: FxHashMap<CollectionId, Timestamp>,
+    /// When each checkpoint that existed at the start was saved, unless a `rebuild` has outdated it.
+    checkpoint_timestamps: Mutex<FxHashMap<CollectionId, Timestamp>>,
     pub pending_rebuilds: PendingRebuilds,
     /// Rows inserted into vector indexes since the start.
     pub inserted_row_count: AtomicU64,
@@ -82,7 +82,7 @@ impl EngineContext {
             options,
             pending_rebuilds: PendingRebuilds::new(&directory),
             directory,
-            checkpoint_timestamps,
+            checkpoint_timestamps: Mutex::new(checkpoint_timestamps),
             inserted_row_count: AtomicU64::new(0),
             due_compactions: Mutex::default(),
             indexer_signal: Signal::default(),
@@ -104,9 +104,29 @@ impl EngineContext {
         timestamp: Timestamp,
     ) -> Option<Timestamp> {
         self.checkpoint_timestamps
+            .lock()
             .get(&collection)
             .copied()
             .filter(|&saved| saved > timestamp)
+    }
+
+    /// Keeps an index that was saved between `applied_timestamp` and the `rebuild` request at
+    /// `rebuild_timestamp` from counting as the result of that request.
+    pub fn invalidate_checkpoint(
+        &self,
+        collection: CollectionId,
+        applied_timestamp: Timestamp,
+        rebuild_timestamp: Timestamp,
+    ) {
+        let Some(saved) = (self.find_later_checkpoint(collection, applied_timestamp))
+            .filter(|&saved| saved < rebuild_timestamp)
+        else {
+            return;
+        };
+        self.checkpoint_timestamps.lock().remove(&collection);
+        if let Err(error) = self.pending_rebuilds.record_request(collection, saved) {
+            tracing::warn!(%collection, %error, "could not record the rebuild: a restart would cancel it");
+        }
     }
 
     pub fn subscribe_watermarks(&self) -> watch::Receiver<()> {

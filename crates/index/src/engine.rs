@@ -10,7 +10,7 @@ use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 use rayon::ThreadPoolBuilder;
 use tidegate_core::priority::ThreadPriority;
-use tidegate_core::{Timestamp, Watermark};
+use tidegate_core::{CollectionId, Timestamp, Watermark};
 use tidegate_store::Store;
 use tokio::sync::watch;
 
@@ -130,6 +130,12 @@ impl IndexEngine {
     /// of history.
     pub fn set_sharded(&self, is_sharded: bool) {
         self.state.context.set_sharded(is_sharded);
+    }
+
+    /// Declares a `rebuild` request at `timestamp`, before the store applies it at an earlier one.
+    pub fn declare_rebuild(&self, collection: CollectionId, timestamp: Timestamp) {
+        let applied_timestamp = self.state.store.get_applied_timestamp();
+        (self.state.context).invalidate_checkpoint(collection, applied_timestamp, timestamp);
     }
 
     /// Returns a receiver that is notified after any watermark moves.

@@ -231,6 +231,13 @@ impl ChangeFeed {
         state: &mut FeedState,
     ) {
         let mut collections = CollectionMap::clone(&self.collections.load());
+        // One batch can span both a saved index and a later request.
+        for event in &batch.catalog_events {
+            if matches!(event.change, CatalogChange::Defined) {
+                let id = event.collection.id;
+                (self.context).invalidate_checkpoint(id, previous_timestamp, event.timestamp);
+            }
+        }
         for collection in &batch.created {
             let indexes =
                 CollectionIndexes::new(&self.context, collection, previous_timestamp, None, None);

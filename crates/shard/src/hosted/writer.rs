@@ -10,7 +10,7 @@ use std::{fs, io};
 use arc_swap::ArcSwap;
 use bytes::Bytes;
 use tidegate_core::limits::DEFAULT_MAX_STALENESS_MS;
-use tidegate_core::{ClusterIdentity, Result, Timestamp};
+use tidegate_core::{ClusterIdentity, CollectionId, Result, Timestamp};
 use tidegate_index::IndexEngine;
 use tidegate_proto::{PullChangesRequest, PullChangesResponse};
 use tidegate_store::{
@@ -243,6 +243,10 @@ impl ShardWriter {
                 )?;
             }
             if let Some(collections) = &batch.collections {
+                for (&id, &rebuild_timestamp) in &batch.rebuild_timestamps {
+                    (self.reader.engine)
+                        .declare_rebuild(CollectionId(Timestamp(id)), Timestamp(rebuild_timestamp));
+                }
                 changes.extend(list_catalog_changes(
                     snapshot,
                     collections,

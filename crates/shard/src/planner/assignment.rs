@@ -424,6 +424,26 @@ impl Round<'_> {
             .any(|copy| copy.key.layout == layout.id && copy.is_outgoing)
     }
 
+    /// Returns whether the live nodes that `replica` has in its own zone suffice, in number and in
+    /// memory, for its required copies of every shard.
+    pub(super) fn can_zone_hold_replica(&self, replica: u32) -> bool {
+        let member = (self.observation.log_nodes.iter()).find(|node| node.replica == replica);
+        let zone = member.map(|member| &member.zone);
+        let nodes: Vec<_> = (self.map.nodes.iter())
+            .filter(|node| node.replica == replica && Some(&node.zone) == zone && !node.is_leaving)
+            .filter(|node| self.observation.find_live_node(&node.id).is_some())
+            .collect();
+        let copy_count = u64::from(self.map.settings.copy_count.unwrap_or(1));
+        let can_hold = |layout: &LayoutSummary| {
+            let shard_count = u64::from(layout.shard_count);
+            let copy_bytes = (self.total_bytes / shard_count).max(1);
+            let capacities = (nodes.iter())
+                .map(|node| shard_count.min(self.get_usable_bytes(node) / copy_bytes));
+            capacities.sum::<u64>() >= shard_count * copy_count
+        };
+        nodes.len() as u64 >= copy_count && self.map.list_layouts().all(can_hold)
+    }
+
     fn count_building_replicas(&self) -> usize {
         let is_building = |node: &&IndexNode| {
             !node.is_down && (node.copies.iter()).any(|copy| copy.state == CopyState::Building)

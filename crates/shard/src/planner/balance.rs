@@ -42,13 +42,19 @@ impl Pool<'_> {
         }
     }
 
-    /// Removes the copies above the minimum that relieve no node.
+    /// Removes the copies above the minimum that relieve no node. A node may have brought them from
+    /// another replica, so they stay while any replica builds its only copies of their shard.
     pub(super) fn remove_surplus_copies(&mut self) {
         let cold_load = COLD_RATIO * self.compute_even_load();
         // One at a time, each removal could look like a loss although all of them are a gain.
         let is_crowded = self.nodes.iter().any(|node| node.shards.len() > 1);
         let sufficient_counts = self.plan_unshared_nodes().filter(|_| is_crowded);
         for shard in 0..self.holders.len() {
+            if self.holders[shard].len() <= self.min_copy_count
+                || self.is_first_copy_building(shard)
+            {
+                continue;
+            }
             let sufficient_count = sufficient_counts.as_ref().map(|counts| counts[shard]);
             while sufficient_count.is_some_and(|count| self.holders[shard].len() > count) {
                 let holders = self.holders[shard].iter().copied();

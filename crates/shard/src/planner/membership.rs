@@ -47,12 +47,13 @@ impl Round<'_> {
         let is_member = |replica: &u32| log_nodes.iter().any(|node| node.replica == *replica);
         let position = self.map.search_node(&report.node_id);
         let previous = position.ok().map(|index| &self.map.nodes[index]);
-        // A node stays in a replica of another zone only while its own zone has none.
+        // A node stays in a replica of another zone while its own zone has none, or that replica needs it.
         let zone_members = || log_nodes.iter().filter(|node| node.zone == report.zone);
         let kept_replica = previous.filter(|node| {
             node.zone == report.zone
                 && (zone_members().any(|member| member.replica == node.replica)
-                    || zone_members().next().is_none())
+                    || zone_members().next().is_none()
+                    || !self.can_zone_hold_replica(node.replica))
         });
         let smallest_replica = || {
             let key = |replica| replica_sizes.get(&replica).copied().unwrap_or(0);

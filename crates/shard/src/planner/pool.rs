@@ -81,6 +81,20 @@ impl Pool<'_> {
             .all(|copy| copy.state == CopyState::Serving && !copy.is_outgoing)
     }
 
+    /// Returns whether any replica has live copies of `shard`, all of which are being built.
+    pub(super) fn is_first_copy_building(&self, shard: usize) -> bool {
+        let key = self.get_key(shard);
+        let list_replicas = |state| {
+            (self.map_nodes.iter().filter(|node| !node.is_down))
+                .filter(move |node| {
+                    (node.copies.iter()).any(|copy| copy.key == key && copy.state == state)
+                })
+                .map(|node| node.replica)
+        };
+        list_replicas(CopyState::Building)
+            .any(|replica| list_replicas(CopyState::Serving).all(|other| other != replica))
+    }
+
     fn get_key(&self, shard: usize) -> ShardKey {
         ShardKey {
             layout: self.layout,

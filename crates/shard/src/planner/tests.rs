@@ -45,6 +45,8 @@ struct Cluster {
     /// The memory that a node reports for each of its copies.
     used_bytes_per_copy: u64,
     attribute_index_bytes_per_copy: u64,
+    /// The nodes that take ten times `BUILD_TIME` to build a copy.
+    slow_nodes: HashSet<String>,
     map_count: usize,
     built_copy_count: usize,
 }
@@ -129,7 +131,7 @@ impl Cluster {
             for copy in assigned {
                 node.copies.entry(copy.key).or_insert_with(|| {
                     self.built_copy_count += 1;
-                    self.now + BUILD_TIME
+                    self.now + BUILD_TIME * if self.slow_nodes.contains(id) { 10 } else { 1 }
                 });
             }
             let search_rates = node.copies.keys().map(|key| {

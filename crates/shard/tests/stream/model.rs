@@ -20,7 +20,7 @@ const STEPS_PER_CONVERGENCE: usize = 30;
 /// The content of each file below a copy's directory.
 type Files = BTreeMap<PathBuf, Vec<u8>>;
 
-fn read_files(directory: &Path) -> Files {
+pub fn read_files(directory: &Path) -> Files {
     let subdirectories = ["rows", "indexes"].map(|name| std::fs::read_dir(directory.join(name)));
     let paths = subdirectories
         .into_iter()
@@ -32,7 +32,7 @@ fn read_files(directory: &Path) -> Files {
         .collect()
 }
 
-fn replace_files(directory: &Path, files: &Files) {
+pub fn replace_files(directory: &Path, files: &Files) {
     std::fs::remove_dir_all(directory).unwrap();
     for (path, content) in files {
         std::fs::create_dir_all(path.parent().unwrap()).unwrap();

@@ -3,13 +3,15 @@
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use tidegate_core::command::{Operation, Upsert, Write};
+use tidegate_core::ClusterVersion;
+use tidegate_core::command::{MetadataUpdate, Operation, Upsert, Write};
 use tidegate_core::{ClusterIdentity, RowKey, Timestamp};
 use tidegate_index::{ReadTarget, ViewRefusal};
 use tidegate_shard::{Layout, LayoutChoices, PlacementPolicy, PublisherOptions, ShardKey};
 
 use crate::cluster::{Cluster, History, wait_until};
 use crate::commands::*;
+use crate::model::{read_files, replace_files};
 
 const DIMENSION: usize = DIMENSIONS[0];
 
@@ -129,11 +131,7 @@ async fn an_interrupted_snapshot_resumes_and_a_restart_sends_only_the_difference
     cluster.remove_copies().await;
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_copy_carries_out_a_rebuild_that_its_snapshot_skips() {
-    use tidegate_core::ClusterVersion;
-    use tidegate_core::command::{MetadataUpdate, Operation};
-
+fn create_version_3_cluster() -> Cluster {
     let mut cluster = Cluster::new(1, get_small_options(), History::default());
     let update = MetadataUpdate {
         key: ClusterVersion::METADATA_KEY,
@@ -141,6 +139,56 @@ async fn a_copy_carries_out_a_rebuild_that_its_snapshot_skips() {
         value: Some(&ClusterVersion::V3.to_number().to_le_bytes()),
     };
     cluster.commit(encode("", Operation::SetMetadata(update)));
+    cluster
+}
+
+/// Starts the copy `key`, stops it once all rows are indexed, and returns how many it inserted.
+async fn run_copy_until_indexed(cluster: &mut Cluster, key: ShardKey) -> u64 {
+    cluster.start_copy(key);
+    cluster.check_all_copies(NOTES).await;
+    let status = wait_until("all rows are indexed", || {
+        (cluster.copies[&key].get_engine_status()).filter(|status| {
+            status.is_ready && status.backlog_rows == 0 && status.indexes.len() == 2
+        })
+    })
+    .await;
+    cluster.stop_copy(key).await;
+    status.inserted_rows
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_crashed_copy_carries_out_a_rebuild_that_follows_its_saved_index() {
+    let mut has_rebuilt = Vec::new();
+    for needs_snapshot in [true, false] {
+        let mut cluster = create_version_3_cluster();
+        cluster.commit(encode_creation(DIMENSION));
+        cluster.commit(encode_upserts(0..10_000, DIMENSION, 1));
+        let key = cluster.add_layout(Layout::new(1, 1))[0];
+        let directory = cluster.get_copy_directory(key);
+        run_copy_until_indexed(&mut cluster, key).await;
+        std::fs::remove_dir_all(directory.join("indexes")).unwrap();
+        let old_row_files = read_files(&directory);
+        cluster.commit(encode_upserts(0..1, DIMENSION, 2));
+        run_copy_until_indexed(&mut cluster, key).await;
+        cluster.commit(encode(NOTES, Operation::SetIndexKind(None)));
+        for _ in 0..2 {
+            // A crash leaves the rows older than the index.
+            std::fs::remove_dir_all(directory.join("rows")).unwrap();
+            let mut files = read_files(&directory);
+            files.extend(old_row_files.clone());
+            replace_files(&directory, &files);
+            if needs_snapshot {
+                cluster.restart_publisher(0);
+            }
+            has_rebuilt.push(run_copy_until_indexed(&mut cluster, key).await >= 9_999);
+        }
+    }
+    assert_eq!(has_rebuilt, [true, false, true, false]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_copy_carries_out_a_rebuild_that_its_snapshot_skips() {
+    let mut cluster = create_version_3_cluster();
     cluster.commit(encode_creation(DIMENSION));
     cluster.commit(encode_upserts(0..10_000, DIMENSION, 1));
     let key = cluster.add_layout(Layout::new(1, 1))[0];

@@ -320,3 +320,61 @@ fn the_first_layout_waits_while_it_would_raise_the_memory_alarm() {
     cluster.nodes.get_mut("i1").unwrap().memory_limit_bytes = 8 * GIB;
     cluster.wait_until_settled();
 }
+
+/// Adds the replica 3 in `zone`, and checks after every round that no shard has lost a serving copy.
+fn add_member_without_losing_copies(cluster: &mut Cluster, zone: &str) {
+    let count_serving_copies = |cluster: &Cluster, shard: u32| -> usize {
+        (0..=3)
+            .map(|replica| cluster.count_copies(replica)[shard as usize])
+            .sum()
+    };
+    let shards = 0..cluster.get_active().shard_count;
+    let initial_counts = Vec::from_iter(shards.map(|shard| count_serving_copies(cluster, shard)));
+    cluster.observation.log_nodes.push(Member {
+        replica: 3,
+        url: String::new(),
+        zone: zone.into(),
+    });
+    for _ in 0..200 {
+        cluster.run_round();
+        for (shard, &expected) in (0..).zip(&initial_counts) {
+            let count = count_serving_copies(cluster, shard);
+            assert!(
+                count >= expected,
+                "shard {shard} has {count} of {expected} copies"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_new_member_takes_no_index_node_that_another_replica_needs() {
+    // The replicas' own zones have no node, too few for the copies, or too little memory.
+    for (local_count, copy_count, memory_gib) in [(0, 1, 1), (3, 2, 1), (3, 1, 4)] {
+        let mut cluster = Cluster::new(3, Some(4), Some(copy_count));
+        cluster.set_collection(10_000_000, memory_gib * GIB);
+        cluster.add_nodes(local_count + 3);
+        for node in cluster.nodes.values_mut().skip(local_count) {
+            node.zone = "z3".into();
+        }
+        cluster.wait_until_settled();
+        add_member_without_losing_copies(&mut cluster, "z3");
+        for replica in 0..3 {
+            assert_eq!(cluster.count_copies(replica), [copy_count as usize; 4]);
+        }
+    }
+}
+
+#[test]
+fn moved_index_nodes_keep_their_copies_until_the_previous_replicas_have_rebuilt_them() {
+    let mut cluster = Cluster::new(3, Some(2), Some(1));
+    cluster.add_nodes(6);
+    for node in cluster.nodes.values_mut().skip(3) {
+        node.zone = "z3".into();
+    }
+    cluster.wait_until_settled();
+    cluster.slow_nodes = ["i0", "i1", "i2"].map(String::from).into();
+    add_member_without_losing_copies(&mut cluster, "z3");
+    cluster.wait_until_settled();
+    (0..=3).for_each(|replica| assert_eq!(cluster.count_copies(replica), [1; 2]));
+}
