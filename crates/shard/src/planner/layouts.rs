@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::Round;
 use super::assignment::{DRAIN_DELAY, JOIN_DELAY, MEMORY_FRACTION};
+use super::observation::is_above_alarm_ratio;
 use super::timers::Condition;
-use super::{Round, has_memory_alarm};
 use crate::placement::{
     MAX_OVERLAP_FACTOR, count_indexing_shards, count_min_training_rows, count_sample_rows,
     is_imbalanced,
@@ -110,7 +111,7 @@ impl Round<'_> {
         let mut counts = vec![(0, 0); next.shard_count as usize];
         let mut alarm_counts = vec![0; counts.len()];
         for node in self.list_live_nodes().map(|index| &self.map.nodes[index]) {
-            let has_alarm = has_memory_alarm(&self.observation.nodes[&node.id].report);
+            let has_alarm = is_above_alarm_ratio(&self.observation.nodes[&node.id].report);
             for copy in node.copies.iter().filter(|copy| copy.key.layout == next.id) {
                 let (serving_count, total_count) = &mut counts[copy.key.shard as usize];
                 *serving_count += usize::from(copy.state == CopyState::Serving);

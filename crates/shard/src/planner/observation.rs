@@ -18,10 +18,13 @@ pub const MEMORY_ALARM_RATIO: f64 = 0.8;
 
 /// Returns whether the alarm of the index node that sent `report` is raised.
 pub fn has_memory_alarm(report: &IndexNodeReport) -> bool {
+    is_above_alarm_ratio(report) && !report.can_reuse_memory
+}
+
+/// Returns whether `report` shows a memory use of at least [`MEMORY_ALARM_RATIO`].
+pub(super) fn is_above_alarm_ratio(report: &IndexNodeReport) -> bool {
     let (used_bytes, limit_bytes) = (report.memory_used_bytes, report.memory_limit_bytes);
-    limit_bytes > 0
-        && used_bytes as f64 >= MEMORY_ALARM_RATIO * limit_bytes as f64
-        && !report.can_reuse_memory
+    limit_bytes > 0 && used_bytes as f64 >= MEMORY_ALARM_RATIO * limit_bytes as f64
 }
 
 /// The newest report of an index node.

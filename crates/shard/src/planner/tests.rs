@@ -47,6 +47,7 @@ struct Cluster {
     attribute_index_bytes_per_copy: u64,
     /// The nodes that take ten times `BUILD_TIME` to build a copy.
     slow_nodes: HashSet<String>,
+    can_reuse_memory: bool,
     map_count: usize,
     built_copy_count: usize,
 }
@@ -156,6 +157,7 @@ impl Cluster {
                     memory_limit_bytes: node.memory_limit_bytes,
                     memory_used_bytes: self.used_bytes_per_copy * node.copies.len() as u64,
                     core_count: self.core_count,
+                    can_reuse_memory: self.can_reuse_memory,
                     ..IndexNodeReport::default()
                 }),
             };

@@ -317,6 +317,10 @@ fn the_first_layout_waits_while_it_would_raise_the_memory_alarm() {
     cluster.run_for(60);
     assert_eq!(cluster.map.active, None);
     assert!(cluster.activity.as_ref().unwrap().contains("low on memory"));
+    // One deleted row suspends the alarm, but only until the next upsert.
+    cluster.can_reuse_memory = true;
+    cluster.run_for(10);
+    assert_eq!(cluster.map.active, None);
     cluster.nodes.get_mut("i1").unwrap().memory_limit_bytes = 8 * GIB;
     cluster.wait_until_settled();
 }
