@@ -2,13 +2,14 @@ use std::fs;
 use std::path::Path;
 
 use openraft::storage::{IOFlushed, RaftLogStorage};
+use openraft::type_config::TypeConfigExt;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tidegate_core::Timestamp;
 
 use super::*;
 use crate::batch::{BatchPart, join_parts};
-use crate::raft_types::{Proposal, make_log_id};
+use crate::raft_types::{Proposal, Types, make_log_id};
 
 fn open_wal(directory: &Path, checkpoint: Option<LogId>) -> io::Result<(Wal, WalGuard)> {
     Wal::open(make_options(directory, checkpoint))
@@ -44,8 +45,11 @@ fn make_entry(log_id: LogId) -> Entry {
 async fn append_flushed(wal: &mut Wal, term: u64, indexes: Range<u64>) {
     for index in indexes {
         let entries = [make_entry(make_log_id(term, index))];
-        wal.append(entries, IOFlushed::noop()).await.unwrap();
-        wal.flush().await.unwrap();
+        // A separate `flush` would add an empty frame whenever the writer had already woken up.
+        let (sender, receiver) = Types::oneshot();
+        let callback = IOFlushed::signal(sender);
+        wal.append(entries, callback).await.unwrap();
+        receiver.await.unwrap().unwrap();
     }
 }
 
