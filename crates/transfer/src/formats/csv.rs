@@ -164,8 +164,8 @@ impl CsvSource {
         }
     }
 
-    /// Returns whether a line of the multiline `record` is a row with another id, if its quotes are
-    /// ignored. Ordinary text has such lines if the delimiter is a comma.
+    /// Returns whether a line of the multiline `record` is a row with another id of the same type,
+    /// if its quotes are ignored. Ordinary text has such lines if the delimiter is a comma.
     fn has_hidden_row(&self, record: &ByteRecord) -> bool {
         let Self {
             names,
@@ -177,7 +177,11 @@ impl CsvSource {
         let id = convert(record).ok().map(|row| row.id);
         let is_other_row = |line: &[u8]| {
             let cells = line.split(|byte| byte == delimiter).collect();
-            convert(&cells).is_ok_and(|row| Some(row.id) != id)
+            convert(&cells).is_ok_and(|row| {
+                id.as_ref().is_none_or(|id| {
+                    row.id != *id && TextType::from_value(&row.id) == TextType::from_value(id)
+                })
+            })
         };
         *delimiter != b','
             && (Vec::from_iter(record).join(delimiter).split(is_line_end)).any(is_other_row)

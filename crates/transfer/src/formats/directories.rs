@@ -93,7 +93,12 @@ fn are_counters(integer_widths: &[usize], word_widths: &[usize]) -> bool {
     if integer_widths == word_widths {
         return word_widths.iter().any(is_short);
     }
-    word_widths.iter().all(is_short) && word_widths.iter().any(|&width| width != word_widths[0])
+    let plain_widths: HashSet<_> = (integer_widths.iter().zip(word_widths))
+        .filter(|(integer_width, word_width)| integer_width == word_width && is_short(word_width))
+        .collect();
+    plain_widths.len() > 1
+        || (word_widths.iter().all(is_short)
+            && word_widths.iter().any(|&width| width != word_widths[0]))
 }
 
 /// Pads the counters in `name` with zeros, so that `part-2` sorts before `part-10`. Identifiers of a

@@ -171,10 +171,13 @@ fn column_has_one_type_in_all_files_of_a_command() {
 
 #[test]
 fn cells_are_trimmed_only_if_a_space_follows_each_delimiter_of_the_header() {
-    for (header, team) in [("id,team ,vector", "EMEA "), ("id, team, vector", "EMEA")] {
+    for (header, team, flags) in [
+        ("id,team ,vector", "EMEA ", &["--text-field", "team"][..]),
+        ("id, team, vector", "EMEA", &[]),
+    ] {
         let text = format!("{header}\n9,EMEA ,[1]\n10,EMEA ,[1]\n11,EMEA ,\"[1]\"");
         assert_eq!(
-            describe_rows(read_bytes("rows.csv", text, &["--text-field", "team"])),
+            describe_rows(read_bytes("rows.csv", text, flags)),
             [9, 10, 11].map(|id| format!(r#"{id} {{"team":"{team}"}}"#))
         );
     }
@@ -285,4 +288,10 @@ fn text_column_that_is_aligned_with_its_padded_name_is_refused() {
     ] {
         assert_eq!(describe_rows(rows)[0], r#"a {"size":1,"team":"sales  "}"#);
     }
+}
+
+#[test]
+fn line_of_text_is_no_row_beside_an_integer_id() {
+    let rows = read_bytes("rows.csv", "id;note;vector\n2;\"a\nb; c\";[1, 2]", &[]);
+    assert_eq!(describe_rows(rows), [r#"2 {"note":"a\nb; c"}"#]);
 }

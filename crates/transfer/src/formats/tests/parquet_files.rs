@@ -231,6 +231,7 @@ fn files_of_a_directory_are_read_in_numeric_order() {
         ["p-mm719zk0", "p-mm71azuo", "p-mm71c05c"],
         ["p-0", "p-5000000", "p-10000000"],
         ["v1.2", "v1.10", "v2.0"],
+        ["part-2", "part-3backfill", "part-10"],
         ["part-2b", "part-3", "part-10"],
         ["part-2", "part-9b", "part-10a"],
         ["20260301T100000.25", "20260301T100000.5", "other"],

@@ -1,0 +1,9 @@
+# Bug: a semicolon in a file's only multiline note made `import` refuse it
+
+Found by an independent tester of the import fixes (a model).
+
+**Cause.** [The check for stray quotes](bug-csv-stray-quote-merges-invalid-row.md) took the words before the semicolon for an id.
+
+**Fix.** That id must have the type of the record's own. If both are text, the file is ambiguous and stays refused.
+
+**Test.** `line_of_text_is_no_row_beside_an_integer_id` failed before the fix. The tester's script passes.
