@@ -18,6 +18,7 @@ With only the exact scans and references, the script had 0.952 and the worst kin
 All but the last item gave 0.999 and 0.953. The script now has 1.000.
 
 **Cost.** On 70,000 sentence embeddings, a graph search takes 1.5 times the CPU at `k` 10 and 3.7 times at `k` 1.
+The latter included mixtures, which a graph [no longer samples](bug-graph-small-k-overloads.md).
 Exact scans grow with the rows, so a large graph pays more, above all until it has some hundred samples. That was not measured.
 
 **Test.** `off_topic_queries_keep_their_recall_on_a_calibrated_graph`: 0.2 without the fix.

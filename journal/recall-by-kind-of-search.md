@@ -43,5 +43,7 @@ overloaded machine. The rows with * repeat those with 20,000 searches.
 | graph | synthetic | `cosine` | 8 | 0.996 | 0.993 | 0.992 | 0.994 | 0.993 | 0.993 | 0.992 | 0.998 |
 
 **Limits.** No run had more rows or concurrent writes. A rare kind that resembles common searches in every measure still shares their
-effort. The only such kind that we found is now [sampled by mixtures](bug-best-hit-recall-after-other-traffic.md).
+effort. One such kind is [sampled by mixtures](bug-best-hit-recall-after-other-traffic.md). Another is open, on
+[the default index](bug-partitioned-two-topic-recall.md) and on [a graph](bug-graph-two-topic-recall.md).
+The graph's results at `k` 1 were measured with mixtures, which it [no longer samples](bug-graph-small-k-overloads.md).
 The recall metric has [its own entry](bug-sampled-recall-never-falls.md).

@@ -395,8 +395,8 @@ impl Progress {
 #[cfg(test)]
 mod tests {
     use tidegate_core::command::{Operation, Upsert, Write};
-    use tidegate_core::{CollectionSettings, Command, Metric, Timestamp};
-    use tidegate_store::Store;
+    use tidegate_core::{CollectionSettings, Command, IndexKind, Metric, Timestamp};
+    use tidegate_store::{Collection, Store};
 
     use super::super::coverage::{Coverage, create_groups};
     use super::super::queries::SampledQuery;
@@ -407,15 +407,24 @@ mod tests {
     use crate::context::EngineContext;
     use crate::pipeline::tracked_index::DerivedIndex;
 
-    #[test]
-    fn the_reported_recall_falls_while_searches_have_too_little_effort() {
-        let (dimension, metric, row_count) = (64, Metric::Cosine, 30_000);
+    const ROW_COUNT: usize = 30_000;
+    const DIMENSION: usize = 64;
+
+    fn draw_vector(rng: &mut StdRng) -> Vec<f32> {
+        Vec::from_iter((0..DIMENSION).map(|_| rng.random_range(-1.0_f32..1.0)))
+    }
+
+    /// Calls `run_test` with an index of `index_kind` whose rows lie in `topic_count` topics.
+    fn run_with_sampler(
+        index_kind: IndexKind,
+        topic_count: usize,
+        run_test: impl FnOnce(Sampler<'_>, &mut StdRng),
+    ) {
+        let (dimension, metric) = (DIMENSION, Metric::Cosine);
         let rng = &mut StdRng::seed_from_u64(1);
-        let mut draw_vector =
-            || Vec::from_iter((0..dimension).map(|_| rng.random_range(-1.0_f32..1.0)));
-        let topics = Vec::from_iter((0..3_000).map(|_| draw_vector()));
-        let rows = Vec::from_iter((0..row_count).map(|row| {
-            let pairs = topics[row % topics.len()].iter().zip(draw_vector());
+        let topics = Vec::from_iter((0..topic_count).map(|_| draw_vector(rng)));
+        let rows = Vec::from_iter((0..ROW_COUNT).map(|row| {
+            let pairs = topics[row % topics.len()].iter().zip(draw_vector(rng));
             (
                 row.to_string(),
                 Vec::from_iter(pairs.map(|(value, noise)| value + 0.3 * noise)),
@@ -450,27 +459,76 @@ mod tests {
         );
         let indexes = &CollectionIndexes::new(
             &Arc::new(context),
-            table.get_collection(),
+            &Collection {
+                index_kind: Some(index_kind),
+                ..Collection::clone(table.get_collection())
+            },
             Timestamp::ZERO,
             None,
             None,
         );
         (indexes.vectors.structure).insert(&Vec::from_iter(table.scan_slots()), table, None);
-        let sampler = Sampler {
-            table,
-            indexes,
-            partial: None,
-            class: SearchClass::Top10,
-            row_count,
-        };
+        run_test(
+            Sampler {
+                table,
+                indexes,
+                partial: None,
+                class: SearchClass::Top10,
+                row_count: ROW_COUNT,
+            },
+            rng,
+        );
+    }
 
+    #[test]
+    fn on_topic_searches_of_a_graph_take_a_similar_effort_at_a_small_k() {
+        run_with_sampler(IndexKind::Graph, 100, |sampler, rng| {
+            let calibration = Calibration::default();
+            for _ in 0..3_000 {
+                calibration
+                    .queries
+                    .offer_query(|| sampler.draw_row(rng).unwrap());
+                calibration
+                    .progress
+                    .lock()
+                    .run_step(&calibration, sampler, 0, 0.0);
+            }
+            let effort = calibration.get_result().effort;
+            let stratum_efforts = calibration.stratum_efforts.load_full();
+            let [top_10_effort, small_k_effort] = [false, true].map(|is_small_k| {
+                let mut required_efforts = [(); 21].map(|()| {
+                    let query = SampledQuery {
+                        is_small_k,
+                        ..sampler.draw_row(rng).unwrap()
+                    };
+                    sampler
+                        .measure_query(query, [effort, MAX_EFFORT], &stratum_efforts)
+                        .required_effort
+                });
+                *required_efforts
+                    .select_nth_unstable_by(10, f32::total_cmp)
+                    .1
+            });
+            assert!(
+                small_k_effort < 4.0 * top_10_effort,
+                "median effort {small_k_effort} at a small k, {top_10_effort} at k 10"
+            );
+        });
+    }
+
+    #[test]
+    fn the_reported_recall_falls_while_searches_have_too_little_effort() {
+        run_with_sampler(IndexKind::Partitioned, 3_000, assert_reported_recall_falls);
+    }
+
+    fn assert_reported_recall_falls(sampler: Sampler<'_>, rng: &mut StdRng) {
         for is_small_k in [false, true] {
             // A saved result by which the least effort suffices for any search.
             let calibration = Calibration::default();
             calibration.restore_result(CalibrationResult {
                 effort: 0.125,
                 recall: 0.99,
-                row_count,
+                row_count: ROW_COUNT,
                 has_real_queries: true,
             });
             let values = Vec::from_iter((-50..50).rev().map(|value| (f64::from(value), ())));
@@ -483,7 +541,7 @@ mod tests {
             calibration.stratum_efforts.store(Arc::new(efforts));
             let recalls = (0..200).map(|_| {
                 calibration.queries.offer_query(|| SampledQuery {
-                    vector: draw_vector().into(),
+                    vector: draw_vector(rng).into(),
                     k: 10,
                     is_small_k,
                     match_fraction: 1.0,

@@ -85,7 +85,13 @@ impl Sampler<'_> {
     }
 
     /// Returns a search in a direction between two random rows, with the norm of the first.
+    ///
+    /// Returns `None` for a graph. It can miss the second row at any effort, so its mixtures would
+    /// turn ordinary searches with a small `k` into exact scans.
     pub fn draw_mixture(&self, rng: &mut impl Rng) -> Option<SampledQuery> {
+        if self.get_structure(1.0).is_graph(self.indexes) {
+            return None;
+        }
         let (first, second) = (self.draw_row(rng)?, self.draw_row(rng)?);
         let compute_norm = |vector: &[f32]| compute_dot(vector, vector).sqrt();
         let norm = compute_norm(&first.vector);

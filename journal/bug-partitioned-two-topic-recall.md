@@ -1,0 +1,11 @@
+# Bug: on the default index, rare queries between two large topics have a recall of 0.92
+
+Status: open
+
+Found by an independent tester of the recall fixes (a model), with the traffic of [the graph's bug](bug-graph-two-topic-recall.md) and 8 to 50 topics
+among 80,000 rows. Recall at `k` 10 is 0.92 to 0.94, while the metric shows 0.96 to 0.99. Release 0.2.0 has 0.88.
+
+**Cause** (by reading). These queries share their groups with distant on-topic ones, and a group needs only a mean of 0.95.
+[Mixtures](bug-best-hit-recall-after-other-traffic.md) count only for a `k` below 10.
+
+**Expected failure.** `tests/known_bugs/timing_dependent/partitioned_two_topic_recall.py`.
