@@ -31,6 +31,7 @@ use crate::rejoin::{
     Fence, LogPosition, MemberReport, RecordId, RecordReport, RoundConditions, find_latest_records,
     find_valid_confirmations,
 };
+use crate::report_delivery::send_report_to_quorum;
 use crate::status::RecoveryCause;
 use crate::transport::{
     CONTROL_TIMEOUT, Lane, NodeDescription, NodeDetails, Peer, PeerError, Request, Response,
@@ -181,6 +182,7 @@ pub(crate) async fn run_admission(context: &Arc<Context>, consensus: &Consensus)
     context
         .change_marker(|directory| Marker::MissingEntries.remove_file(directory))
         .await?;
+    send_report_to_quorum(context, consensus).await;
     context.set_recovery_cause(None);
     // A shorter log may name this node as the only voter, whose election no vote request checks.
     consensus.raft.runtime_config().elect(true);

@@ -4,7 +4,7 @@
 //! itself, so Raft sees a recovering replica as one that is down.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 use std::{fs, io};
 
@@ -232,6 +232,7 @@ impl Consensus {
             committed_membership,
             applied_timestamp: context.store.get_applied_timestamp(),
             seed_urls: context.config.seed_urls.clone(),
+            has_unknown_removals: context.has_unknown_removals.load(Ordering::Acquire),
             member_history: context.member_history.borrow().clone(),
             log_epochs: list_log_epochs(context),
             is_diverged: check_not_diverged(context).is_err(),

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::path::Path;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -59,6 +59,8 @@ pub(crate) struct Context {
     pub(crate) clock: ClusterClock,
     pub(crate) view: watch::Sender<ClusterView>,
     pub(crate) member_history: watch::Sender<MemberHistory>,
+    /// Whether [`Marker::UnknownRemovals`] is present.
+    pub(crate) has_unknown_removals: AtomicBool,
     pub(crate) gossip: Gossip,
     pub(crate) freshness: Freshness,
     pub(crate) checksums: Checksums,
@@ -118,6 +120,9 @@ impl Context {
             member_history: watch::Sender::new(
                 MemberHistory::read_file(&config.directory)?.unwrap_or_default(),
             ),
+            has_unknown_removals: Marker::UnknownRemovals
+                .is_present(&config.directory)?
+                .into(),
             freshness: Freshness::default(),
             checksums: Checksums::default(),
             queue: CommandQueue::default(),

@@ -52,6 +52,7 @@ mod raft_types;
 mod record_exchange;
 pub mod rejoin;
 mod replication;
+mod report_delivery;
 mod required_version;
 mod retention;
 mod runtime;

@@ -1,9 +1,11 @@
 //! What a node remembers of earlier memberships, which its log may no longer contain.
 
+use std::cmp;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use serde::{Deserialize, Serialize};
 use tidegate_store::file::FileFormat;
@@ -33,7 +35,28 @@ pub(crate) struct NodeReport {
     /// The end of the node's log, which orders its reports.
     last_log: LogPosition,
     pub(crate) committed_membership: Option<LogPosition>,
+    /// Its seeds, except those that an upgrade has marked, or may still mark, as removed.
     pub(crate) seed_urls: Vec<String>,
+}
+
+impl NodeReport {
+    /// Returns `None` if the log of `node` is empty.
+    pub(crate) fn from_description(node: &NodeDescription, details: &NodeDetails) -> Option<Self> {
+        let records = details.member_history.memberships.get_records();
+        let may_count_as_removed = |url: &String| {
+            (details.has_unknown_removals && node.membership.nodes().all(|(_, m)| m.url != *url))
+                || records
+                    .values()
+                    .any(|record| record.other_urls.contains(url) && !record.has_member_at(url))
+        };
+        let mut seed_urls = details.seed_urls.clone();
+        seed_urls.retain(|url| !may_count_as_removed(url));
+        Some(Self {
+            last_log: node.report.last_log?,
+            committed_membership: details.committed_membership.log_id().map(to_position),
+            seed_urls,
+        })
+    }
 }
 
 /// The start of a file of format version 1.
@@ -127,6 +150,10 @@ impl MemberHistory {
             self.memberships.insert_record(position, record);
         }
         self.newest_voter_count = self.newest_voter_count.max(other.newest_voter_count);
+        self.merge_reports(other);
+    }
+
+    pub(crate) fn merge_reports(&mut self, other: &Self) {
         for (url, report) in &other.node_reports {
             self.insert_report(url, report);
         }
@@ -135,19 +162,18 @@ impl MemberHistory {
     /// Merges the history of `node`, and stores its report unless its log is empty.
     pub(crate) fn merge_description(&mut self, node: &NodeDescription, details: &NodeDetails) {
         self.merge(&details.member_history);
-        if let Some(last_log) = node.report.last_log {
-            let report = NodeReport {
-                last_log,
-                committed_membership: details.committed_membership.log_id().map(to_position),
-                seed_urls: details.seed_urls.clone(),
-            };
+        if let Some(report) = NodeReport::from_description(node, details) {
             self.insert_report(&node.member.url, &report);
         }
     }
 
-    fn insert_report(&mut self, url: &str, report: &NodeReport) {
-        if (self.get_report(url)).is_none_or(|known| known.last_log < report.last_log) {
-            self.node_reports.insert(url.into(), report.clone());
+    /// Keeps the later report. Of two with the same `last_log`, it keeps only the common seeds.
+    pub(crate) fn insert_report(&mut self, url: &str, report: &NodeReport) {
+        let known = (self.node_reports.entry(url.into())).or_insert_with(|| report.clone());
+        match report.last_log.cmp(&known.last_log) {
+            cmp::Ordering::Greater => *known = report.clone(),
+            cmp::Ordering::Equal => known.seed_urls.retain(|url| report.seed_urls.contains(url)),
+            cmp::Ordering::Less => {}
         }
     }
 
@@ -219,9 +245,13 @@ pub(crate) fn rebuild_missing_history(context: &Context, wal: &Wal) {
     if history.newest_voter_count.is_none()
         && wal.get_last_log_id().is_some()
         && first_log_id.is_none_or(|log_id| log_id.index > 0)
-        && let Err(error) = Marker::UnknownRemovals.create_file(&context.config.directory)
     {
-        tracing::warn!(%error, "cannot store that the member history is incomplete");
+        match Marker::UnknownRemovals.create_file(&context.config.directory) {
+            Ok(()) => context.has_unknown_removals.store(true, Ordering::Release),
+            Err(error) => {
+                tracing::warn!(%error, "cannot store that the member history is incomplete")
+            }
+        }
     }
 }
 
@@ -249,7 +279,9 @@ pub(crate) async fn record_unknown_removals(context: &Arc<Context>) {
                 }
             });
         }
-        (context.change_marker(|directory| Marker::UnknownRemovals.remove_file(directory))).await
+        (context.change_marker(|directory| Marker::UnknownRemovals.remove_file(directory))).await?;
+        context.has_unknown_removals.store(false, Ordering::Release);
+        io::Result::Ok(())
     };
     if let Err(error) = record_removals.await {
         tracing::warn!(%error, "cannot complete the member history");

@@ -18,7 +18,7 @@ use crate::transport::Runtimes;
 use crate::wal::{fetch_peer_log, is_unreadable_log};
 use crate::{
     admission, branch, catch_up, checksums, failover, freshness, health, leadership,
-    member_history, proposer, record_exchange, retention, seeds, view,
+    member_history, proposer, record_exchange, report_delivery, retention, seeds, view,
 };
 
 const RESTART_DELAY: Duration = Duration::from_secs(1);
@@ -192,6 +192,7 @@ async fn run_consensus(
                 }
                 tokio::join!(
                     member_history::record_unknown_removals(context),
+                    report_delivery::send_report_to_members(context, &consensus),
                     view::compare_memberships(context, &consensus),
                     view::maintain_sole_voter_marker(context)
                 );

@@ -79,6 +79,10 @@ pub(crate) async fn handle_request(
             consensus.stop_follower(context, leader, term).await?;
             Response::Done
         }
+        Request::StoreNodeReport { url, report } => {
+            (context.member_history).send_modify(|history| history.insert_report(&url, &report));
+            Response::Done
+        }
         Request::FlushCommit(log_id) => {
             membership::flush_commit(&consensus, log_id).await?;
             Response::Done

@@ -47,10 +47,12 @@ impl WitnessCheck {
             .filter_map(|(&replica, url)| (!nodes.contains_key(url)).then_some(replica))
             .collect();
         let cluster_id = context.identity.get_cluster_id();
-        nodes.retain(|url, (node, _)| {
-            voter_urls.get(&node.member.replica) == Some(url)
-                && node.cluster_id.or(cluster_id) == cluster_id
-        });
+        nodes.retain(|_, (node, _)| node.cluster_id.or(cluster_id) == cluster_id);
+        // A leaving voter may be the only one that has the last report of a stopped voter.
+        for details in nodes.values().filter_map(|(_, details)| details.as_ref()) {
+            (context.member_history).send_modify(|own| own.merge_reports(&details.member_history));
+        }
+        nodes.retain(|url, (node, _)| voter_urls.get(&node.member.replica) == Some(url));
         let mut history = MemberHistory::from_membership(&membership);
         history.merge(&context.member_history.borrow());
         for details in nodes.values().filter_map(|(_, details)| details.as_ref()) {

@@ -67,7 +67,7 @@ pub enum RevivalCause {
 }
 
 impl<Url: Ord> MembershipRecord<Url> {
-    fn has_member_at(&self, url: &Url) -> bool {
+    pub(crate) fn has_member_at(&self, url: &Url) -> bool {
         self.member_urls.values().any(|listed| listed == url)
     }
 

@@ -22,7 +22,7 @@ use crate::config::{Member, ReplicaId};
 use crate::gossip::GossipItem;
 use crate::health::NodeHealth;
 use crate::history::RecoveredLog;
-use crate::member_history::MemberHistory;
+use crate::member_history::{MemberHistory, NodeReport};
 use crate::raft_types::{
     AppendRequest, CommandResults, Entry, LogId, StoredMembership, Types, Vote, VoteRequest,
     VoteResponse,
@@ -165,6 +165,11 @@ pub(crate) enum Request {
     StopFollower {
         leader: ReplicaId,
         term: u64,
+    },
+    /// Carries the seeds of the node at `url`, which has started. It needs the same build.
+    StoreNodeReport {
+        url: String,
+        report: NodeReport,
     },
 }
 
@@ -373,6 +378,8 @@ pub(crate) struct NodeDetails {
     pub(crate) committed_membership: StoredMembership,
     pub(crate) applied_timestamp: Timestamp,
     pub(crate) seed_urls: Vec<String>,
+    /// Whether it may still take seeds that are no members to have been removed.
+    pub(crate) has_unknown_removals: bool,
     pub(crate) member_history: MemberHistory,
     /// The epochs above 0 that have entries in its log or checkpoint.
     pub(crate) log_epochs: BTreeSet<u32>,

@@ -516,6 +516,46 @@ async fn the_only_voter_whose_seeds_name_the_witnesses_cannot_be_removed() {
 }
 
 #[tokio::test]
+async fn a_stopped_voter_counts_with_the_seeds_of_its_last_run() {
+    for (earlier_seed_count, last_seed_count) in [(4, 3), (3, 4)] {
+        let mut cluster = Cluster::start(3, |_| {}).await;
+        cluster.add_node(3).await;
+        let urls = cluster.list_urls();
+        update_seeds(&mut cluster.nodes[..1], &urls[..earlier_seed_count]).await;
+        update_seeds(&mut cluster.nodes[1..3], &urls[..3]).await;
+        update_seeds(&mut cluster.nodes[..1], &urls[..last_seed_count]).await;
+        cluster.nodes[0].stop();
+        cluster.nodes[3].start();
+        let log = cluster.nodes[2].get_log();
+        let replace = || log.replace_member(1, urls[3].clone());
+        match last_seed_count {
+            3 => assert_change_is_refused(replace, "start, replace or remove r0").await,
+            _ => complete_removal(replace).await,
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_seed_that_a_stopped_voter_takes_to_be_removed_is_no_witness() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    cluster.add_node(3).await;
+    cluster.nodes[0].stop();
+    cluster.nodes[0].config.seed_urls = cluster.list_urls();
+    let nodes = &cluster.nodes;
+    let marker_path = nodes[0].config.directory.join("unknown-removals");
+    std::fs::write(&marker_path, []).unwrap();
+    nodes[1].upsert("a").await;
+    nodes[0].start();
+    wait_until("a complete history", || !marker_path.exists()).await;
+    nodes[0].upsert("b").await;
+    nodes[0].stop();
+    nodes[3].start();
+    let log = nodes[2].get_log();
+    let advice = "start, replace or remove r0";
+    assert_change_is_refused(|| log.replace_member(1, nodes[3].get_url()), advice).await;
+}
+
+#[tokio::test]
 async fn stopped_founders_can_be_removed_from_an_even_number_of_voters() {
     let mut cluster = Cluster::start(2, |_| {}).await;
     for replica in 2..6 {
