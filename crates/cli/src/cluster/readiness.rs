@@ -24,6 +24,8 @@ pub(super) struct ReadinessMonitor<'a> {
     member_urls: Vec<String>,
     /// Those of `member_urls` that count toward a quorum.
     voter_urls: Vec<String>,
+    /// Why the node at each URL does not vote.
+    recovery_causes: BTreeMap<String, String>,
     /// The URL of each founder that has stopped, and how it ended.
     exits: Vec<(String, anyhow::Error)>,
 }
@@ -36,6 +38,7 @@ impl<'a> ReadinessMonitor<'a> {
             clients: BTreeMap::new(),
             member_urls: Vec::new(),
             voter_urls: Vec::new(),
+            recovery_causes: BTreeMap::new(),
             exits: Vec::new(),
         }
     }
@@ -71,6 +74,9 @@ impl<'a> ReadinessMonitor<'a> {
             }
             if now >= report_time && !awaited_urls.is_empty() {
                 print_line(format!("waiting for {}", awaited_urls.join(", ")));
+                for (url, cause) in &self.recovery_causes {
+                    print_line(format!("  {url}: {cause}"));
+                }
                 report_time = now + REPORT_INTERVAL;
             }
             tokio::time::sleep(POLL_INTERVAL).await;
@@ -118,6 +124,9 @@ impl<'a> ReadinessMonitor<'a> {
             let voters = status.members.iter().filter(|member| !member.is_learner);
             self.voter_urls = voters.map(|member| member.url.clone()).collect();
         }
+        self.recovery_causes = (statuses.iter())
+            .filter_map(|(url, status)| Some((url.to_string(), status.recovery_cause.clone()?)))
+            .collect();
         statuses.retain(|(url, status)| self.member_urls.contains(url) && accepts_writes(status));
         Ok(statuses.into_iter().map(|(url, _)| url.clone()).collect())
     }

@@ -67,7 +67,11 @@ pub struct Process(Child);
 
 impl Process {
     pub fn spawn(command: &mut Command) -> Self {
-        Self(command.stdout(Stdio::null()).spawn().unwrap())
+        Self::spawn_with_output(command, Stdio::null())
+    }
+
+    pub fn spawn_with_output(command: &mut Command, output: impl Into<Stdio>) -> Self {
+        Self(command.stdout(output).spawn().unwrap())
     }
 
     pub fn is_running(&mut self) -> bool {

@@ -51,3 +51,20 @@ async fn a_single_node_does_not_start_without_its_log_directory() {
     wait_until_ready(&url);
     assert_note_is_found(&url, "r0", &token).await;
 }
+
+#[test]
+fn cluster_up_names_the_seed_that_its_node_awaits() {
+    let directory = tempfile::tempdir().unwrap();
+    let port = find_free_ports(2);
+    let arguments = format!("cluster up --replicas 1 --base-port {port}");
+    drop(start_cluster(
+        &mut create_command(&arguments),
+        directory.path(),
+    ));
+    let seed_url = format!("http://127.0.0.1:{}", port + 1);
+    let output = tempfile::NamedTempFile::new().unwrap();
+    let mut command = create_command(&format!("{arguments} --seeds {seed_url} --data-dir"));
+    let _cluster =
+        Process::spawn_with_output(command.arg(directory.path()), output.reopen().unwrap());
+    wait_until(|| fs::read_to_string(&output).unwrap().contains(&seed_url));
+}
