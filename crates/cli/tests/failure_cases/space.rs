@@ -371,3 +371,29 @@ async fn a_follower_with_smaller_versions_refuses_an_update_that_does_not_fit() 
     assert!(format!("{reply:?}").contains("send fewer"), "{reply:?}");
     Ok(())
 }
+
+#[tokio::test]
+async fn queued_updates_that_grow_the_same_rows_enter_the_log_once() -> Result<()> {
+    const ROW_COUNT: Key = 2500;
+    const WRITE_COUNT: usize = 8;
+    let fixture = Fixture::start_with(&ClusterOptions::new(BINARY, 1)).await?;
+    let client = &fixture.clients[0];
+    client.load_rows(0..ROW_COUNT).await?;
+    let bodies = Vec::from_iter((0..WRITE_COUNT).map(|index| {
+        let mut body = build_updates(ROW_COUNT);
+        for update in body["updates"].as_array_mut().into_iter().flatten() {
+            update["attributes"] = json!({format!("field{index}"): "x".repeat(200)});
+        }
+        body["timeout_ms"] = 60_000.into();
+        body
+    }));
+    let request_bytes = (WRITE_COUNT * bodies[0].to_string().len()) as f64;
+    let initial_bytes = client.get_metric("tidegate_log_size_bytes").await?;
+    futures::future::try_join_all(bodies.into_iter().map(|body| client.write(body))).await?;
+    let added_bytes = client.get_metric("tidegate_log_size_bytes").await? - initial_bytes;
+    assert!(
+        added_bytes < 2.0 * request_bytes,
+        "requests of {request_bytes} bytes added {added_bytes} bytes to the log"
+    );
+    Ok(())
+}

@@ -177,6 +177,13 @@ impl LogNode {
         changes: &RowChanges<'_>,
     ) -> Result<CommandOutcome> {
         let updated_ids = list_updated_ids(changes);
+        // Taken before the measurement, which the updates ahead in the queue would outdate.
+        let _update_guard = if updated_ids.is_empty() {
+            None
+        } else {
+            let lock = self.write_admission.staged_updates.lock(collection);
+            Some(wait_for_admission(write.deadline, lock).await?)
+        };
         loop {
             let updated_bytes = (self.replica.log)
                 .measure_rows(collection, &updated_ids, write.deadline)
@@ -212,20 +219,10 @@ impl LogNode {
         changes: &RowChanges<'_>,
         updated_bytes: usize,
     ) -> Result<Option<CommandOutcome>> {
-        let admission = &self.write_admission;
-        let acquire_permits = async {
-            let update_guard = match changes.base.updates.is_empty() {
-                true => None,
-                false => Some(admission.staged_updates.lock(collection).await),
-            };
-            (
-                update_guard,
-                admission
-                    .admit_staged_write(collection, write.command.len() + updated_bytes)
-                    .await,
-            )
-        };
-        let _permits = wait_for_admission(write.deadline, acquire_permits).await?;
+        let admission = self
+            .write_admission
+            .admit_staged_write(collection, write.command.len() + updated_bytes);
+        let _permit = wait_for_admission(write.deadline, admission).await?;
         self.wait_for_background_work(collection, write.deadline)
             .await?;
         self.check_update_memory(updated_bytes, write.deadline)
