@@ -30,7 +30,7 @@ pub(super) struct RecoveredLog {
     pub(super) has_lost_entries: bool,
     /// Whether the [`EndFile`] names flushed entries after the last intact frame.
     pub(super) has_lost_tail: bool,
-    /// Whether the device cannot read a block after the last intact frame.
+    /// Whether the device cannot read a block that may hold a frame after the last intact one.
     pub(super) has_unreadable_tail: bool,
     /// Whether a release that keeps no [`EndFile`] may have written the last frames.
     pub(super) has_unrecorded_frames: bool,
@@ -73,6 +73,8 @@ pub(super) fn recover(
     let mut recent_states = [FlushedState::default(); 2];
     let flushed_end = EndFile::read_end(directory);
     let mut intact_location = None;
+    // Whether the last frame is the one that the end file names, and a block of zeros follows it.
+    let mut has_zeros_at_end = false;
     for segment in Segment::open_all(directory)? {
         let segment = Arc::new(segment);
         // A killed process may have left frames that are readable but not durable.
@@ -80,8 +82,13 @@ pub(super) fn recover(
         let file_length = segment.file.metadata()?.len();
         let mut end_index = 0;
         let mut offset = 0;
+        let mut recorded_end_offset = None;
+        has_zeros_at_end = false;
         while offset + BLOCK_BYTES as u64 <= file_length {
             let frame = read_frame(&segment, offset, file_length, &mut buffer);
+            has_zeros_at_end |= recorded_end_offset == Some(offset)
+                && frame.is_ok()
+                && buffer.iter().all(|&byte| byte == 0);
             let Some(frame) = log.accept_read_error(&segment, frame)? else {
                 offset += BLOCK_BYTES as u64;
                 continue;
@@ -94,8 +101,12 @@ pub(super) fn recover(
                     &segment,
                     verify_entries(&segment, offset, &frame, &mut buffer),
                 )?;
+            has_zeros_at_end = false;
             if is_intact {
                 intact_location = Some((segment.sequence, offset));
+                if flushed_end.as_ref().map(|end| end.frame_location) == intact_location {
+                    recorded_end_offset = Some(offset + frame.get_length());
+                }
                 log.has_unreadable_tail = false;
             }
             log.named_entries.last_log = frame.get_last_log_id().map(to_position);
@@ -116,6 +127,8 @@ pub(super) fn recover(
         }
         log.segments.push(SealedSegment { segment, end_index });
     }
+    // Frames are contiguous, so none was flushed behind those zeros.
+    log.has_unreadable_tail &= !has_zeros_at_end;
     // Every start writes a frame before any checkpoint, so the files have been removed.
     log.has_lost_entries |= log.segments.is_empty() && checkpoint.is_some();
     if !log.index.contains(checkpoint) {

@@ -474,3 +474,42 @@ async fn the_sealed_segments_hold_all_entries_that_were_appended_before() {
         assert_eq!(end_index, index + 1);
     }
 }
+
+#[tokio::test]
+async fn an_unreadable_block_is_unused_only_behind_zeros_at_the_recorded_end() {
+    // Blocks 1 to 3 hold the entries, and the later ones hold zeros.
+    for (recorded_block, zeroed_block, unreadable_block, expected) in [
+        (3, None, 5, Ok(3)),
+        (3, None, 4, Err(true)),
+        (2, None, 3, Err(true)),
+        (2, None, 5, Err(true)),
+        (3, Some(2), 3, Err(true)),
+        (0, Some(2), 3, Err(true)),
+    ] {
+        let directory = tempfile::tempdir().unwrap();
+        let end_path = directory.path().join(end_file::END_FILE_NAME);
+        let (mut wal, guard) = open_wal(directory.path(), None).unwrap();
+        let mut end_contents = vec![fs::read(&end_path).unwrap()];
+        for index in 0..3 {
+            append_flushed(&mut wal, 1, index..index + 1).await;
+            end_contents.push(fs::read(&end_path).unwrap());
+        }
+        drop(guard);
+        fs::write(&end_path, &end_contents[recorded_block]).unwrap();
+        if let Some(block) = zeroed_block {
+            let path = &list_segment_paths(directory.path())[0];
+            let mut bytes = fs::read(path).unwrap();
+            bytes[block * frame::BLOCK_BYTES..][..frame::BLOCK_BYTES].fill(0);
+            fs::write(path, bytes).unwrap();
+        }
+        segment::UNREADABLE_LOCATION.set(Some((0, unreadable_block * frame::BLOCK_BYTES as u64)));
+        let entry_count = match open_wal(directory.path(), None) {
+            Ok((wal, _guard)) => Ok(read_log_ids(&wal).await.len()),
+            Err(error) => Err(is_unreadable_log(&error)),
+        };
+        assert_eq!(
+            entry_count, expected,
+            "{recorded_block}, {zeroed_block:?}, {unreadable_block}"
+        );
+    }
+}
