@@ -81,6 +81,10 @@ impl Checksums {
         self.markers.lock().get_state()
     }
 
+    pub(crate) fn list_opponents(&self) -> BTreeSet<ReplicaId> {
+        self.markers.lock().disputes.keys().copied().collect()
+    }
+
     /// Restores what earlier processes have found about the rows of `store`. `has_load_mismatch`
     /// is whether their checksum differs from the one in their checkpoint.
     pub(crate) fn load_markers(&self, store: &Store, has_load_mismatch: bool) -> io::Result<()> {
@@ -333,8 +337,7 @@ fn list_opponents<'a>(
         (own_samples.iter())
             .any(|own| own.timestamp == other.timestamp && own.checksum != other.checksum)
     };
-    let mut opponents =
-        BTreeSet::from_iter(context.checksums.markers.lock().disputes.keys().copied());
+    let mut opponents = context.checksums.list_opponents();
     for (replica, response) in responses {
         if let Response::Checksums(report) | Response::UnverifiedChecksums(report) = response
             && report.samples.iter().any(is_different)
@@ -373,6 +376,7 @@ async fn end_obsolete_disputes(
 
 /// Returns whether the log of `replica` ends before `timestamp` or before the position that it had
 /// reached, as it does after an emptied replica has copied a lagging one. Advances that position.
+/// A replica that still records the dispute has kept its rows, however short its log is.
 async fn has_only_older_entries(
     context: &Arc<Context>,
     replica: ReplicaId,
@@ -394,8 +398,9 @@ async fn has_only_older_entries(
     );
     *max_committed = committed.max(*max_committed);
     *max_applied = applied.max(*max_applied);
-    (applied < timestamp && committed == last_log)
-        || (applied < *max_applied && last_log < *max_committed)
+    !node.1.opponents.contains(&context.get_replica())
+        && ((applied < timestamp && committed == last_log)
+            || (applied < *max_applied && last_log < *max_committed))
 }
 
 fn collect_votes(

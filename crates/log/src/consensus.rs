@@ -239,6 +239,7 @@ impl Consensus {
             // Admission removes the marker, so an admitted node answers without disk access.
             has_missing_entries: context.get_recovery_cause().is_some()
                 && (Marker::MissingEntries.is_present(&context.config.directory)).unwrap_or(true),
+            opponents: context.checksums.list_opponents(),
         };
         Ok((description, details))
     }

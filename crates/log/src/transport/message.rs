@@ -386,6 +386,8 @@ pub(crate) struct NodeDetails {
     /// Whether its log may lack entries that it has acknowledged.
     pub(crate) has_missing_entries: bool,
     pub(crate) is_diverged: bool,
+    /// The replicas that it is in a checksum dispute with.
+    pub(crate) opponents: BTreeSet<ReplicaId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

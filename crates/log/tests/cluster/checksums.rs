@@ -332,3 +332,21 @@ async fn a_dispute_ends_when_the_emptied_opponent_has_copied_entries_past_its_st
     cluster.wait_until_converged().await;
     assert!(damaged.has_row(ROW_ID));
 }
+
+#[tokio::test]
+async fn a_dispute_outlasts_the_loss_of_the_opponents_last_entries() {
+    let cluster = start_cluster().await;
+    let [intact, damaged, _] = create_dispute(&cluster, delete_stored_row_and_checksum).await;
+    tokio::time::sleep(OBSERVATION_PERIOD).await;
+    shut_down(intact).await;
+    intact.save_directory();
+    intact.start();
+    intact.upsert("later").await;
+    tokio::time::sleep(2 * OBSERVATION_PERIOD).await;
+
+    intact.stop();
+    intact.roll_back_directory();
+    intact.start();
+    tokio::time::sleep(2 * OBSERVATION_PERIOD).await;
+    assert_eq!([intact, damaged].map(get_state), [Disputed; 2]);
+}
