@@ -8,4 +8,7 @@ among 80,000 rows. Recall at `k` 10 is 0.92 to 0.94, while the metric shows 0.96
 **Cause** (by reading). These queries share their groups with distant on-topic ones, and a group needs only a mean of 0.95.
 [Mixtures](bug-best-hit-recall-after-other-traffic.md) count only for a `k` below 10.
 
+**Tried.** Applying the effort of mixtures at `k` 10 too gave 0.987 with 20 topics and 0.985 with 8. But ordinary searches then took
+about 1.3 times the CPU on 70,000 sentence embeddings, and 1.8 times on 300,000 rows in 20 topics (single runs, loaded machine). It was not kept.
+
 **Expected failure.** `tests/known_bugs/timing_dependent/partitioned_two_topic_recall.py`.
