@@ -5,7 +5,7 @@ Found by an independent tester of the clients (a model). A quarter of new Python
 **Cause.** A node refuses a key before it shows its cluster, and both clients ended the call at the first refusal.
 
 **Fix.** Such a refusal counts as a failed connection. It ends the call only if the request is pinned to that node, if
-most members refuse and none is connected, or if no node has ever accepted the client and every seed has failed.
+most members refuse and none is connected, or if [every connection has failed](bug-revoked-key-reports-unavailable.md).
 
 **Cost.** A wrong key is reported after a few attempts, not one. If one of two seeds is silent, that takes the 3 s
 connection timeout.

@@ -14,3 +14,6 @@ failover copies over the same link. hyper offers no way to send pings, so the no
 while one frame keeps arriving. A call asks for that in its metadata, since other programs may not expect such frames.
 The node accepts HTTP/2 frames of 16 KiB, not 256 KiB, because only a complete one shows
 progress. The cost is more system calls in a bulk load. The test is `a_node_reports_its_state_during_a_slow_upload`.
+
+The clients no longer ask for these reports, which [kept writes on one slow node](bug-one-slow-node-fails-requests.md).
+So these later cases are [open again](bug-slow-uplink-fails-large-writes.md).

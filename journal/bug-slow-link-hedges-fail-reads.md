@@ -12,7 +12,8 @@ hedge leaves after 15 ms, which is less than many round trips. So a call keeps o
 connection closes its stream once an abandoned response has been arriving for 100 ms, unless a write is pending on it.
 
 Suppressing hedges while any bytes arrive was rejected: a small read behind another's download needs its hedge.
-The failover copies of writes had [another cause](bug-keepalive-aborts-slow-upload.md).
+The failover copies of writes have [another cause](bug-slow-uplink-fails-large-writes.md).
+The rule [later came to depend on each download's rate](bug-one-slow-node-fails-requests.md).
 
 **Cost.** A node that pauses within a response of 64 KiB or more delays that read's hedge, by 250 ms at the default
 timeout. Other reads on a closed stream are retried.

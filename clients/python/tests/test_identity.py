@@ -1,5 +1,6 @@
 """Nodes of other clusters and releases, and members that move."""
 
+import dataclasses
 import uuid
 
 import pytest
@@ -86,4 +87,17 @@ def test_key_that_no_seed_accepts_is_reported(network: Network, node_count: int)
         node.is_key_refused = True
     with Client(URLS[:3]) as client, pytest.raises(TidegateError) as caught:
         client.create_session().count("notes", timeout_ms=TIMEOUT_MS)
+    assert caught.value.code == ErrorCode.UNAUTHENTICATED
+
+
+def test_revoked_key_is_reported_while_half_of_the_seeds_are_down(network: Network) -> None:
+    start_nodes(network, 7, URLS[:2])
+    with Client(URLS[:2]) as client:
+        session = client.create_session()
+        session.count("notes", timeout_ms=TIMEOUT_MS)
+        restarted_node = dataclasses.replace(network[URLS[0]], is_key_refused=True)
+        del network[URLS[1]]
+        network[URLS[0]] = restarted_node
+        with pytest.raises(TidegateError) as caught:
+            session.count("notes", timeout_ms=20_000)
     assert caught.value.code == ErrorCode.UNAUTHENTICATED

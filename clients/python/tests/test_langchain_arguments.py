@@ -9,7 +9,7 @@ from langchain_core.documents import Document
 from langchain_core.embeddings import DeterministicFakeEmbedding
 from mock_nodes import TIMEOUT_MS, URLS, Network, start_nodes
 
-from tidegate import Client, GetResult, Session, TidegateError
+from tidegate import Client, ErrorCode, GetResult, Session, TidegateError
 from tidegate import _messages_pb2 as messages
 from tidegate._encoding import _create_uuid7
 from tidegate.langchain import TidegateVectorStore
@@ -136,3 +136,21 @@ def test_partly_applied_delete_is_not_reported_as_refused(
         with pytest.raises(TidegateError) as caught:
             store.delete([*map(str, range(10_000)), last_id], timeout_ms=TIMEOUT_MS)
     assert (caught.value.code.value, len(node.writes)) == (expected_code, expected_write_count)
+
+
+@pytest.mark.parametrize("id_count", [10_000, 10_001])
+def test_delete_can_be_repeated_with_the_request_id_of_its_error(
+    monkeypatch: pytest.MonkeyPatch, network: Network, id_count: int
+) -> None:
+    error = TidegateError(ErrorCode.OUTCOME_UNKNOWN, "no response")
+    error.request_id = "first-batch"
+    delete = MagicMock(side_effect=[error, None, None])
+    monkeypatch.setattr(Session, "delete", delete)
+    ids = list(map(str, range(id_count)))
+    with Client(URLS[0]) as client:
+        store = TidegateVectorStore(EMBEDDING, session=client.create_session())
+        with pytest.raises(TidegateError) as caught:
+            store.delete(ids)
+        store.delete(ids, request_id=caught.value.request_id)
+    assert max(len(call.args[1]) for call in delete.call_args_list) == 10_000
+    assert caught.value.request_id == ("first-batch" if id_count == 10_000 else None)

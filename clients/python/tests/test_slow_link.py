@@ -1,11 +1,18 @@
-"""Large responses that take long to arrive."""
+"""Large requests and responses that take long to arrive."""
 
+import contextlib
+import socket
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import urlsplit
 
+import numpy as np
+from conftest import RunningCluster
 from mock_nodes import URLS, Network, start_nodes
 from test_recovery import connect_client
 
+from tidegate import Client, Session
 from tidegate import _messages_pb2 as messages
 
 LARGE_TEXT = "x" * (1 << 20)
@@ -47,3 +54,71 @@ def test_read_behind_the_download_of_another_is_hedged(network: Network) -> None
             is_finished.set()
         assert large_read.result().served_by == LARGE_TEXT
     assert nodes[0].aborted_frame_count == 0
+
+
+def test_download_that_would_miss_the_deadline_is_hedged(network: Network) -> None:
+    nodes = start_nodes(network, 7, URLS[:2])
+    node_ids: list[str] = []
+    is_downloading, is_finished = threading.Event(), threading.Event()
+
+    def enlarge_first_response(_: messages.Request, response: messages.Response) -> None:
+        node_ids.append(response.count.receipt.served_by)
+        if response.count.receipt.served_by == node_ids[0]:
+            response.count.receipt.served_by = LARGE_TEXT
+        elif not is_downloading.is_set():
+            response.error.code = "NOT_READY"
+
+    def record_progress() -> bool:
+        is_downloading.set()
+        return is_finished.is_set()
+
+    with connect_client(2) as client:
+        for node in nodes:
+            node.on_request, node.may_finish_frame = enlarge_first_response, record_progress
+        try:
+            result = client.create_session().count("notes", timeout_ms=20_000)
+        finally:
+            is_finished.set()
+    assert result.served_by in ("r0", "r1")
+
+
+def test_write_with_a_slow_upload_to_one_node_fails_over(
+    cluster: RunningCluster, session: Session
+) -> None:
+    upload_sources: list[socket.socket] = []
+
+    def copy_bytes(source: socket.socket, destination: socket.socket) -> None:
+        byte_count = 0
+        with contextlib.suppress(OSError):
+            while data := source.recv(4096):
+                destination.sendall(data)
+                byte_count += len(data)
+                if byte_count > 200_000 and source not in upload_sources:
+                    upload_sources.append(source)
+                if upload_sources[:1] == [source]:
+                    # At this rate the first upload exceeds the write's timeout.
+                    time.sleep(0.05)
+            destination.shutdown(socket.SHUT_RDWR)
+
+    def relay_connection(client: socket.socket, url: str) -> None:
+        with client, socket.create_connection(("127.0.0.1", urlsplit(url).port or 80)) as node:
+            threading.Thread(target=copy_bytes, args=(node, client), daemon=True).start()
+            copy_bytes(client, node)
+
+    def accept_connections(listener: socket.socket, url: str) -> None:
+        with contextlib.suppress(OSError):
+            while True:
+                arguments = listener.accept()[0], url
+                threading.Thread(target=relay_connection, args=arguments, daemon=True).start()
+
+    session.create_collection("slow-upload", 768, timeout_ms=60_000)
+    with contextlib.ExitStack() as resources:
+        urls = []
+        for url in cluster.get_urls():
+            listener = resources.enter_context(socket.create_server(("127.0.0.1", 0)))
+            urls.append(f"http://127.0.0.1:{listener.getsockname()[1]}")
+            threading.Thread(target=accept_connections, args=(listener, url), daemon=True).start()
+        proxied = resources.enter_context(Client(urls, discover_members=False)).create_session()
+        proxied.count("slow-upload", timeout_ms=60_000)
+        proxied.upsert("slow-upload", range(1000), np.ones((1000, 768)), timeout_ms=25_000)
+    assert session.count("slow-upload", consistency="strong", timeout_ms=60_000).count == 1000

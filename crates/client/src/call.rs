@@ -45,6 +45,8 @@ const MAX_BACKOFF: Duration = Duration::from_millis(320);
 /// exceeded only once those are unreachable.
 const MAX_READ_ATTEMPTS: usize = 4;
 const MAX_DOWNLOAD_STALL: Duration = Duration::from_secs(1);
+/// A younger download's rate may be that of an initial burst, so it is not compared.
+const MIN_RATE_SAMPLE_TIME: Duration = Duration::from_millis(50);
 
 /// The node of an attempt, whose `reads_in_flight` counts it if it is routed like a read.
 struct Target {
@@ -239,30 +241,33 @@ impl<'a, O: Operation> Call<'a, O> {
         })
     }
 
-    /// Returns whether a response is arriving. Cancels later ones, which share the link with it.
-    fn keep_first_download(&mut self, now: Instant) -> bool {
+    /// Cancels duplicate downloads. Returns whether one will end before the deadline.
+    fn keep_fastest_download(&mut self, now: Instant) -> bool {
         // If the node has paused, a hedge still has most of the timeout.
         let stall_limit = MAX_DOWNLOAD_STALL.min((self.deadline - self.started_at) / 4);
-        let get_start_time = |target: &Target| {
+        let estimate_end = |target: &Target| {
             let download = target.connection.get_download()?;
-            (Some(download.id) == target.attempt_id && now < download.received_at + stall_limit)
-                .then_some(download.started_at)
+            let is_active =
+                Some(download.id) == target.attempt_id && now < download.received_at + stall_limit;
+            let end_time = now + download.estimate_remaining_time(now);
+            is_active.then(|| (end_time, download.started_at, Arc::clone(&target.node)))
         };
-        let Some(first_time) = self
-            .attempts
-            .iter_targets()
-            .filter_map(get_start_time)
-            .min()
-        else {
-            return false;
-        };
-        (self.attempts).retain_targets(|target| get_start_time(target) <= Some(first_time));
-        self.forget_ended_attempts();
-        true
+        let mut downloads = Vec::from_iter(self.attempts.iter_targets().filter_map(estimate_end));
+        let meets_deadline = downloads
+            .iter()
+            .any(|&(end_time, ..)| end_time < self.deadline);
+        downloads.retain(|&(_, started_at, _)| now >= started_at + MIN_RATE_SAMPLE_TIME);
+        downloads.sort_by_key(|&(end_time, ..)| end_time);
+        for (.., node) in downloads.iter().skip(1) {
+            (self.attempts).retain_targets(|target| !Arc::ptr_eq(&target.node, node));
+            // If they shared a link, the remaining download needs this time to show its full rate.
+            self.repeat_time = Some(now + stall_limit);
+        }
+        meets_deadline
     }
 
     fn select_hedge_target(&mut self, cluster: &mut Cluster, now: Instant) -> Option<Target> {
-        if self.keep_first_download(now) {
+        if self.keep_fastest_download(now) {
             return None;
         }
         let delay = cluster.retry_policy.get_hedge_delay();

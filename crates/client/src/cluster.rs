@@ -459,9 +459,7 @@ impl Cluster {
     pub fn is_key_refused(&self) -> bool {
         let mut connections = self.members.iter().map(|member| &member.node.connection);
         let codes = connections.clone().map(Connection::get_connect_error_code);
-        let binding = self.options.connection.cluster.as_ref();
-        let is_bound = binding.is_some_and(|binding| binding.get_cluster_id().is_some());
-        if !is_bound && codes.clone().all(|code| code.is_some()) {
+        if codes.clone().all(|code| code.is_some()) {
             return true;
         }
         let refusals = codes.filter(|code| code.is_some_and(|code| !code.is_retryable()));

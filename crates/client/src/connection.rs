@@ -19,8 +19,7 @@ use tidegate_core::limits::MAX_REQUEST_BYTES;
 use tidegate_core::{Error, ErrorCode, Result};
 use tidegate_proto::{
     CancelReadsRequest, MAX_PROXIED_REQUEST_BYTES, NodeState, Operation, Request, RequestFrame,
-    ResponseFrame, StatusRequest, UPLOAD_REPORTS_METADATA_KEY, convert_status_to_error, request,
-    response,
+    ResponseFrame, StatusRequest, convert_status_to_error, request, response,
 };
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio_stream::wrappers::ReceiverStream;
@@ -28,7 +27,7 @@ use tokio_util::task::AbortOnDropHandle;
 use tonic::Streaming;
 use tonic::body::Body;
 use tonic::codegen::http;
-use tonic::metadata::{AsciiMetadataValue, MetadataMap};
+use tonic::metadata::MetadataMap;
 use tonic::transport::Endpoint;
 use tower::ServiceExt;
 
@@ -121,15 +120,10 @@ impl Connection {
             download: Mutex::default(),
             next_request_id: AtomicU64::new(1),
         });
-        let mut metadata = options.build_metadata()?;
-        metadata.insert(
-            UPLOAD_REPORTS_METADATA_KEY,
-            AsciiMetadataValue::from_static("true"),
-        );
         let driver = Driver {
             shared: Arc::clone(&shared),
             endpoint: build_endpoint(url, options)?,
-            metadata,
+            metadata: options.build_metadata()?,
             cluster: (options.cluster.clone())
                 .unwrap_or_else(|| ClusterBinding::from_seeds(&[url.to_owned()], None)),
             options: options.clone(),

@@ -1,6 +1,6 @@
 //! Finds the large response that a stream is receiving, before its frame is complete.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use prost::encoding::{WireType, decode_key, decode_varint};
 
@@ -14,6 +14,16 @@ pub(crate) struct Download {
     pub id: u64,
     pub started_at: Instant,
     pub received_at: Instant,
+    total_bytes: usize,
+    remaining_bytes: usize,
+}
+
+impl Download {
+    /// Extrapolates the mean rate since `started_at`.
+    pub fn estimate_remaining_time(&self, now: Instant) -> Duration {
+        let received_bytes = (self.total_bytes - self.remaining_bytes).max(1);
+        (now - self.started_at).mul_f64(self.remaining_bytes as f64 / received_bytes as f64)
+    }
 }
 
 /// Reads the headers of the gRPC messages in a response body, and of the fields of large ones.
@@ -40,7 +50,8 @@ impl DownloadScanner {
             }
         }
         self.skipped_bytes -= chunk.len();
-        self.download.as_mut()?.received_at = now;
+        let download = self.download.as_mut()?;
+        (download.received_at, download.remaining_bytes) = (now, self.skipped_bytes);
         self.download
     }
 
@@ -69,6 +80,8 @@ impl DownloadScanner {
                 id: decode_varint(&mut rest).ok()?,
                 started_at: now,
                 received_at: now,
+                total_bytes: field_bytes,
+                remaining_bytes: field_bytes,
             });
         }
         self.message_bytes -= field_bytes;

@@ -33,6 +33,8 @@ _INITIAL_BACKOFF_SECONDS = 0.02
 _MAX_BACKOFF_SECONDS = 0.32
 _MAX_CONCURRENT_ATTEMPTS = 3
 _MAX_DOWNLOAD_STALL_SECONDS = 1.0
+_MIN_RATE_SAMPLE_SECONDS = 0.05
+"""A younger download's rate may be that of an initial burst, so it is not compared."""
 _NEWEST_TIMESTAMP = 2**64 - 1
 _MAX_ID_GROWTH_BYTES = 9
 """A retry has another frame id, which takes 1 to 10 bytes."""
@@ -168,26 +170,28 @@ class Call(Generic[T]):
             return TidegateError(ErrorCode.UNAVAILABLE, message)
         return error
 
-    def _keep_first_download(self, now: float) -> bool:
-        """Return whether a response is arriving. Cancel later ones, which share its link."""
+    def _keep_fastest_download(self, now: float) -> bool:
+        """Cancel duplicate downloads. Return whether one will end before the deadline."""
         # If the node has paused, a hedge still has most of the timeout.
         stall_limit = min(self._timeout_ms / 1000 / 4, _MAX_DOWNLOAD_STALL_SECONDS)
-        downloads = sorted(
+        downloads = [
             download
             for id, member in self._attempts.items()
             if (download := member.connection.download)
             and download.id == id
             and now - download.received_at < stall_limit
-        )
-        for download in downloads[1:]:
-            member = self._attempts.pop(download.id)
-            member.connection.cancel_request(download.id)
-            self._tried_members = [other for other in self._tried_members if other is not member]
-        return bool(downloads)
+        ]
+        downloads.sort(key=lambda download: download.estimate_remaining_seconds(now))
+        measured = [d for d in downloads if now - d.started_at >= _MIN_RATE_SAMPLE_SECONDS]
+        for download in measured[1:]:
+            self._attempts.pop(download.id).connection.cancel_request(download.id)
+            # If they shared a link, the remaining download needs this time to show its full rate.
+            self._repeat_time = now + stall_limit
+        return any(now + d.estimate_remaining_seconds(now) < self._deadline for d in downloads)
 
     def _select_member(self, context: Context, now: float) -> Member | None:
         """Return the member for a first attempt, a retry, a hedge or a failover copy, if any."""
-        if self._is_read and self._attempts and self._keep_first_download(now):
+        if self._is_read and self._attempts and self._keep_fastest_download(now):
             return None
         cluster, pending = context.cluster, list(self._attempts.values())
         if not self._is_read:

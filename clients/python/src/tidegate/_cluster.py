@@ -132,7 +132,7 @@ class Cluster:
     def is_key_refused(self) -> bool:
         """Return whether the cluster refuses the API key. One refusal may be another cluster's."""
         errors = [member.connection.connect_error for member in self.members]
-        if self._binding.cluster_id is None and all(errors):
+        if all(errors):
             return True
         refusals = [error for error in errors if error and error.code in ACCESS_CODES]
         is_connected = any(member.connection.state for member in self.members)

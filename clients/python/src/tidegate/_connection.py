@@ -16,7 +16,7 @@ from urllib.parse import urlsplit
 
 from tidegate import _messages_pb2 as messages
 from tidegate._binding import ClusterBinding
-from tidegate._download import Download, find_incomplete_response_id
+from tidegate._download import Download, find_incomplete_response
 from tidegate._errors import ErrorCode, TidegateError, convert_error, create_argument_error
 from tidegate._stream import Credentials, Stream, StreamError
 
@@ -209,12 +209,13 @@ class Connection:
 
     def _record_partial_frame(self, prefix: memoryview) -> None:
         """Update `download`. Only closing the stream stops one. Other reads are then retried."""
-        id, now, previous = find_incomplete_response_id(prefix), time.monotonic(), self.download
-        if id is None:
+        response, now, previous = find_incomplete_response(prefix), time.monotonic(), self.download
+        if response is None:
             self.download = None
             return
+        id, received_fraction = response
         started_at = previous.started_at if previous and previous.id == id else now
-        self.download = Download(started_at, now, id)
+        self.download = Download(started_at, now, id, received_fraction)
         is_abandoned = id not in self._callbacks and not self._write_ids
         if is_abandoned and now - started_at >= _ABANDONED_DOWNLOAD_SECONDS:
             raise StreamError("the client stopped the download of an abandoned response")

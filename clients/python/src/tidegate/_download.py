@@ -14,6 +14,11 @@ class Download(NamedTuple):
     started_at: float
     received_at: float
     id: int
+    received_fraction: float
+
+    def estimate_remaining_seconds(self, now: float) -> float:
+        """Extrapolate the mean rate since `started_at`."""
+        return (now - self.started_at) * (1 / self.received_fraction - 1)
 
 
 def _decode_varint(data: memoryview, offset: int) -> tuple[int, int]:
@@ -25,8 +30,8 @@ def _decode_varint(data: memoryview, offset: int) -> tuple[int, int]:
     return value | data[offset] << shift, offset + 1
 
 
-def find_incomplete_response_id(prefix: memoryview) -> int | None:
-    """Return the id of the large response within which `prefix` of a `ResponseFrame` ends."""
+def find_incomplete_response(prefix: memoryview) -> tuple[int, float] | None:
+    """Return the id and received fraction of the large response that ends a frame's `prefix`."""
     end = 0
     try:
         while end <= len(prefix):
@@ -36,7 +41,7 @@ def find_incomplete_response_id(prefix: memoryview) -> int | None:
             length, offset = _decode_varint(prefix, offset)
             end = offset + length
         if key == _RESPONSES_KEY and length >= _LARGE_RESPONSE_BYTES and prefix[offset] == _ID_KEY:
-            return _decode_varint(prefix, offset + 1)[0]
+            return _decode_varint(prefix, offset + 1)[0], (len(prefix) - offset) / length
     except IndexError:
         pass
     return None

@@ -194,7 +194,6 @@ class Stream:
             (":path", _MULTIPLEX_METHOD),
             ("content-type", "application/grpc"),
             ("te", "trailers"),
-            ("tidegate-upload-reports", "true"),
         ]
         if api_key := self._credentials.api_key:
             headers.append(("authorization", f"Bearer {api_key}"))

@@ -233,6 +233,9 @@ class TidegateVectorStore(VectorStore):
             try:
                 self.session.delete(self.collection, batch, **options)
             except TidegateError as error:
+                if len(batches) > 1:
+                    # The id covers one batch, but a repeat with it would send all ids as one write.
+                    error.request_id = None
                 if processed_count == 0 or error.code == ErrorCode.NOT_FOUND:
                     raise
                 message = f"the delete applied to the first {processed_count} ids, then got {error}"

@@ -113,3 +113,21 @@ async fn key_is_reported_as_refused_only_if_no_other_seed_accepts_it() {
         }
     }
 }
+
+#[tokio::test]
+async fn revoked_key_is_reported_while_half_of_the_seeds_are_down() {
+    let cluster = MockCluster::start(1).await;
+    // A socket that is bound but does not listen refuses connections.
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let urls = [
+        cluster.urls[0].clone(),
+        format!("http://{}", socket.local_addr().unwrap()),
+    ];
+    let client = Client::new(&urls, ClientOptions::default()).unwrap();
+    search_for_node_id(&client, &Route::Any).await;
+    cluster.nodes[0].lock().is_key_refused = true;
+    cluster.set_behavior(&Behavior::Disconnect);
+    let error = client.read(create_search(), &Route::Any).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::Unauthenticated);
+}

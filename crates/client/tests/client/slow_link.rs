@@ -1,4 +1,4 @@
-//! Large responses that take long to arrive.
+//! Large requests and responses that take long to arrive.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -8,16 +8,19 @@ use tidegate_client::{Client, ClientOptions, Error, ErrorCode, Route};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
-use crate::create_search;
 use crate::mock::{Behavior, MockCluster};
+use crate::{LONG_TIMEOUT_MS, create_search, create_write};
 
 /// A node's other frames are smaller.
 const LARGE_FRAME_BYTES: u32 = 16 << 10;
 
 #[derive(Default)]
 struct Link {
+    /// Whether only the first large response is throttled.
+    has_one_slow_node: bool,
     started_count: AtomicUsize,
     closed_count: AtomicUsize,
+    chunk_count: AtomicUsize,
 }
 
 /// Withholds a large response until another has started, and throttles both until one is aborted.
@@ -26,7 +29,7 @@ async fn relay_connection(mut client: TcpStream, node_url: String, link: Arc<Lin
     let (mut node_reader, mut node_writer) = node.unwrap().into_split();
     let (mut client_reader, mut client_writer) = client.split();
     let relay_responses = async {
-        let (mut header, mut is_started) = ([0; 9], false);
+        let (mut header, mut response_index) = ([0; 9], None);
         while node_reader.read_exact(&mut header).await.is_ok() {
             let length = u32::from_be_bytes([0, header[0], header[1], header[2]]);
             let mut payload = vec![0; length as usize];
@@ -37,19 +40,29 @@ async fn relay_connection(mut client: TcpStream, node_url: String, link: Arc<Lin
                     .await?;
                 continue;
             }
-            if !std::mem::replace(&mut is_started, true) {
-                link.started_count.fetch_add(1, Ordering::Relaxed);
-            }
-            while link.started_count.load(Ordering::Relaxed) < 2 {
+            let index = *response_index
+                .get_or_insert_with(|| link.started_count.fetch_add(1, Ordering::Relaxed));
+            while !link.has_one_slow_node && link.started_count.load(Ordering::Relaxed) < 2 {
                 tokio::time::sleep(Duration::from_millis(1)).await;
             }
-            for chunk in payload.chunks(1024) {
-                if link.closed_count.load(Ordering::Relaxed) == 0 {
+            let is_other_node = link.has_one_slow_node && index > 0;
+            // The slow download starts first.
+            while is_other_node && link.chunk_count.load(Ordering::Relaxed) < 3 {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+            for chunk in payload.chunks(if is_other_node { 8192 } else { 1024 }) {
+                let is_slow = !is_other_node
+                    && (link.has_one_slow_node || link.closed_count.load(Ordering::Relaxed) == 0);
+                if is_slow {
                     // At this rate the response exceeds the read's timeout.
                     tokio::time::sleep(Duration::from_millis(50)).await;
+                } else if link.has_one_slow_node {
+                    // The faster download lasts long enough for the client to compare the two.
+                    tokio::time::sleep(Duration::from_millis(1)).await;
                 }
                 header[..3].copy_from_slice(&(chunk.len() as u32).to_be_bytes()[1..]);
                 client_writer.write_all(&[&header, chunk].concat()).await?;
+                link.chunk_count.fetch_add(1, Ordering::Relaxed);
             }
         }
         std::io::Result::Ok(())
@@ -61,9 +74,8 @@ async fn relay_connection(mut client: TcpStream, node_url: String, link: Arc<Lin
     link.closed_count.fetch_add(1, Ordering::Relaxed);
 }
 
-#[tokio::test]
-async fn only_one_response_to_a_hedged_read_is_downloaded() {
-    let (cluster, link) = (MockCluster::start(2).await, Arc::<Link>::default());
+async fn read_large_response(link: Link) -> Error {
+    let (cluster, link) = (MockCluster::start(2).await, Arc::new(link));
     let response = Error::new(ErrorCode::NotFound, "x".repeat(2 << 20));
     cluster.set_behavior(&Behavior::Fail(response));
     let mut urls = Vec::new();
@@ -84,6 +96,57 @@ async fn only_one_response_to_a_hedged_read_is_downloaded() {
         ..ClientOptions::default()
     };
     let client = Client::connect(urls, options).await.unwrap();
-    let error = client.read(create_search(), &Route::Any).await.unwrap_err();
-    assert_eq!(error.code, ErrorCode::NotFound);
+    client.read(create_search(), &Route::Any).await.unwrap_err()
+}
+
+#[tokio::test]
+async fn only_one_response_to_a_hedged_read_is_downloaded() {
+    assert_eq!(
+        read_large_response(Link::default()).await.code,
+        ErrorCode::NotFound
+    );
+}
+
+#[tokio::test]
+async fn download_that_would_miss_the_deadline_is_hedged() {
+    let link = Link {
+        has_one_slow_node: true,
+        ..Link::default()
+    };
+    assert_eq!(read_large_response(link).await.code, ErrorCode::NotFound);
+}
+
+/// An open bug: `journal/bug-slow-uplink-fails-large-writes.md`.
+#[tokio::test]
+#[should_panic(expected = "the client reconnected during the upload")]
+async fn keepalive_does_not_abort_a_slow_upload() {
+    let cluster = MockCluster::start(1).await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let urls = [format!("http://{}", listener.local_addr().unwrap())];
+    let options = ClientOptions {
+        discover_members: false,
+        ..ClientOptions::default()
+    };
+    let session = Client::new(&urls, options).unwrap().create_session();
+    let wait_for_reconnection = async {
+        let (mut client_reader, mut client_writer) =
+            listener.accept().await.unwrap().0.into_split();
+        let node = TcpStream::connect(cluster.urls[0].trim_start_matches("http://")).await;
+        let (mut node_reader, mut node_writer) = node.unwrap().into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut node_reader, &mut client_writer).await });
+        tokio::spawn(async move {
+            let mut chunk = [0; 1024];
+            while let Ok(length @ 1..) = client_reader.read(&mut chunk).await {
+                node_writer.write_all(&chunk[..length]).await.unwrap();
+                tokio::time::sleep(Duration::from_millis(30)).await;
+            }
+        });
+        listener.accept().await.unwrap();
+    };
+    let mut request = create_write(LONG_TIMEOUT_MS);
+    request.collection = "x".repeat(1 << 20);
+    tokio::select! {
+        result = session.write(request) => drop(result.unwrap()),
+        () = wait_for_reconnection => panic!("the client reconnected during the upload"),
+    }
 }
