@@ -9,7 +9,7 @@ ends in `OUTCOME_UNKNOWN`.
 copies over the same link. The Rust client's keepalive also closes the connection after 10 s.
 
 **Attempt.** [Upload reports](bug-keepalive-aborts-slow-upload.md) fixed both, but
-[kept writes on one slow node](bug-one-slow-node-fails-requests.md), so the clients no longer ask for them.
+[kept writes on one slow node](bug-one-slow-node-fails-requests.md), so they were removed.
 
 **Untried.** Add the received bytes to each report, and fail over only if the write cannot arrive before its deadline.
 The estimate must include the requests ahead of it on the stream, also abandoned ones, and leave time for the commit.

@@ -20,9 +20,6 @@ pub use operation::{Operation, ReadOperation, WriteOperation};
 /// The metadata key that marks a `Multiplex` call in which a node passes on a caller's request.
 pub const PROXY_METADATA_KEY: &str = "tidegate-proxy";
 
-/// The metadata key with which a `Multiplex` call asks for the node's state during slow uploads.
-pub const UPLOAD_REPORTS_METADATA_KEY: &str = "tidegate-upload-reports";
-
 /// Largest request in such a call. A vector component takes 4 bytes, but as few as 2 in the caller's JSON.
 pub const MAX_PROXIED_REQUEST_BYTES: usize = 2 * tidegate_core::limits::MAX_REQUEST_BYTES;
 

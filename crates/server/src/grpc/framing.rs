@@ -112,11 +112,6 @@ impl MessageReader {
         }
     }
 
-    /// Returns the number of bytes that have arrived of the next message.
-    pub(super) fn count_partial_bytes(&self) -> usize {
-        self.payload.as_slice().len()
-    }
-
     /// Polls for the next message. `None` marks the end of the body.
     pub(super) fn poll_message(&mut self, context: &mut Context) -> Poll<Result<Option<Payload>>> {
         self.poll_body(context).map_err(|error| {

@@ -25,10 +25,7 @@ use http_body::Frame;
 use http_body_util::StreamBody;
 use tidegate_core::limits::MAX_REQUEST_BYTES;
 use tidegate_core::{Error, Result};
-use tidegate_proto::{
-    MAX_PROXIED_REQUEST_BYTES, PROXY_METADATA_KEY, UPLOAD_REPORTS_METADATA_KEY,
-    convert_error_to_status,
-};
+use tidegate_proto::{MAX_PROXIED_REQUEST_BYTES, PROXY_METADATA_KEY, convert_error_to_status};
 use tonic::Status;
 
 use self::decode::decode_message;
@@ -75,7 +72,6 @@ impl GrpcRouter {
             Err(error) => return ready(create_error_response(error)).boxed(),
         };
         let is_proxied = request.headers().contains_key(PROXY_METADATA_KEY);
-        let reports_uploads = request.headers().contains_key(UPLOAD_REPORTS_METADATA_KEY);
         let (service, body) = (self.service.clone(), request.into_body());
         if method == "Multiplex" {
             let max_request_bytes = match is_proxied && role.authorize(Role::Admin).is_ok() {
@@ -88,7 +84,6 @@ impl GrpcRouter {
                 body,
                 max_request_bytes,
                 waiting_streams.clone(),
-                reports_uploads,
             );
             return ready(create_response(Body::new(stream))).boxed();
         }

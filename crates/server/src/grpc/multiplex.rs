@@ -42,9 +42,6 @@ const RESPONSE_FRAME_BYTES: usize = 1 << 20;
 /// A larger response is sent from the bulk thread if no other is due. Change streams stay below it.
 const MOVED_RESPONSE_BYTES: usize = 8 << 20;
 const TIME_SLICE: Duration = Duration::from_millis(1);
-/// The node reports its state at this interval while one frame keeps arriving. The client's pings
-/// wait behind that frame, so it would otherwise take the node for paused.
-const UPLOAD_REPORT_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The requests that have been read, until a frame takes their responses.
 #[derive(Default)]
@@ -73,9 +70,6 @@ pub(super) struct MultiplexStream {
     role: Role,
     max_request_bytes: usize,
     reader: MessageReader,
-    reports_uploads: bool,
-    /// When the next report on the arriving frame is due.
-    upload_report_time: Option<Instant>,
     /// A bulk frame on its thread pool.
     splitting: Option<BoxFuture<'static, Result<Vec<RequestGroup>>>>,
     /// A bulk response that ends the last frame. It is sent without a copy.
@@ -99,7 +93,6 @@ impl MultiplexStream {
         body: Body,
         max_request_bytes: usize,
         waiting_streams: WaitingStreams,
-        reports_uploads: bool,
     ) -> Self {
         Self {
             reader: MessageReader::new(
@@ -112,8 +105,6 @@ impl MultiplexStream {
             service,
             role,
             max_request_bytes,
-            reports_uploads,
-            upload_report_time: None,
             splitting: None,
             frame_tail: None,
             queued: GroupQueue::default(),
@@ -138,15 +129,7 @@ impl MultiplexStream {
                 self.splitting = None;
                 groups?
             } else {
-                let previous_bytes = self.reader.count_partial_bytes();
-                let message = self.reader.poll_message(context)?;
-                if message.is_ready() {
-                    self.upload_report_time = None;
-                } else if self.reports_uploads && self.reader.count_partial_bytes() > previous_bytes
-                {
-                    self.record_upload_progress();
-                }
-                match message {
+                match self.reader.poll_message(context)? {
                     Poll::Ready(Some(payload)) if payload.as_slice().len() > BULK_PAYLOAD_BYTES => {
                         let (service, role) = (self.service.clone(), self.role);
                         let size_bytes = payload.as_slice().len();
@@ -175,13 +158,6 @@ impl MultiplexStream {
             Poll::Ready(()) => Err(Error::unavailable("the node is shutting down")),
             Poll::Pending => Ok(()),
         }
-    }
-
-    fn record_upload_progress(&mut self) {
-        let now = Instant::now();
-        let due_time = self.upload_report_time.take_if(|time| *time <= now);
-        self.is_state_requested |= due_time.is_some();
-        (self.upload_report_time).get_or_insert(now + UPLOAD_REPORT_INTERVAL);
     }
 
     /// Starts queued requests for one time slice.

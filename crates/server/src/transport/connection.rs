@@ -53,8 +53,7 @@ const MAX_HEADER_BYTES: usize = 64 << 10;
 const MAX_CONCURRENT_STREAMS: u32 = 1024;
 const STREAM_WINDOW_BYTES: u32 = 4 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = (WaitingStreams::MAX_COUNT + 1) * STREAM_WINDOW_BYTES;
-/// Only a complete frame shows that an upload progresses.
-const MAX_HTTP2_FRAME_BYTES: u32 = 16 << 10;
+const MAX_HTTP2_FRAME_BYTES: u32 = 256 << 10;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Serves the connections of one listener.

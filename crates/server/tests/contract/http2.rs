@@ -2,7 +2,6 @@
 
 use std::future::poll_fn;
 use std::io;
-use std::time::Duration;
 
 use axum::http::Request;
 use futures::future::select_all;
@@ -147,33 +146,4 @@ async fn streams_that_wait_for_the_request_budget_leave_window_for_others() {
         () = fill_windows => {}
         (status, ..) = select_all(responses) => panic!("a stream ended with {status}"),
     }
-}
-
-#[tokio::test]
-async fn a_node_reports_its_state_during_a_slow_upload() {
-    const MESSAGE_BYTES: u32 = 1000;
-    let node = TestNode::start().await;
-    let socket = TcpStream::connect(node.url.trim_start_matches("http://")).await;
-    let (mut client, connection) = h2::client::handshake(socket.unwrap()).await.unwrap();
-    tokio::spawn(connection);
-    let request = Request::post(format!("{}/tidegate.v1.Tidegate/Multiplex", node.url))
-        .header("tidegate-upload-reports", "true")
-        .header("content-type", "application/grpc");
-    let (response, mut upload) = (client.send_request(request.body(()).unwrap(), false)).unwrap();
-    let mut frames = response.await.unwrap().into_body();
-    frames.data().await.unwrap().unwrap();
-    let prefix = [&[0], &MESSAGE_BYTES.to_be_bytes()[..]].concat();
-    upload.send_data(prefix.into(), false).unwrap();
-    let mut report_count = 0;
-    for _ in 1..MESSAGE_BYTES {
-        upload.send_data(vec![0].into(), false).unwrap();
-        if let Ok(frame) = tokio::time::timeout(Duration::from_millis(20), frames.data()).await {
-            frame.unwrap().unwrap();
-            report_count += 1;
-        }
-        if report_count == 2 {
-            return;
-        }
-    }
-    panic!("the node sent {report_count} frames during the upload");
 }
