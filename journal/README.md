@@ -108,16 +108,32 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 ## Open bugs
 
 - [31: with one member of three down, a reboot of another stops the cluster](bug-reboot-with-member-down-stops-majority.md)
+- [A bad block that holds no entry keeps the cluster down after a reboot](bug-unused-bad-block-stops-cluster.md)
+- [A damaged replica ends its dispute when the opponent loses the end of its log](bug-shortened-log-ends-dispute.md)
 - [A dispute with a dead replica stops the intact majority](bug-dispute-with-dead-replica-stops-majority.md)
+- [A duplicate that arrives after `purge` puts a deleted row back into the log](bug-duplicate-after-purge-logs-deleted-row.md)
 - [A later epoch on a node of 0.2.0 counts as another branch](bug-mixed-cluster-reports-false-branch.md)
 - [A repeat in another process reports a refused key for a write that applied](bug-repeat-in-other-process-reports-not-applied.md)
+- [A replica with a load mismatch keeps serving its wrong row](bug-load-mismatch-serves-wrong-row.md)
 - [A restarted index node does not join a new cluster while a seed is silent](bug-index-node-never-joins-restored-cluster.md)
 - [A returning member is stopped for a write that was never acknowledged](bug-unacknowledged-write-stops-returning-member.md)
+- [A single node whose seeds name an index node does not restart](bug-index-node-seed-blocks-single-node.md)
+- [A slow link to all nodes fails large writes](bug-slow-uplink-fails-large-writes.md)
 - [An emptied node of 0.2.0 revives an abandoned epoch](bug-emptied-old-node-revives-abandoned-epoch.md)
+- [An import of one topic passes the write limit, and the shard's copy is discarded](bug-one-topic-import-discards-shard.md)
+- [An outage of the index nodes clears their memory alarm, and no copy fits afterwards](bug-index-outage-clears-memory-alarm.md)
 - [Equality with a float32 array counts as two conditions](bug-array-operands-exceed-condition-limit.md)
 - [From 85% of a node's memory, its alarm outlasts scattered deletes](bug-high-memory-alarm-ignores-deletes.md)
+- [On a graph, rare queries between two topics have a recall of 0.78](bug-graph-two-topic-recall.md)
+- [On slow links, a node whose indexes lag gets no strong answer from a peer](bug-slow-link-lagging-node-refuses-strong-read.md)
+- [On slow links, index nodes fail every strong search](bug-index-node-strong-read-fails-on-slow-links.md)
+- [On the default index, rare queries between two large topics have a recall of 0.92](bug-partitioned-two-topic-recall.md)
+- [One write larger than the index nodes' free memory makes them discard their copies](bug-large-write-discards-index-copies.md)
+- [Round trips of 1 s stop writes](bug-one-second-round-trips-stop-writes.md)
 - [Stray quotes merge a comma-separated row that has too few cells](bug-csv-stray-quote-merges-short-row.md)
 - [Two revisions of one data frame are refused in one command](bug-parquet-revisions-refused.md)
+- [Under uWSGI's default fork, a worker with an inherited Python client can hang](bug-native-fork-hangs-python-worker.md)
+- [`backup` and `export` wait 20 s if the first URL is a removed node that still runs](bug-backup-waits-for-removed-node.md)
 
 ## Fixed bugs
 
@@ -281,6 +297,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A follower with older versions of rows skips the memory check of an update](bug-stale-follower-skips-update-admission.md)
 - [A forwarded search keeps running after its caller has left](bug-forwarded-search-survives-disconnect.md)
 - [A founder that returns to its machine from before a growth leads alone](bug-sole-voter-record-survives-growth.md)
+- [A killed index node skipped a `rebuild` that it had missed](bug-killed-copy-skips-rebuild.md)
 - [A lagging follower admitted an update that aborted the majority](bug-lagging-replica-admits-wide-update.md)
 - [A leader that only a minority can connect to keeps leading](bug-unreachable-zone-keeps-leader.md)
 - [A leader whose port was unreachable kept leading](bug-unreachable-leader-keeps-leading.md)
@@ -289,6 +306,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A long batch search kept overwritten rows until writes were refused](bug-long-batch-pins-overwrites.md)
 - [A member refused to start if its member history was damaged with its log](bug-damaged-history-blocks-refill.md)
 - [A member started without seeds if its checkpoint predated the growth](bug-seedless-member-starts-after-crash.md)
+- [A new member took all index nodes of its zone, and three copies of a shard became one](bug-new-member-collapses-shard-copies.md)
 - [A new single node occasionally never finished its start](bug-single-founder-never-votes.md)
 - [A node's own reserve raised a disk alarm that stayed](bug-reserve-raises-lasting-disk-alarm.md)
 - [A purge during a rebuild deleted the saved index](bug-purge-during-rebuild-drops-index.md)
@@ -314,15 +332,18 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A returning replacement does not stop a revived membership whose log is shorter](bug-short-fork-keeps-serving.md)
 - [A revived founder was not stopped if it reused its own term](bug-same-term-fork-goes-undetected.md)
 - [A revived membership that makes its own change is not stopped](bug-changed-fork-is-never-stopped.md)
+- [A revoked key gave `UNAVAILABLE` while half of the seeds were down](bug-revoked-key-reports-unavailable.md)
 - [A row that was skipped for its id changed column types](bug-csv-skipped-id-changes-types.md)
 - [A second leader stall within 3 s takes up to 2 s to fail over](bug-second-stall-delays-failover.md)
 - [A seed that is an alias is not awaited after it has moved to a new member](bug-moved-alias-revives-membership.md)
+- [A semicolon in a file's only multiline note made `import` refuse it](bug-valid-multiline-csv-is-refused.md)
 - [A sharded search keeps running after its caller has left](bug-abandoned-search-runs-on-shards.md)
 - [A short outage made a replica that was too small drop the old layout](bug-small-replica-vacated-in-outage.md)
 - [A shrink to a divergent replica made its wrong rows the only ones](bug-shrink-clears-divergence.md)
 - [A single node stays disputed after the restore that its status asks for](bug-restore-keeps-load-mismatch.md)
 - [A single node without `log/` started as an empty database](bug-missing-log-directory-founds-database.md)
 - [A single search of over 6 s loses its watermark between its rounds](bug-long-search-loses-watermark.md)
+- [A slow link to one node failed large requests](bug-one-slow-node-fails-requests.md)
 - [A small delete ended an index node's alarm, and the resumed load destroyed its copy](bug-small-delete-lets-load-destroy-copy.md)
 - [A small replica blocked a change of layout](bug-small-replica-blocks-relayout.md)
 - [A sole voter from an earlier release set its damaged rows aside](bug-upgraded-sole-voter-drops-rows.md)
@@ -360,6 +381,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Cancelled reads counted as server failures](bug-cancelled-reads-fire-failure-alert.md)
 - [Chunks of a pandas frame get each other's range index](bug-parquet-range-attribute-wrong-without-hive.md)
 - [Commands stayed with a first URL that had no leader](bug-commands-stay-with-leaderless-node.md)
+- [Concurrent updates that add attributes to the same rows time out](bug-concurrent-growing-updates-time-out.md)
 - [Copies on dead index nodes suppressed the memory alarm](bug-dead-copies-suppress-memory-alarm.md)
 - [Deleting the long rows of a collection freed no disk space](bug-deleted-long-rows-keep-disk.md)
 - [During an upgrade, `proceed-without` marked an intact participant as diverged](bug-mixed-recovery-diverges-survivor.md)
@@ -377,7 +399,9 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [On slow links a strong read spends half of its timeout on a forward](bug-slow-link-strong-read-wastes-timeout.md)
 - [One binary id that is not UTF-8 ended an import despite `--skip-invalid`](bug-invalid-binary-id-aborts-import.md)
 - [One delete with over 1,024 array equalities stopped all replicas](bug-array-delete-filter-stops-all-replicas.md)
+- [One deleted row ended the first layout's wait for memory](bug-one-delete-activates-first-layout.md)
 - [One follower with a memory alarm refused large updates](bug-minority-alarm-refuses-updates.md)
+- [One name with a long suffix put all counters in text order](bug-suffixed-name-reverses-counters.md)
 - [One old disk made the node with the newest epoch stop as diverged](bug-old-disk-diverges-newest-epoch.md)
 - [One temporary read error cut a replica's log for good](bug-transient-read-error-cuts-log.md)
 - [Only the first array of a `.npy` file saved in batches was imported](bug-npy-appended-arrays-dropped.md)
@@ -385,6 +409,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Parquet names that sort by time as text were reordered](bug-parquet-sortable-names-misordered.md)
 - [Partitions got each other's values of a range index](bug-parquet-repeated-range-attribute-wrong.md)
 - [Partitions of equal size all got the same ids](bug-parquet-repeated-range-index-loses-rows.md)
+- [Plain searches with `k` 5 overloaded a graph](bug-graph-small-k-overloads.md)
 - [Polars series and tables were refused as values](bug-array-protocol-values-refused.md)
 - [Recall at `k` 1 was 0.87 for 2,000 searches after other traffic](bug-best-hit-recall-after-other-traffic.md)
 - [Recall at `k` 2 stayed at 0.93](bug-second-hit-recall.md)
@@ -409,6 +434,8 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [The planner refused a repair that fitted](bug-fitting-repair-is-refused.md)
 - [The private fields of a dataclass were stored](bug-dataclass-private-fields-stored.md)
 - [The recall metric did not fall with the real recall](bug-sampled-recall-never-falls.md)
+- [The repeat of a large LangChain delete raised a "did not apply" code](bug-langchain-repeated-delete-reports-not-applied.md)
+- [The witness check trusts seeds that a stopped voter no longer awaits](bug-stale-seed-report-revives-membership.md)
 - [Three smaller faults of the Python client](bug-python-client-leads.md)
 - [Three steps of erasure and installation lacked a sync or an eviction](bug-missing-syncs-in-checkpoint-files.md)
 - [Through an index node, a long write gets `REQUEST_EXPIRED` after an outage](bug-index-node-write-expires-in-outage.md)
@@ -430,6 +457,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [`cluster up` keeps waiting after a voter's exit has left no quorum](bug-cluster-up-waits-without-quorum.md)
 - [`cluster up` stopped a serving majority when one node died during a restart](bug-cluster-up-stops-after-early-death.md)
 - [`cluster up` waited forever for a member that does not vote](bug-cluster-up-counts-learners.md)
+- [`cluster up` waits for a seed without naming it](bug-cluster-up-hides-awaited-seed.md)
 - [`import notes/*` gave all partitions the same ids](bug-parquet-glob-repeats-range-index.md)
 - [`proceed-without` marked an intact participant as diverged](bug-proceed-without-diverges-survivor.md)
 - [`purge` failed if a copy of a shard was removed meanwhile](bug-purge-fails-for-removed-copy.md)
