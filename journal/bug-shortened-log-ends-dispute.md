@@ -13,6 +13,7 @@ log ends nothing. The test is `a_dispute_outlasts_the_loss_of_the_opponents_last
 
 **Still open.** A copy of the directory from before the dispute has no marker, and looks like an emptied replica that has copied a
 lagging one. Rolling the intact replica back that far therefore spreads the wrong rows, as emptying it would. Telling the two apart
-needs a durable id of each directory, stored with the dispute. That is untried.
+needs a durable id of each directory, stored with the dispute. That is untried. Keeping the dispute while the opponent reports
+missing entries was tried. It stops this case, but three tests then show that emptying a replica no longer ends its dispute.
 
 **Script.** `tests/known_bugs/timing_dependent/rollback_before_dispute_spreads_wrong_row.py`.
