@@ -17,7 +17,8 @@ A report omits the seeds that its node has marked as removed in an upgrade. Whil
 
 **Tests.** `a_stopped_voter_counts_with_the_seeds_of_its_last_run` and `a_seed_that_a_stopped_voter_takes_to_be_removed_is_no_witness`.
 
-**Cost.** One round trip at each admission, and up to two writes of `member-history` on each peer.
+**Cost.** One round trip at each admission, and up to two writes of `member-history` on each peer. If a node rejoins without a new entry and stops
+before the next one, its added seeds do not count, so a command may be refused.
 
 **Limits.** No peer can know of seeds that were shortened while their node was stopped or partitioned. A peer writes a report to its disk just after
 it replies. If it crashes in between, it gets the report at its next start, from any running node that has it.

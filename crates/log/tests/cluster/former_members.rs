@@ -523,6 +523,13 @@ async fn a_stopped_voter_counts_with_the_seeds_of_its_last_run() {
         let urls = cluster.list_urls();
         update_seeds(&mut cluster.nodes[..1], &urls[..earlier_seed_count]).await;
         update_seeds(&mut cluster.nodes[1..3], &urls[..3]).await;
+        if last_seed_count > earlier_seed_count {
+            // An added seed counts only in a report with a later end of the log.
+            cluster.nodes[0].stop();
+            cluster.nodes[1].upsert("a").await;
+            update_seeds(&mut cluster.nodes[..1], &urls).await;
+            wait_until("the row", || cluster.nodes[0].has_row("a")).await;
+        }
         update_seeds(&mut cluster.nodes[..1], &urls[..last_seed_count]).await;
         cluster.nodes[0].stop();
         cluster.nodes[3].start();
