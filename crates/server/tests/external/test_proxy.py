@@ -19,10 +19,7 @@ def create_config(directory: Path, proxy_port: int, node_port: int) -> str:
     text = re.sub(r"(?m)^ *(proxy_)?ssl_.*$", "", text).replace("https://", "http://")
     text = re.sub(r"db\d\.example\.internal:7420", f"127.0.0.1:{node_port}", text)
     text = text.replace("443 ssl", f"127.0.0.1:{proxy_port}")
-    return (
-        f"daemon off; pid {directory}/pid; events {{}} "
-        f"http {{ access_log off; {text} }}"
-    )
+    return f"daemon off; pid {directory}/pid; events {{}} http {{ access_log off; {text} }}"
 
 
 @pytest.fixture
