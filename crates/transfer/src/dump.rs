@@ -1,6 +1,10 @@
 //! Receives collections from one node at one watermark.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use tidegate_client::connect_channel;
 use tidegate_core::limits::MAX_REQUEST_BYTES;
 use tidegate_proto::tidegate_client::TidegateClient;
@@ -8,6 +12,9 @@ use tidegate_proto::{DumpHeader, DumpRequest, DumpResponse, convert_status_to_er
 use tonic::{Status, Streaming};
 
 use crate::cluster::{Cluster, create_strong_read_options};
+
+/// A node without a leader holds a strong read until its timeout.
+const HEDGE_DELAY: Duration = Duration::from_secs(1);
 
 /// Checks that the messages of a dump hold exactly the rows that its header announces.
 pub(crate) struct DumpValidator {
@@ -71,22 +78,15 @@ impl<'a> Dump<'a> {
     /// Starts a dump that covers every acknowledged write, from the first node that can serve it.
     /// An empty `collection` selects all.
     pub fn open(cluster: &'a Cluster, collection: &str) -> Result<Self> {
-        let mut failures = Vec::new();
-        for url in &cluster.urls {
-            match cluster.run_until_interrupt(start_stream(cluster, url, collection))? {
-                Ok((header, stream)) => {
-                    return Ok(Self {
-                        validator: DumpValidator::new(&header),
-                        header,
-                        cluster,
-                        stream,
-                    });
-                }
-                Err(error) if error.code.is_retryable() => failures.push(format!("{url}: {error}")),
-                Err(error) => return Err(error.into()),
-            }
-        }
-        bail!("no node can send the rows ({})", failures.join("; "))
+        let start = |url| start_stream(cluster, url, collection);
+        let (header, stream) =
+            cluster.run_until_interrupt(call_with_hedging(&cluster.urls, start))??;
+        Ok(Self {
+            validator: DumpValidator::new(&header),
+            header,
+            cluster,
+            stream,
+        })
     }
 
     /// Returns the next rows, or `None` once all have arrived.
@@ -100,6 +100,27 @@ impl<'a> Dump<'a> {
             None => self.validator.check_end()?,
         }
         Ok(message)
+    }
+}
+
+/// Calls `urls` in order, each after a failure or [`HEDGE_DELAY`], and returns the first response.
+async fn call_with_hedging<'a, T, F: Future<Output = tidegate_core::Result<T>>>(
+    urls: &'a [String],
+    call: impl Fn(&'a str) -> F,
+) -> Result<T> {
+    let mut urls = urls.iter();
+    let mut attempts = FuturesUnordered::new();
+    let mut failures = Vec::new();
+    loop {
+        attempts.extend((urls.next()).map(|url| call(url).map(move |result| (url, result))));
+        match tokio::time::timeout(HEDGE_DELAY, attempts.next()).await {
+            Ok(Some((url, Err(error)))) if error.code.is_retryable() => {
+                failures.push(format!("{url}: {error}"));
+            }
+            Ok(Some((_, result))) => return Ok(result?),
+            Ok(None) => bail!("no node can send the rows ({})", failures.join("; ")),
+            Err(_) => {}
+        }
     }
 }
 
@@ -132,4 +153,41 @@ async fn start_stream(
         header.ok_or_else(|| tidegate_core::Error::unavailable("the dump has no header"))?,
         stream,
     ))
+}
+
+#[cfg(test)]
+mod tests {
+    use tidegate_core::Error;
+    use tokio::time::{sleep, timeout};
+
+    use super::*;
+
+    async fn call_nodes(urls: &[&str]) -> Result<String> {
+        let urls = Vec::from_iter(urls.iter().map(|&url| url.to_owned()));
+        let call = async |url: &str| {
+            match url {
+                "removed" => std::future::pending().await,
+                "stopped" => return Err(Error::unavailable("refused")),
+                "slow" => sleep(10 * HEDGE_DELAY).await,
+                _ => {}
+            }
+            Ok(url.to_owned())
+        };
+        timeout(100 * HEDGE_DELAY, call_with_hedging(&urls, call)).await?
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_that_does_not_answer_does_not_block_later_urls() {
+        assert_eq!(call_nodes(&["removed", "ready"]).await.unwrap(), "ready");
+        assert_eq!(
+            call_nodes(&["slow", "stopped", "removed"]).await.unwrap(),
+            "slow"
+        );
+        assert_eq!(call_nodes(&["first", "second"]).await.unwrap(), "first");
+        let error = call_nodes(&["stopped"]).await.unwrap_err().to_string();
+        assert!(
+            error.contains("no node can send the rows (stopped: "),
+            "{error}"
+        );
+    }
 }
