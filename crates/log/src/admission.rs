@@ -262,9 +262,10 @@ impl Admission<'_> {
                     true => self.failed_urls.remove(&url),
                     false => self.failed_urls.insert(url.clone()),
                 };
-                if state.is_ok() {
+                if state.as_ref().err().is_none_or(PeerError::is_index_node) {
                     self.answered_urls.insert(url.clone());
-                } else {
+                }
+                if state.is_err() {
                     self.branches.record_failure(&url);
                 }
                 let is_seed = self.context.config.seed_urls.contains(&url);

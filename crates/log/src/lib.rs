@@ -82,7 +82,7 @@ pub use purge::is_older_than;
 pub use required_version::{LOCK_NAME, RequiredVersion};
 pub use space::{Resource, may_grow_data};
 pub use status::{LogStatus, NodeReport, PeerReport, RecoveryCause, TransferProgress};
-pub use transport::PEER_PREAMBLE;
+pub use transport::{NoLogResponder, PEER_PREAMBLE};
 pub use wal::has_log_segments;
 
 /// The `tracing` target of the events, at level `trace`, that time each stage of each entry.

@@ -72,15 +72,19 @@ pub(crate) async fn check_seeds_for_recovery(
             .borrow()
             .is_redundant_seed(url, membership)
     });
-    let running_seeds = describe_nodes(context, &seed_urls).await;
-    seed_urls.retain(|url| !running_seeds.contains_key(url));
-    if seed_urls.is_empty() {
+    let find_silent_seed = async |url: String| {
+        let error = Peer::at_url(context, &url).describe().await.err()?;
+        (!error.is_index_node()).then_some(url)
+    };
+    let silent_seeds = join_all(seed_urls.into_iter().map(find_silent_seed)).await;
+    let silent_seeds = Vec::from_iter(silent_seeds.into_iter().flatten());
+    if silent_seeds.is_empty() {
         return Ok(());
     }
     Err(make_precondition_error(format!(
         "the seeds {} do not answer, and may be members that were added later; start them, or \
          if they are not members, remove them from --seeds of every node and restart it",
-        Vec::from_iter(seed_urls).join(", ")
+        silent_seeds.join(", ")
     )))
 }
 

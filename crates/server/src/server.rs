@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use axum::http::Uri;
+use tidegate_log::NoLogResponder;
 use tidegate_node::{Node, NodeConfig};
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
@@ -72,6 +73,7 @@ impl Server {
         let (pool, threads) =
             ThreadPool::start(config.node.thread_count.clamp(1, MAX_IO_THREAD_COUNT))?;
 
+        let cluster_secret = config.node.cluster_secret.clone();
         let service = Arc::new(Service {
             node: Node::start(config.node).await?,
             pool,
@@ -86,6 +88,9 @@ impl Server {
             router: Router::new(&service, origin_policy)?,
             service: service.clone(),
             tls,
+            no_log_responder: matches!(service.node, Node::Index(_))
+                .then(|| NoLogResponder::new(cluster_secret.as_ref()))
+                .transpose()?,
             connections: connections.clone(),
         });
         Ok(Self {

@@ -42,6 +42,26 @@ async fn cluster_restarts_after_most_founders_were_replaced() {
     assert_note_is_found(url, "r0", &token).await;
 }
 
+#[tokio::test]
+async fn a_single_node_restarts_with_an_index_node_among_its_seeds() {
+    let directory = tempfile::tempdir().unwrap();
+    let port = find_free_ports(2);
+    let [address, index_address] = [port, port + 1].map(|port| format!("127.0.0.1:{port}"));
+    let url = format!("http://{address}");
+    let spawn = |arguments: &str| Process::spawn(create_command(arguments).current_dir(&directory));
+    let serve = format!("serve --data-dir r0 --listen {address}");
+    let mut log_node = spawn(&serve);
+    wait_until_ready(&url);
+    let token = save_note(&connect(&url, Default::default()).await).await;
+    log_node.stop(Signal::TERM);
+    let _index_node = spawn(&format!(
+        "serve --data-dir i0 --index-node 0 --listen {index_address} --seeds {url}"
+    ));
+    let _log_node = spawn(&format!("{serve} --seeds http://{index_address}"));
+    wait_until_ready(&url);
+    assert_note_is_found(&url, "r0", &token).await;
+}
+
 /// Leaves a learner at `address` in the cluster at `url`, which has `voter_count` members.
 async fn add_stopped_learner(directory: &Path, url: &str, address: &str, voter_count: usize) {
     let serve = format!(

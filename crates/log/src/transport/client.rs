@@ -18,6 +18,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::PEER_PREAMBLE;
 use super::link::{self, HANDSHAKE_TIMEOUT, Link};
 use super::message::{Lane, NodeDescription, NodeDetails, Request, RequestError, Response};
+use super::no_log::is_no_log_error;
 use crate::config::{Member, ReplicaId, parse_socket_address};
 use crate::context::Context;
 use crate::host::{self, Socket};
@@ -41,6 +42,11 @@ pub(crate) enum PeerError {
 }
 
 impl PeerError {
+    /// Returns whether the node has answered that it has no log.
+    pub(crate) fn is_index_node(&self) -> bool {
+        matches!(self, Self::NotSent(error) if is_no_log_error(error))
+    }
+
     /// Returns whether the node was reached but did not complete the handshake.
     pub(crate) fn is_handshake_failure(&self) -> bool {
         matches!(self, Self::NotSent(error) if error.kind() == io::ErrorKind::PermissionDenied)
@@ -185,6 +191,9 @@ impl Peer {
         let mut stream = host::connect(address).await?;
         stream.write_u8(PEER_PREAMBLE).await?;
         let (socket, peer, peer_build) = self.greet(stream, lane).await.map_err(|error| {
+            if is_no_log_error(&error) {
+                return error;
+            }
             let hint = "the node may be stopping, or have another cluster secret or an old release";
             io::Error::new(
                 io::ErrorKind::PermissionDenied,

@@ -17,6 +17,7 @@ use tokio::time::Instant;
 use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 
 use super::message::{Envelope, Greeting, GreetingTrailer, Lane, Message};
+use super::no_log::NoLogError;
 use crate::branch::Branch;
 use crate::config::ReplicaId;
 use crate::context::Context;
@@ -58,11 +59,7 @@ pub(super) async fn write_greeting(
     socket.flush().await
 }
 
-/// Returns the greeting and the build of the peer, unless it requires an unsupported version.
-pub(super) async fn read_greeting(
-    socket: &mut dyn Socket,
-    context: &Context,
-) -> io::Result<(Greeting, Arc<BuildVersion>)> {
+pub(super) async fn read_greeting_frame(socket: &mut dyn Socket) -> io::Result<Vec<u8>> {
     let length = socket.read_u32().await?;
     if length > MAX_GREETING_BYTES {
         return Err(io::Error::other(
@@ -71,6 +68,18 @@ pub(super) async fn read_greeting(
     }
     let mut buffer = vec![0; length as usize];
     socket.read_exact(&mut buffer).await?;
+    Ok(buffer)
+}
+
+/// Returns the greeting and the build of the peer, unless it requires an unsupported version.
+pub(super) async fn read_greeting(
+    socket: &mut dyn Socket,
+    context: &Context,
+) -> io::Result<(Greeting, Arc<BuildVersion>)> {
+    let buffer = read_greeting_frame(socket).await?;
+    if buffer.is_empty() {
+        return Err(io::Error::other(NoLogError));
+    }
     let (greeting, rest): (Greeting, _) =
         postcard::take_from_bytes(&buffer).map_err(io::Error::other)?;
     let GreetingTrailer {

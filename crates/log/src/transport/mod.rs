@@ -7,6 +7,7 @@
 mod client;
 mod link;
 mod message;
+mod no_log;
 mod server;
 mod threads;
 mod tls;
@@ -16,6 +17,7 @@ pub(crate) use message::{
     Confirmation, Lane, MembershipChange, NodeDescription, NodeDetails, Request, RequestError,
     Response,
 };
+pub use no_log::NoLogResponder;
 pub(crate) use server::serve;
 pub(crate) use threads::{MovableStream, Runtimes};
 pub(crate) use tls::PeerTls;

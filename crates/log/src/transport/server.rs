@@ -15,6 +15,7 @@ use tokio_util::sync::DropGuard;
 
 use super::link::{self, HANDSHAKE_TIMEOUT, Link};
 use super::message::{Envelope, Lane, Request, RequestError, Response};
+use super::tls::PeerTls;
 use crate::branch::must_withhold_report;
 use crate::context::Context;
 use crate::host::Socket;
@@ -51,15 +52,23 @@ pub(crate) async fn serve(
     }
 }
 
-async fn accept(
-    context: Arc<Context>,
+/// Reads the preamble of `stream`, and completes the handshake of `tls`.
+pub(super) async fn accept_socket(
+    tls: Option<&PeerTls>,
     mut stream: Box<dyn Socket>,
-) -> io::Result<(Link, Box<dyn Socket>)> {
+) -> io::Result<Box<dyn Socket>> {
     let _preamble = stream.read_u8().await?;
-    let mut socket: Box<dyn Socket> = match &context.tls {
+    Ok(match tls {
         Some(tls) => Box::new(tls.accept(stream).await?),
         None => stream,
-    };
+    })
+}
+
+async fn accept(
+    context: Arc<Context>,
+    stream: Box<dyn Socket>,
+) -> io::Result<(Link, Box<dyn Socket>)> {
+    let mut socket = accept_socket(context.tls.as_ref(), stream).await?;
     let (greeting, peer_build) = link::read_greeting(&mut socket, &context).await?;
     link::write_greeting(&mut socket, &context, greeting.lane).await?;
     link::check_peer_build(&context, &peer_build)?;

@@ -20,7 +20,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use rustix::process::{Resource, getrlimit};
 use tidegate_core::Error;
-use tidegate_log::PEER_PREAMBLE;
+use tidegate_log::{NoLogResponder, PEER_PREAMBLE};
 use tidegate_node::ResponseCharge;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
@@ -61,6 +61,8 @@ pub(crate) struct Acceptor {
     pub service: Arc<Service>,
     pub router: Router,
     pub tls: Option<TlsAcceptor>,
+    /// Present on an index node.
+    pub no_log_responder: Option<NoLogResponder>,
     /// Tracks client connections. Closing it refuses new ones; peers are still accepted.
     pub connections: TaskTracker,
 }
@@ -109,6 +111,9 @@ impl Acceptor {
             return Ok(());
         }
         if first_byte == [PEER_PREAMBLE] {
+            if let Some(responder) = &self.no_log_responder {
+                return responder.answer_connection(Box::new(stream)).await;
+            }
             let log = self.service.node.get_log().map_err(io::Error::other)?;
             let handshake = log.accept_peer_connection(stream.into_std()?).drop_guard();
             handshake.token().cancelled().await;
