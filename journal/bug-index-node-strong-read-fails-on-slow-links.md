@@ -1,13 +1,16 @@
 # Bug: on slow links, index nodes fail every strong search
 
-Status: open
-
 Found by an independent tester of the store fixes (a model). At round trips of 400 ms between the log nodes, a strong search
 through an index node returns 503 after its whole `timeout_ms`. Log nodes answer it. Release 0.2.0 fails on all nodes, and
 [the fix for slow links](bug-slow-links-stop-writes.md) reached only log nodes.
 
-**Cause.** `CONFIRMATION_TIMEOUT` in `crates/node/src/index_node/heartbeat.rs` is a fixed 300 ms, so every attempt is abandoned.
+**Cause.** The index node abandoned each request for a confirmation after 300 ms, and the log node after 1 s.
 
-**Why it is open.** It was found too late for a fix to be tested. The timeout could grow after each attempt that exceeds it.
+**Fix.** After 300 ms the index node still asks the next log node, but keeps the earlier requests and takes the first
+confirmation. Each request is sent after the reads that it answers have arrived, so any of them is linearizable. Both
+nodes give up after 5 s.
 
-**Test.** `tests/known_bugs/timing_dependent/index_node_strong_read_fails_on_slow_links.py`, as an expected failure.
+**Cost.** A silent log node has several small requests pending.
+
+**Test.** `late_confirmation_stays_pending_beside_the_next_request` fails if late requests are dropped. The script
+passed 3 of 3 runs.

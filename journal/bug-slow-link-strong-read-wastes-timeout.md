@@ -9,6 +9,6 @@ over 5 s. Release 0.2.0 does the same.
 cover it, the node answers. This needs no estimate of the round trip.
 
 **Cost.** None is known. The forward is still sent. A confirmation takes several round trips, so near 500 ms the default
-timeout of 1 s is too short, and a node whose indexes lag still gets no strong answer from a peer on such links.
+timeout of 1 s is too short. A node whose indexes lag needed [another fix](bug-slow-link-lagging-node-refuses-strong-read.md).
 
 **Test.** `a_slow_confirmation_ends_a_forward_only_if_the_node_covers_it`.

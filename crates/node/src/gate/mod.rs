@@ -350,6 +350,10 @@ impl<S: GateSource> Gate<S> {
             // The confirmation is part of a strong read; for a session read it would be a wait.
             return requirements.is_strong.then(|| requirements.get_deadline());
         }
+        if requirements.is_forwarded && requirements.is_strong {
+            // Every replica needs a confirmation, and the forwarding node hedges a late one.
+            return Some(requirements.get_deadline());
+        }
         self.source.get_freshness_floor(RECENT_CONFIRMATION)?;
         Some(requirements.arrived_at + CONFIRMATION_WAIT.min(requirements.timeout / 2))
     }

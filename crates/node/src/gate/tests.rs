@@ -317,3 +317,23 @@ async fn a_slow_confirmation_ends_a_forward_only_if_the_node_covers_it() {
         );
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn forwarded_strong_read_waits_for_a_slow_confirmation() {
+    // On slow links, even the newest confirmation can be too old to give a floor.
+    for floor in [Some(900), None] {
+        let (gate, replica) = create_gate();
+        replica.set_watermark(3000);
+        replica.0.0.lock().floor = floor;
+        replica.0.0.lock().confirmation_delay = Duration::from_millis(798);
+        let options = ReadOptions {
+            consistency: Consistency::Strong.into(),
+            is_forwarded: true,
+            ..ReadOptions::default()
+        };
+        assert_eq!(
+            admit(&gate, &options, Ok(())).await,
+            (build_local(3000), 800)
+        );
+    }
+}

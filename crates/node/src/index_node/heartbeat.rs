@@ -4,6 +4,8 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use tidegate_core::{Error, ErrorCode, Result, Timestamp};
 use tidegate_log::host::read_boot_time;
 use tidegate_proto::{Confirmation, ExpectedChecksum, HeartbeatRequest};
@@ -20,7 +22,10 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// Leaves a large map time to arrive, and most of the default staleness bound for other log nodes.
 const TIMEOUT: Duration = Duration::from_secs(1);
 /// Leaves a strong read with the default timeout time to try other log nodes.
-const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(300);
+const CONFIRMATION_HEDGE_DELAY: Duration = Duration::from_millis(300);
+/// Bounds the requests for one confirmation that are pending on silent log nodes.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
+const CONFIRMATION_RETRY_DELAY: Duration = Duration::from_millis(20);
 /// A log node renews its confirmation twice a second, so one with an older one is cut off.
 const MAX_CONFIRMATION_AGE: Duration = Duration::from_millis(1500);
 /// How often a node that has failed over tests the nearest log node.
@@ -93,20 +98,45 @@ pub(super) async fn send_heartbeats(node: Weak<IndexNode>) {
 /// Gets a new confirmation for the reads that wait for one.
 pub(super) async fn confirm_reads(node: Weak<IndexNode>, cluster: Arc<ClusterView>) {
     let confirm = || async {
-        let log_node = cluster.get_current_log_node();
-        let node = node.upgrade()?;
-        let answer = node.send_heartbeat(&log_node, true, CONFIRMATION_TIMEOUT);
-        match answer.await.map(|state| state.confirmation) {
-            Ok(Some(confirmation)) if confirmation.age_micros == 0 => {
-                Some(Timestamp(confirmation.timestamp))
-            }
-            _ => {
-                cluster.skip_log_node(&log_node);
-                None
-            }
-        }
+        let node = &node.upgrade()?;
+        let request_confirmation = |log_node| async move {
+            let answer = node.send_heartbeat(&log_node, true, CONFIRMATION_TIMEOUT);
+            let confirmation = answer.await.ok()?.confirmation?;
+            (confirmation.age_micros == 0).then_some(Timestamp(confirmation.timestamp))
+        };
+        hedge_confirmation(
+            || cluster.get_current_log_node(),
+            |log_node| cluster.skip_log_node(log_node),
+            request_confirmation,
+        )
+        .await
     };
     cluster.freshness.answer_waiters(confirm).await;
+}
+
+/// Asks one log node after another, and returns the first confirmation. A late request stays pending
+/// beside the next, since on slow links all are late. Returns `None` once none is pending.
+async fn hedge_confirmation<LogNode: Clone, Request: Future<Output = Option<Timestamp>>>(
+    get_log_node: impl Fn() -> LogNode,
+    skip_log_node: impl Fn(&LogNode),
+    request_confirmation: impl Fn(LogNode) -> Request,
+) -> Option<Timestamp> {
+    let started_at = tokio::time::Instant::now();
+    let mut requests = FuturesUnordered::new();
+    while started_at.elapsed() < CONFIRMATION_TIMEOUT {
+        let log_node = get_log_node();
+        requests.push(request_confirmation(log_node.clone()));
+        let answer = tokio::time::timeout(CONFIRMATION_HEDGE_DELAY, requests.next()).await;
+        if let Ok(Some(Some(timestamp))) = answer {
+            return Some(timestamp);
+        }
+        skip_log_node(&log_node);
+        if requests.is_empty() {
+            break;
+        }
+        tokio::time::sleep(CONFIRMATION_RETRY_DELAY).await;
+    }
+    None
 }
 
 impl IndexNode {
@@ -157,5 +187,39 @@ impl IndexNode {
             }
         }
         Ok(state)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn late_confirmation_stays_pending_beside_the_next_request() {
+        const SILENT: (u64, bool) = (60_000, false);
+        // Each log node has a delay in milliseconds, and then confirms or fails.
+        for (log_nodes, expected_index, expected_ms) in [
+            ([(900, true); 3], Some(0), 900),
+            ([SILENT, (2, true), SILENT], Some(1), 322),
+            ([SILENT, (0, false), (2, true)], Some(2), 342),
+            ([(1, false); 3], None, 1),
+            ([SILENT; 3], None, 5120),
+        ] {
+            let (index, started_at) = (Cell::new(0), tokio::time::Instant::now());
+            let request_confirmation = |index: usize| async move {
+                let (delay_ms, is_confirmed) = log_nodes[index % log_nodes.len()];
+                tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+                is_confirmed.then_some(Timestamp(index as u64))
+            };
+            let skip_log_node = |skipped: &usize| index.set(skipped + 1);
+            let timestamp =
+                hedge_confirmation(|| index.get(), skip_log_node, request_confirmation).await;
+            assert_eq!(
+                (timestamp, started_at.elapsed().as_millis()),
+                (expected_index.map(Timestamp), expected_ms)
+            );
+        }
     }
 }

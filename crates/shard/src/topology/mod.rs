@@ -30,7 +30,8 @@ use self::reports::Reports;
 pub use self::state::MapState;
 use crate::{Layout, Placement};
 
-const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
+/// A confirmation takes up to three round trips, after as many for the one in progress.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The leader asks for a report that is this old, well before its node counts as down.
 const OVERDUE_REPORT_AGE: Duration = Duration::from_secs(2);
