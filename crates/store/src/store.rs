@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use arc_swap::ArcSwapOption;
 use tidegate_core::Timestamp;
@@ -35,6 +36,7 @@ pub struct Store {
     pub(crate) checkpoint: Arc<ArcSwapOption<Checkpoint>>,
     pub(crate) storage: StorageHandle,
     pub(crate) metadata_sender: watch::Sender<()>,
+    pub(crate) total_written_bytes: AtomicU64,
 }
 
 impl Store {
@@ -79,6 +81,7 @@ impl Store {
             storage: (checkpointer.as_ref().map(Checkpointer::get_storage_handle))
                 .unwrap_or_default(),
             metadata_sender: watch::Sender::new(()),
+            total_written_bytes: AtomicU64::new(0),
         });
         (
             Arc::clone(&store),
@@ -94,6 +97,11 @@ impl Store {
     /// Returns the timestamp through which all commands are applied.
     pub fn get_applied_timestamp(&self) -> Timestamp {
         self.registry.get_applied_timestamp()
+    }
+
+    /// Returns the size of all row versions that were committed since the store was opened.
+    pub fn get_total_written_bytes(&self) -> u64 {
+        self.total_written_bytes.load(Ordering::Acquire)
     }
 
     /// Returns a snapshot at the applied timestamp.

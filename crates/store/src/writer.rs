@@ -2,6 +2,7 @@
 
 use std::io;
 use std::path::Path;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 
 use tidegate_core::command::CommandOutcome;
@@ -116,6 +117,8 @@ impl StoreWriter {
         for listener in registry.publish(self.state.timestamp, effects.catalogs) {
             listener.on_changes(&effects.changes);
         }
+        (self.store.total_written_bytes)
+            .fetch_add(effects.inserted_bytes as u64, Ordering::Release);
         if effects.has_metadata_update {
             self.store.metadata_sender.send_replace(());
         }

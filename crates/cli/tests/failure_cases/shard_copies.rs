@@ -156,3 +156,103 @@ async fn upserts_wait_while_unreported_rows_could_exhaust_an_index_node() -> Res
     }
     anyhow::bail!("no upsert was refused")
 }
+
+const MEMORY_LIMIT_BYTES: usize = 200 << 20;
+const LARGE_ROW_BYTES: usize = 60_000;
+
+/// Upserts `row_count` rows of [`LARGE_ROW_BYTES`]. Returns false if the index nodes lack the memory.
+async fn try_write_large_rows(client: &Client, batch: usize, row_count: usize) -> Result<bool> {
+    let upserts = (0..row_count).map(|row| {
+        json!({
+            "id": format!("{batch}-{row}"),
+            "vector": vec![1; DIMENSION],
+            "attributes": {"text": "x".repeat(LARGE_ROW_BYTES)},
+        })
+    });
+    let write = json!({"upserts": Vec::from_iter(upserts), "timeout_ms": 3000});
+    wait_until("the write's result", async || {
+        match client.call(Method::POST, "/write", write.clone()).await? {
+            Reply::Success(_) => Ok(true),
+            Reply::Error(error) if error.to_string().contains("has not indexed") => Ok(false),
+            Reply::Error(error) => anyhow::bail!("{error}"),
+        }
+    })
+    .await
+}
+
+/// Gives one index node [`MEMORY_LIMIT_BYTES`]. The end of an alarm shows that the log node knows.
+async fn limit_index_node(fixture: &mut Fixture, index_delay_ms: u64) -> Result<()> {
+    let (node, client) = (&mut fixture.cluster.nodes[INDEX_NODE], &fixture.clients[0]);
+    node.inject_faults(json!({"memory_limit_bytes": 1})).await?;
+    wait_for_space_alarm(client).await?;
+    let faults =
+        json!({"index_delay_ms": index_delay_ms, "memory_limit_bytes": MEMORY_LIMIT_BYTES});
+    node.inject_faults(faults).await?;
+    wait_until("the end of the alarm", async || {
+        ensure!(client.get_metric("tidegate_space_alarm").await? == 0.0);
+        Ok(())
+    })
+    .await
+}
+
+/// Fails unless upserts are refused before they reach a third of [`MEMORY_LIMIT_BYTES`].
+async fn write_until_refused(client: &Client) -> Result<()> {
+    const ROW_COUNT: usize = 32;
+    for batch in 0..MEMORY_LIMIT_BYTES / 3 / (ROW_COUNT * LARGE_ROW_BYTES) {
+        if !try_write_large_rows(client, batch, ROW_COUNT).await? {
+            ensure!(batch > 0, "the first upsert was refused");
+            return client.delete_rows(0..10).await.map(drop);
+        }
+    }
+    anyhow::bail!("no upsert was refused")
+}
+
+async fn wait_for_unavailable_shard(client: &Client) -> Result<()> {
+    wait_until("an unavailable shard", async || {
+        ensure!(client.get_metric("tidegate_unavailable_shards").await? > 0.0);
+        Ok(())
+    })
+    .await
+}
+
+#[tokio::test]
+async fn one_write_that_could_exhaust_the_index_nodes_is_refused() -> Result<()> {
+    let mut fixture = start_fixture(1, 1).await?;
+    limit_index_node(&mut fixture, 0).await?;
+    let row_count = MEMORY_LIMIT_BYTES / 5 / LARGE_ROW_BYTES;
+    assert!(!try_write_large_rows(&fixture.clients[0], 0, row_count).await?);
+    assert!(try_write_large_rows(&fixture.clients[0], 1, 20).await?);
+    fixture.clients[INDEX_NODE].wait_for_hosted_rows(20).await
+}
+
+#[tokio::test]
+async fn unreported_rows_must_not_exhaust_any_one_shard() -> Result<()> {
+    let mut fixture = start_fixture(4, 1).await?;
+    limit_index_node(&mut fixture, 600_000).await?;
+    write_until_refused(&fixture.clients[0]).await
+}
+
+#[tokio::test]
+async fn writes_during_an_outage_cannot_exhaust_the_index_node() -> Result<()> {
+    let mut fixture = start_fixture(1, 1).await?;
+    limit_index_node(&mut fixture, 0).await?;
+    fixture.cluster.nodes[INDEX_NODE].pause();
+    wait_for_unavailable_shard(&fixture.clients[0]).await?;
+    write_until_refused(&fixture.clients[0]).await
+}
+
+#[tokio::test]
+async fn the_memory_alarm_outlasts_an_outage_and_a_restart_of_the_log_node() -> Result<()> {
+    let mut fixture = start_fixture(1, 1).await?;
+    let writer = fixture.clients[0].clone();
+    (fixture.cluster.nodes[INDEX_NODE].inject_faults(json!({"memory_limit_bytes": 1}))).await?;
+    wait_for_space_alarm(&writer).await?;
+    fixture.cluster.nodes[INDEX_NODE].pause();
+    wait_for_unavailable_shard(&writer).await?;
+    fixture.cluster.kill_nodes(&[0]).await?;
+    fixture.cluster.nodes[0].restart()?;
+    wait_for_space_alarm(&writer).await?;
+    fixture.cluster.nodes[INDEX_NODE].resume();
+    fixture.cluster.nodes[INDEX_NODE].clear_faults().await?;
+    writer.load_rows(0..20).await.map(drop)
+}

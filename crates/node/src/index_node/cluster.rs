@@ -254,6 +254,10 @@ impl ChangeSource for ClusterView {
         self.memory.is_low()
     }
 
+    fn is_memory_critical(&self) -> bool {
+        self.memory.is_critical()
+    }
+
     fn is_memory_exhausted(&self) -> bool {
         self.memory.is_exhausted()
     }

@@ -73,12 +73,16 @@ pub(super) struct Assignment {
     /// Whether it belongs to the active layout.
     pub is_active: bool,
     state: CopyState,
+    /// See [`is_last_copy`].
+    is_last_copy: bool,
 }
 
 pub(super) struct Hosting {
     pub assignments: ArcSwap<Vec<Assignment>>,
     /// Whether the node was leaving in the last map that listed it.
     pub is_leaving: AtomicBool,
+    /// Whether `assignments` come from a map of the cluster.
+    has_map: AtomicBool,
     directory: PathBuf,
     engine_options: EngineOptions,
     cluster: Arc<ClusterView>,
@@ -98,6 +102,16 @@ fn parse_directory_name(name: &str) -> Option<ShardKey> {
     (format_directory_name(key) == name).then_some(key)
 }
 
+/// Returns whether the copy of `key` on the node `node_id` is the last that the shard gives up. All
+/// copies can run out of memory together, so that is the first serving one in `map`, or any if none serves.
+fn is_last_copy(map: &ShardMap, node_id: &str, key: ShardKey) -> bool {
+    let first_node = map.nodes.iter().find(|node| {
+        let mut copies = node.copies.iter();
+        !node.is_down && copies.any(|copy| copy.key == key && copy.state == CopyState::Serving)
+    });
+    first_node.is_none_or(|node| node.id == node_id)
+}
+
 impl Hosting {
     pub fn new(config: &NodeConfig, cluster: Arc<ClusterView>) -> io::Result<Self> {
         let directory = config.data_directory.join("shards");
@@ -105,6 +119,7 @@ impl Hosting {
         Ok(Self {
             assignments: ArcSwap::default(),
             is_leaving: AtomicBool::new(false),
+            has_map: AtomicBool::new(false),
             directory,
             engine_options: EngineOptions {
                 thread_count: config.thread_count,
@@ -161,6 +176,7 @@ impl Hosting {
             entry.copy.shard.set_eviction_policy(match entry.is_active {
                 false if has_active_copy => EvictionPolicy::Immediate,
                 true if has_other_copy => EvictionPolicy::Never,
+                true if entry.is_last_copy => EvictionPolicy::WhenCritical,
                 _ => EvictionPolicy::AfterTimeout,
             });
         }
@@ -187,9 +203,9 @@ impl Hosting {
     /// Removes what was deleted through `timestamp` from every copy, and the copies of a node that
     /// the cluster has removed.
     pub async fn purge_files(&self, timestamp: Timestamp) -> io::Result<()> {
-        let mut result = match self.cluster.has_routes.load(Ordering::Relaxed) {
+        let mut result = match self.has_map.load(Ordering::Acquire) {
             true => self.remove_unassigned_directories().await,
-            false => Err(io::Error::other("the node has no active layout")),
+            false => Err(io::Error::other("the node has not received the shard map")),
         };
         for Assignment { copy, .. } in self.assignments.load_full().iter() {
             let mut copy_result = copy.shard.purge_files(timestamp).await;
@@ -210,7 +226,8 @@ impl Hosting {
 
     /// Starts the copies that `map` assigns to this node, and deletes all others.
     async fn apply_map(&self, map: &ShardMap) {
-        let own_node = map.find_node(&self.cluster.links.location.node_id);
+        let node_id = &self.cluster.links.location.node_id;
+        let own_node = map.find_node(node_id);
         if let Some(node) = own_node {
             self.is_leaving.store(node.is_leaving, Ordering::Relaxed);
         }
@@ -223,9 +240,11 @@ impl Hosting {
                     .unwrap_or_else(|| self.start_copy(copy.key, *indexing_delay)),
                 is_active: Some(copy.key.layout) == active_layout,
                 state: copy.state,
+                is_last_copy: is_last_copy(map, node_id, copy.key),
             });
             self.assignments.swap(Arc::new(assignments.collect()))
         };
+        (self.has_map).fetch_or(!map.nodes.is_empty(), Ordering::Release);
         for Assignment { copy, .. } in previous.iter() {
             if self.find_copy(copy.key).is_none() {
                 tracing::info!(copy.key.layout, copy.key.shard, "removing a shard");

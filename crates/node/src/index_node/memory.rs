@@ -10,6 +10,10 @@ use crate::space::{
     MemoryUsage, measure_memory,
 };
 
+/// Writes are admitted up to [`MEMORY_EXHAUSTED_RATIO`]. A shard's last copy has this further margin,
+/// for index maintenance and for errors of that estimate.
+const MEMORY_CRITICAL_RATIO: f64 = 0.95;
+
 #[derive(Default)]
 pub(super) struct MemoryMonitor {
     pub injected_limit_bytes: Mutex<Option<u64>>,
@@ -28,6 +32,10 @@ impl MemoryMonitor {
 
     pub fn is_exhausted(&self) -> bool {
         self.get_usage().get_used_ratio() >= MEMORY_EXHAUSTED_RATIO
+    }
+
+    pub fn is_critical(&self) -> bool {
+        self.get_usage().get_used_ratio() >= MEMORY_CRITICAL_RATIO
     }
 
     /// Returns whether deletes have ended the alarm, although the memory stays in use. `row_count`
@@ -76,6 +84,16 @@ mod tests {
             (83, 1000, true),
             (50, 300, false),
             (83, 300, true),
+            // From 85%, it takes a large delete, and growth raises the alarm again.
+            (87, 300, true),
+            (87, 290, true),
+            (87, 120, false),
+            (88, 299, false),
+            (88, 300, true),
+            (89, 200, true),
+            (89, 190, true),
+            (90, 100, true),
+            (89, 100, false),
         ] {
             monitor.usage.lock().used_bytes = used_bytes;
             let report = IndexNodeReport {

@@ -9,6 +9,7 @@ mod shard_memory;
 #[cfg(test)]
 mod tests;
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -23,7 +24,7 @@ use tokio::task::{JoinHandle, spawn_blocking};
 pub(crate) use self::disk::DiskUsage;
 pub(crate) use self::memory::{MemoryUsage, measure_memory};
 pub(crate) use self::memory_alarm::MemoryAlarm;
-use self::shard_memory::{WriteHistory, WriteLimit, measure_shard_memory};
+use self::shard_memory::{LayoutMemory, WriteHistory, WriteLimit};
 use crate::LogNode;
 
 pub(crate) const INTERVAL: Duration = Duration::from_millis(100);
@@ -72,6 +73,20 @@ pub(crate) struct Space {
     pub faults: Mutex<SpaceFaults>,
     status: Mutex<SpaceStatus>,
     write_limit: ArcSwapOption<WriteLimit>,
+    /// The sum of all [`ShardMemoryReservation`]s.
+    reserved_bytes: AtomicU64,
+}
+
+/// Counts the rows of a write toward the [`WriteLimit`] until the store does.
+pub(crate) struct ShardMemoryReservation<'a> {
+    space: &'a Space,
+    row_bytes: u64,
+}
+
+impl Drop for ShardMemoryReservation<'_> {
+    fn drop(&mut self) {
+        (self.space.reserved_bytes).fetch_sub(self.row_bytes, Ordering::Relaxed);
+    }
 }
 
 impl LogNode {
@@ -94,21 +109,33 @@ impl LogNode {
         Err(Error::overloaded(message, RETRY_AFTER_MS))
     }
 
-    /// Returns `OVERLOADED` if the encoded `command` may grow the data, and the writes that the index
-    /// nodes' reports do not cover yet could exhaust most copies of a shard.
-    pub(crate) fn check_shard_memory(&self, command: &[u8]) -> Result<()> {
-        match &*self.space.write_limit.load() {
-            Some(limit)
-                if self.replica.store.get_total_written_bytes() > limit.max_written_bytes
-                    && may_grow_data(command) =>
-            {
+    /// Reserves the index nodes' memory for the encoded `command`, which updates stored rows of
+    /// `updated_bytes`. Returns `OVERLOADED` if it may grow the data, and could exhaust most copies of
+    /// a shard together with the writes that their reports do not cover yet.
+    pub(crate) fn try_reserve_shard_memory(
+        &self,
+        command: &[u8],
+        updated_bytes: usize,
+    ) -> Result<Option<ShardMemoryReservation<'_>>> {
+        let (space, row_bytes) = (&self.space, (command.len() + updated_bytes) as u64);
+        let Some(limit) = &*space.write_limit.load() else {
+            return Ok(None);
+        };
+        let free_bytes =
+            (limit.max_written_bytes).saturating_sub(self.replica.store.get_total_written_bytes());
+        let add_rows = |bytes| Some(bytes + row_bytes).filter(|&sum| sum <= free_bytes);
+        match (space.reserved_bytes).fetch_update(Ordering::Relaxed, Ordering::Relaxed, add_rows) {
+            Ok(_) => Ok(Some(ShardMemoryReservation { space, row_bytes })),
+            Err(_) if !may_grow_data(command) => Ok(None),
+            Err(reserved_bytes) => {
                 let message = format!(
-                    "node {} is low on memory for the rows that it has not indexed yet",
-                    limit.node_id
+                    "node {} is low on memory: the rows that it has not indexed yet leave room for \
+                     a write of {} bytes, and this one has {row_bytes}",
+                    limit.node_id,
+                    free_bytes.saturating_sub(reserved_bytes)
                 );
                 Err(Error::overloaded(message, RETRY_AFTER_MS))
             }
-            _ => Ok(()),
         }
     }
 
@@ -145,6 +172,9 @@ struct Monitor {
     peak_row_count: usize,
     memory_alarm: MemoryAlarm,
     write_history: WriteHistory,
+    layout_memory: LayoutMemory,
+    saved_layout_memory: LayoutMemory,
+    layout_memory_save: Option<JoinHandle<()>>,
     released_at: Option<Instant>,
     deleted_at: Option<Instant>,
     log_purge: Option<JoinHandle<std::io::Result<()>>>,
@@ -154,6 +184,9 @@ struct Monitor {
 /// Runs until the node is dropped.
 pub(crate) async fn run_monitor(node: Weak<LogNode>) {
     let mut monitor = Monitor::default();
+    if let Some(node) = node.upgrade() {
+        monitor.layout_memory = LayoutMemory::load_file(&node.data_directory);
+    }
     while let Some(node) = node.upgrade() {
         let step = spawn_blocking(move || {
             monitor.run_step(&node);
@@ -188,16 +221,18 @@ impl Monitor {
         (node.replica.engine).set_memory_low(memory.get_used_ratio() >= MEMORY_LOW_RATIO);
 
         self.write_history.record_sample(store);
-        let shards = measure_shard_memory(&node.sharding.topology, &self.write_history);
-        (node.space.write_limit).store(shards.write_limit.map(Arc::new));
+        let alarm_node_id =
+            (self.layout_memory).record_reports(&node.sharding.topology, &self.write_history);
+        (node.space.write_limit).store(self.layout_memory.find_write_limit().map(Arc::new));
 
         let status = SpaceStatus {
             memory_used_ratio: memory.get_used_ratio(),
             available_disk_bytes: disk.available_bytes,
-            alarm: self.find_alarm(node, memory, disk, shards.alarm_node_id),
+            alarm: self.find_alarm(node, memory, disk, alarm_node_id),
             is_exhausted: memory.get_used_ratio() >= MEMORY_EXHAUSTED_RATIO
                 || disk.available_bytes < disk.get_required_bytes() / 2,
         };
+        self.save_layout_memory(node);
         let previous = std::mem::replace(&mut *node.space.status.lock(), status.clone());
         match (previous.alarm, status.alarm) {
             (None, Some((_, cause))) => tracing::warn!(cause, "the space alarm is raised"),
@@ -243,6 +278,23 @@ impl Monitor {
             resource,
             format!("node {node_id} is low on {resource}: {usage}"),
         ))
+    }
+
+    /// Saves in the background, so that a slow disk does not delay the next measurement.
+    fn save_layout_memory(&mut self, node: &LogNode) {
+        let memory =
+            (self.layout_memory).rebase_limits(node.replica.store.get_total_written_bytes());
+        if memory != self.saved_layout_memory
+            && (self.layout_memory_save.as_ref()).is_none_or(JoinHandle::is_finished)
+        {
+            self.saved_layout_memory.clone_from(&memory);
+            let directory = node.data_directory.clone();
+            self.layout_memory_save = Some(spawn_blocking(move || {
+                if let Err(error) = memory.save_file(&directory) {
+                    tracing::debug!(%error, "cannot save the memory limits of the shards");
+                }
+            }));
+        }
     }
 
     fn release_memory(&mut self) {

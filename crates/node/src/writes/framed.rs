@@ -51,7 +51,7 @@ impl LogNode {
     fn can_submit(&self, write: &PreparedWrite, collection: &str) -> bool {
         let check = || -> Result<()> {
             self.check_space(&write.command)?;
-            self.check_shard_memory(&write.command)?;
+            self.try_reserve_shard_memory(&write.command, 0)?;
             (write.sent_token.iter()).try_for_each(|token| self.replica.check_token(token))?;
             self.check_index_backlog(|| Ok(collection))
         };

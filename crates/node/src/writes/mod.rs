@@ -18,6 +18,7 @@ use tidegate_proto::{WriteOperation, WriteResponse};
 pub(crate) use self::admission::WriteAdmission;
 use crate::LogNode;
 use crate::gate::GateSource;
+use crate::space::ShardMemoryReservation;
 
 /// The most writes that wait for backpressure to end. A bulk load with a few requests in flight is
 /// slowed down without errors; beyond this number, writes get `OVERLOADED` at once.
@@ -99,6 +100,7 @@ impl LogNode {
             // Boxed, so that the future of a single-row write stays small.
             Box::pin(self.commit_rows(&write)).await
         } else {
+            let _reservation = self.reserve_shard_memory(&write, 0).await?;
             self.propose_with_backpressure(&write.command, &write, Backpressure::Indexes)
                 .await
         };
@@ -153,6 +155,28 @@ impl LogNode {
         Ok(())
     }
 
+    /// Waits until the index nodes have memory for `write`, which updates stored rows of
+    /// `updated_bytes`. An outage makes this wait long, so it precedes the permits that deletes need.
+    async fn reserve_shard_memory(
+        &self,
+        write: &PreparedWrite,
+        updated_bytes: usize,
+    ) -> Result<Option<ShardMemoryReservation<'_>>> {
+        let mut permit = None;
+        loop {
+            let refusal = match self.try_reserve_shard_memory(&write.command, updated_bytes) {
+                Ok(reservation) => return Ok(reservation),
+                Err(refusal) => refusal,
+            };
+            permit = permit.or_else(|| self.throttled_writes.try_acquire());
+            if permit.is_none() || Instant::now() + MIN_PROPOSAL_TIMEOUT > write.deadline {
+                return Err(refusal);
+            }
+            Box::pin(tokio::time::sleep(RETRY_INTERVAL)).await;
+            self.check_space(&write.command)?;
+        }
+    }
+
     async fn propose_with_backpressure(
         &self,
         command: &Bytes,
@@ -161,7 +185,6 @@ impl LogNode {
     ) -> Result<CommandOutcome> {
         let (token, deadline) = (write.sent_token.as_ref(), write.deadline);
         let propose = || async {
-            self.check_shard_memory(command)?;
             if backpressure == Backpressure::Indexes {
                 self.check_index_backlog(|| Ok(Command::decode(command)?.collection))?;
             }

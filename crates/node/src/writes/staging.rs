@@ -53,6 +53,7 @@ impl LogNode {
             .await?;
         let mut command = Command::decode(&write.command)?;
         self.pace_bulk_write(&command, write).await?;
+        let mut updated_bytes = 0;
         command.operation = match command.operation {
             Operation::ChangeRows { changes, .. } if version == ClusterVersion::V1 => {
                 let has_delete_if = changes.delete_if.is_some();
@@ -80,6 +81,7 @@ impl LogNode {
                 }
                 command.operation = Operation::ConditionalWrite(changes.base);
                 let command = command.encode().into();
+                let _reservation = self.reserve_shard_memory(write, 0).await?;
                 return self
                     .propose_with_backpressure(&command, write, Backpressure::Indexes)
                     .await;
@@ -98,9 +100,9 @@ impl LogNode {
                         )
                         .await;
                 };
-                let row_bytes =
+                updated_bytes =
                     snapshot.measure_rows(command.collection, &list_updated_ids(&changes));
-                let max_row_bytes = compute_row_limit(version, &changes, row_bytes);
+                let max_row_bytes = compute_row_limit(version, &changes, updated_bytes);
                 Operation::from_changes(changes, cost, max_row_bytes)
             }
             Operation::Write(rows)
@@ -124,9 +126,11 @@ impl LogNode {
             self.wait_for_background_work(command.collection, write.deadline)
                 .await?;
         }
+        let reservation = self.reserve_shard_memory(write, updated_bytes).await?;
         let outcome = self
             .propose_by_cost(&command, write, Backpressure::Indexes)
             .await?;
+        drop(reservation);
         match &command.operation {
             Operation::BoundedChangeRows { changes, .. }
                 if outcome.progress == Progress::RowsTooLarge =>
@@ -219,6 +223,7 @@ impl LogNode {
         changes: &RowChanges<'_>,
         updated_bytes: usize,
     ) -> Result<Option<CommandOutcome>> {
+        let reservation = self.reserve_shard_memory(write, updated_bytes).await?;
         let admission = self
             .write_admission
             .admit_staged_write(collection, write.command.len() + updated_bytes);
@@ -245,6 +250,9 @@ impl LogNode {
         let Some(part_count) = part_count else {
             return Ok(None);
         };
+        // Writes through other log nodes can have taken the memory during the preparation.
+        drop(reservation);
+        let _reservation = self.reserve_shard_memory(write, updated_bytes).await?;
         let id_count = changes.count_ids() as u32;
         let commit = Command {
             request_id,

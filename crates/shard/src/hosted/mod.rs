@@ -58,6 +58,11 @@ pub trait ChangeSource: Send + Sync + 'static {
     fn is_memory_exhausted(&self) -> bool {
         false
     }
+
+    /// Returns whether it has also used the margin for [`EvictionPolicy::WhenCritical`].
+    fn is_memory_critical(&self) -> bool {
+        self.is_memory_exhausted()
+    }
 }
 
 /// Settings of a [`HostedShard`].
@@ -96,6 +101,9 @@ pub enum EvictionPolicy {
     /// Once a change has waited for memory for some time.
     #[default]
     AfterTimeout,
+    /// Likewise, but changes wait only once the memory is critical, because the shard would have no
+    /// other copy.
+    WhenCritical,
     /// Never: changes wait, because other copies are about to be discarded.
     Never,
 }

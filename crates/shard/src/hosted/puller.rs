@@ -184,9 +184,10 @@ async fn wait_for_memory(
         match policy {
             EvictionPolicy::Immediate => return false,
             _ if !*needs_memory => break,
-            EvictionPolicy::AfterTimeout if Instant::now() >= deadline => return false,
-            EvictionPolicy::AfterTimeout => {}
+            EvictionPolicy::WhenCritical if !source.is_memory_critical() => break,
             EvictionPolicy::Never => deadline = Instant::now() + MEMORY_TIMEOUT,
+            _ if Instant::now() >= deadline => return false,
+            EvictionPolicy::AfterTimeout | EvictionPolicy::WhenCritical => {}
         }
         tokio::time::sleep(PULL_INTERVAL).await;
     }

@@ -141,6 +141,10 @@ impl ChangeSource for Network {
         self.is_memory_low.load(Ordering::Relaxed)
     }
 
+    fn is_memory_critical(&self) -> bool {
+        false
+    }
+
     fn is_memory_exhausted(&self) -> bool {
         self.is_memory_exhausted.load(Ordering::Relaxed)
     }

@@ -170,3 +170,25 @@ async fn a_current_copy_serves_its_last_timestamp_during_a_snapshot() {
     cluster.check_all_copies(NOTES).await;
     assert!(!cluster.check_copy(key, NOTES, incomplete));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_last_copy_takes_rows_until_its_memory_is_critical() {
+    let (mut cluster, key) = start_cluster(PublisherOptions::default()).await;
+    cluster.copies[&key].set_eviction_policy(EvictionPolicy::WhenCritical);
+    (cluster.network.is_memory_exhausted).store(true, Ordering::Relaxed);
+    let timestamp = cluster.commit(encode_upserts(10..20, DIMENSION, 0));
+    wait_until("the copy has the rows", || {
+        assert!(!cluster.copies[&key].is_evicted());
+        cluster.check_copy(key, NOTES, timestamp).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_purge_waits_for_a_copy_that_is_loading() {
+    let (mut cluster, key) = start_cluster(PublisherOptions::default()).await;
+    cluster.stop_copy(key).await;
+    cluster.start_copy(key);
+    let purge = cluster.copies[&key].purge_files(cluster.get_timestamp());
+    purge.await.unwrap();
+}

@@ -4,8 +4,9 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use tidegate_core::ClusterVersion;
+use tidegate_core::command::restore::{RestoreCommit, RestoredCollection, format_staging_name};
 use tidegate_core::command::{MetadataUpdate, Operation, Upsert, Write};
-use tidegate_core::{ClusterIdentity, RowKey, Timestamp};
+use tidegate_core::{ClusterIdentity, Command, RowKey, Timestamp};
 use tidegate_index::{ReadTarget, ViewRefusal};
 use tidegate_shard::{Layout, LayoutChoices, PlacementPolicy, PublisherOptions, ShardKey};
 
@@ -559,4 +560,41 @@ async fn a_purge_waits_for_the_deletes_at_the_end_of_a_snapshot() {
     *cluster.network.failure_timestamp.lock() = Timestamp::MAX;
     purge.await.unwrap();
     cluster.remove_copies().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_copy_carries_out_a_rename_and_a_rebuild_that_its_snapshot_skips() {
+    let mut cluster = create_version_3_cluster();
+    let staging_name = &format_staging_name(Default::default(), 0);
+    cluster.commit(encode_creation(DIMENSION));
+    for command in [
+        encode_creation(DIMENSION),
+        encode_upserts(0..10_000, DIMENSION, 1),
+    ] {
+        cluster.commit(encode(
+            staging_name,
+            Command::decode(&command).unwrap().operation,
+        ));
+    }
+    let key = cluster.add_layout(Layout::new(1, 1))[0];
+    cluster.start_copy(key);
+    wait_until("all rows are indexed", || {
+        (cluster.copies[&key].get_engine_status()).filter(|status| {
+            status.is_ready && status.backlog_rows == 0 && status.inserted_rows >= 10_000
+        })
+    })
+    .await;
+    cluster.stop_copy(key).await;
+    let commit = RestoreCommit {
+        collections: vec![RestoredCollection {
+            staging_name,
+            name: NOTES,
+            row_count: 10_000,
+        }],
+        is_replacing: true,
+    };
+    cluster.commit(encode("", Operation::CommitRestore(commit)));
+    cluster.commit(encode(NOTES, Operation::SetIndexKind(None)));
+    cluster.restart_publisher(0);
+    assert!(run_copy_until_indexed(&mut cluster, key).await >= 10_000);
 }

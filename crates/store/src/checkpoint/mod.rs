@@ -150,7 +150,6 @@ struct Shared {
     /// The size of the writes that no durable checkpoint covers.
     unsaved_bytes: AtomicU64,
     /// The size of all writes since the store was opened.
-    total_written_bytes: AtomicU64,
     /// The timestamp of the last batch that expired a row or dropped a collection.
     last_expiry_timestamp: AtomicU64,
     /// Whether many vectors on the heap wait for a checkpoint that is due.
@@ -194,13 +193,6 @@ impl Store {
     /// Returns about the disk space that the next checkpoint needs for its new rows.
     pub fn get_unsaved_bytes(&self) -> u64 {
         (self.storage.0.upgrade()).map_or(0, |shared| shared.unsaved_bytes.load(Ordering::Relaxed))
-    }
-
-    /// Returns about the size of all writes since the store was opened, or 0 if it has no files.
-    pub fn get_total_written_bytes(&self) -> u64 {
-        (self.storage.0.upgrade()).map_or(0, |shared| {
-            shared.total_written_bytes.load(Ordering::Relaxed)
-        })
     }
 
     /// Returns `OVERLOADED` while long vectors arrive faster than checkpoints write them. Large writes
@@ -271,7 +263,6 @@ impl Checkpointer {
                 is_requested: AtomicBool::new(false),
                 scarce_disk_bytes: Mutex::new(None),
                 unsaved_bytes: AtomicU64::new(0),
-                total_written_bytes: AtomicU64::new(0),
                 last_expiry_timestamp: AtomicU64::new(0),
                 has_backlog: AtomicBool::new(false),
                 storage: Mutex::new(Storage {
@@ -327,7 +318,6 @@ impl Checkpointer {
         );
         self.written_bytes += added_bytes;
         (self.shared.unsaved_bytes).fetch_add(added_bytes, Ordering::Relaxed);
-        (self.shared.total_written_bytes).fetch_add(added_bytes, Ordering::Relaxed);
         let has_backlog =
             self.external_vector_bytes >= self.interval_bytes.max(MAX_UNSAVED_VECTOR_BYTES / 2);
         self.shared

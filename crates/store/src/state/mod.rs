@@ -52,6 +52,8 @@ pub(crate) struct BatchEffects {
     pub derived_bytes: usize,
     /// The size of the new vectors that stay on the heap until a checkpoint has written them.
     pub external_vector_bytes: usize,
+    /// The size of the new row versions.
+    pub inserted_bytes: usize,
     pub has_metadata_update: bool,
 }
 
@@ -393,6 +395,7 @@ impl State {
             let Some(changes) = table.take_changes() else {
                 continue;
             };
+            effects.inserted_bytes += table.take_inserted_bytes();
             let dimension = table.collection.settings.dimension;
             if has_external_vectors(dimension) {
                 effects.external_vector_bytes +=

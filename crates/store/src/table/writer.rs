@@ -27,6 +27,9 @@ const GROWTH_SLOT_COUNT: u32 = 16;
 /// A table with fewer vacant slots keeps their memory.
 const MIN_DISCARDED_SLOT_COUNT: usize = 16_384;
 
+/// The memory of a row version besides its id, vector and attributes.
+const VERSION_OVERHEAD_BYTES: usize = 40;
+
 /// Loads what finding each of `rows` reads: bucket, version and id. Each stage runs for all rows
 /// before the next one starts, so the group waits for memory three times instead of once a row.
 #[inline]
@@ -70,6 +73,7 @@ pub(crate) struct TableWriter {
     /// Staged rows that will not be committed.
     discarded_slots: Vec<StagedSlot>,
     inserted_slots: Vec<u32>,
+    inserted_bytes: usize,
     expired_slots: Vec<u32>,
 }
 
@@ -110,6 +114,7 @@ impl TableWriter {
             held_versions: Vec::new(),
             discarded_slots: Vec::new(),
             inserted_slots: Vec::new(),
+            inserted_bytes: 0,
             expired_slots: Vec::new(),
         }
     }
@@ -171,6 +176,7 @@ impl TableWriter {
     pub fn commit_row(&mut self, id: &str, staged: StagedSlot, timestamp: Timestamp) {
         let tag = Tag::from_id(id);
         let older_slot = self.find_newest_slot(tag, id);
+        self.inserted_bytes += staged.size_bytes + VERSION_OVERHEAD_BYTES;
         let slot = self.slots.commit(staged, timestamp);
         let links = self.slots.get_shared().get_links(slot);
         links.older.set(older_slot);
@@ -235,6 +241,11 @@ impl TableWriter {
             self.slots.get_shared().prefetch_vector_start(later_slot);
         }
         slot
+    }
+
+    /// Returns the size of the versions that were committed since the last call.
+    pub fn take_inserted_bytes(&mut self) -> usize {
+        std::mem::take(&mut self.inserted_bytes)
     }
 
     /// Returns the changes since the last call, if any, and publishes the row count.

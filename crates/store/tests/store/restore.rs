@@ -114,3 +114,14 @@ fn resolved_definition_changes_the_name_and_the_index_kind_together() {
     writer.apply_resolved(timestamp, &[change], 0).unwrap();
     assert_eq!(get_definition("other"), expected);
 }
+
+#[test]
+fn staging_collections_do_not_count_toward_the_limit_of_collections() {
+    let (store, mut writer) = tidegate_store::Store::open_in_memory();
+    let staging_count = fill_collections(&mut writer).len();
+    let snapshot = store.pin_latest();
+    assert_eq!(
+        snapshot.count_tables(),
+        snapshot.list_tables().count() - staging_count
+    );
+}
