@@ -18,4 +18,4 @@ would wait behind the very writes that it should stop.
 **Review.** A second tester (a model) found two regressions in the first version, which gave a call to every write of two rows.
 Small requests took 2 to 7 times as long, so they share the call again. Large ones deadlocked on the connection's flow-control
 window, so calls that could fill it now open another connection. The tester's scripts showed both and now pass. The unit tests
-in `cancellable_call.rs` and `channel_pool.rs` were written with these fixes.
+in `cancellable_call.rs` and `channel_pool.rs` fail with these fixes undone.

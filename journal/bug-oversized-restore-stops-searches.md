@@ -14,8 +14,8 @@ A discarded copy also reports `is_evicted` until it is ready again, which counts
 copy. Older log nodes ignore the field. Under either alarm, the restore's upload or keepalive fails after 90 s of refusals.
 
 **Costs and limits.** Bulk loads slow down near the alarm. If a shard has lost all copies for lack of memory, upserts stay
-refused until one is rebuilt, and the next attempt can be 10 minutes away. The check leaves out the write that it
-admits, so one write larger than a node's free memory can still cause a discard.
+refused until one is rebuilt, and the next attempt can be 10 minutes away. Later fixes extended the check to
+[large writes, uneven writes and outages](bug-index-outage-clears-memory-alarm.md).
 
 **Tests.** `upserts_wait_while_unreported_rows_could_exhaust_an_index_node` and
 `the_memory_alarm_lasts_until_a_discarded_copy_is_rebuilt` failed before the fix.

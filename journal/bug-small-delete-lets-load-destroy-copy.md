@@ -9,6 +9,6 @@ The alarm arrives through reports, and the writes that were accepted meanwhile e
 **Fix.** The [limit on unreported writes](bug-oversized-restore-stops-searches.md) covers this case, because it follows the memory
 that is left below 90%, not the alarm. Without it the script lost the copy at 36 and 100 MiB/s, and with it at neither.
 
-**Cost.** The node peaks at about 90% and ends at 86%, where [deletes may not end the alarm](bug-high-memory-alarm-ignores-deletes.md).
+**Cost.** The node peaks at about 90% and ends at 86%, where [only a large delete ends the alarm](bug-high-memory-alarm-ignores-deletes.md).
 
 **Test.** `upserts_wait_while_unreported_rows_could_exhaust_an_index_node`.

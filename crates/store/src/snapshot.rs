@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tidegate_core::command::restore::is_staging_name;
 use tidegate_core::{CollectionId, RowKey, Timestamp};
 use tidegate_kernels::prefetch_address;
 use xxhash_rust::xxh3::{xxh3_128, xxh3_128_with_seed};
@@ -46,9 +47,12 @@ impl Snapshot {
             .map(|entry| self.create_view(entry))
     }
 
-    /// Returns the number of collections.
+    /// Returns the number of collections, without the staging collections of restores.
     pub fn count_tables(&self) -> usize {
-        self.0.get_catalog().iter().len()
+        let entries = self.0.get_catalog().iter();
+        entries
+            .filter(|entry| !is_staging_name(&entry.collection.name))
+            .count()
     }
 
     /// Returns the collections in name order.

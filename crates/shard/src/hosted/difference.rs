@@ -34,6 +34,15 @@ pub(super) fn list_catalog_changes(
             Some(definition) if definition == collection && !is_rebuilt => {
                 drop(definitions.remove(&collection.id))
             }
+            // A definition with another name and the same index kind only renames, so it comes twice.
+            Some(definition)
+                if is_rebuilt
+                    && definition.name != collection.name
+                    && definition.index_kind == collection.index_kind =>
+            {
+                let rename = Effect::Define(Box::new(definition.clone()));
+                changes.push(create_change(collection.id, rename));
+            }
             Some(_) => {}
         }
     }

@@ -164,7 +164,7 @@ impl HostedShard {
             indexing_delay: Mutex::default(),
             verification: Mutex::default(),
             eviction_policy: Mutex::default(),
-            is_loaded: AtomicBool::new(false),
+            is_loaded: AtomicBool::new(true),
             is_evicted: AtomicBool::new(false),
         });
         let (directive_sender, receiver) = watch::channel(Directive::Run);
@@ -289,8 +289,14 @@ impl HostedShard {
     /// Removes from the copy's files what was deleted through `timestamp` or the applied timestamp,
     /// whichever is later.
     pub async fn purge_files(&self, timestamp: Timestamp) -> std::io::Result<()> {
-        let reader = self.shared.reader.load_full();
-        let reader = reader.ok_or_else(|| std::io::Error::other("a shard is being loaded"))?;
+        const POLL_INTERVAL: Duration = Duration::from_millis(20);
+        let reader = loop {
+            match self.shared.reader.load_full() {
+                Some(reader) => break reader,
+                None if self.is_loaded() => tokio::time::sleep(POLL_INTERVAL).await,
+                None => return Err(std::io::Error::other("a discarded copy awaits its rebuild")),
+            }
+        };
         let mut timestamp = timestamp.max(reader.store.get_applied_timestamp());
         let purge = move || loop {
             let result = reader.store.purge_expired_rows(timestamp);

@@ -1,4 +1,4 @@
-"""The alarm of a node at 87% of its memory does not end after 60% of all rows are deleted.
+"""The alarm of a node at 93% of its memory does not end after 60% of all rows are deleted.
 
 With --control the node is at 83%.
 """
@@ -50,7 +50,7 @@ def find_bug():
         # Under the alarm a node releases free memory, so the limit is set again until the use is
         # steady.
         for _ in range(6):
-            set_limit(0.83 if IS_CONTROL else 0.87)
+            set_limit(0.83 if IS_CONTROL else 0.93)
             time.sleep(2)
         assert upsert_row()[0] == 429, "the alarm was not raised"
         initial_mib = limited_node.get_memory_mib("RssAnon")
