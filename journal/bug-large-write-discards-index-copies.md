@@ -16,6 +16,6 @@ ends. A staged write does so again before its commit. The shard's last serving c
 admission aims at 90% and had no margin. "Last" is the first serving copy in the map, since all can fill up together.
 
 **Cost.** A write is refused while five times its size exceeds the memory below 90%, even if it would fit. Below the alarm, that
-needs a node under 3.2 GiB. The message names the size that is accepted. Writes that commit through different log nodes at the same moment do not count each other.
+needs a node under 1.6 GiB for an upsert of 32 MiB. The message names the size that is accepted. Writes that commit through different log nodes at the same moment do not count each other.
 
 **Tests.** `one_write_that_could_exhaust_the_index_nodes_is_refused` and `the_last_copy_takes_rows_until_its_memory_is_critical`.

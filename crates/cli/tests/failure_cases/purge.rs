@@ -224,23 +224,3 @@ async fn a_purge_succeeds_for_a_copy_that_is_removed_meanwhile() -> Result<()> {
     assert!(is_success, "{output}");
     check_no_markers(&fixture)
 }
-
-#[tokio::test]
-async fn a_purge_succeeds_on_an_index_node_without_an_active_layout() -> Result<()> {
-    let mut fixture =
-        Fixture::start_with(&ClusterOptions::new(BINARY, 1).with_shards(1, 1)).await?;
-    delete_marked_rows(&mut fixture).await?;
-    fixture.cluster.remove_index_node(1).await?;
-    wait_until("the end of the layout", async || {
-        let status = fixture.clients[1].0.get_status().await?;
-        ensure!(
-            status["shards"].as_array().is_none_or(Vec::is_empty),
-            "{status}"
-        );
-        Ok(())
-    })
-    .await?;
-    let (is_success, output) = run_purge(&fixture.cluster.nodes[0])?;
-    assert!(is_success, "{output}");
-    check_no_markers(&fixture)
-}

@@ -157,7 +157,7 @@ async fn upserts_wait_while_unreported_rows_could_exhaust_an_index_node() -> Res
     anyhow::bail!("no upsert was refused")
 }
 
-const MEMORY_LIMIT_BYTES: usize = 200 << 20;
+const MEMORY_LIMIT_BYTES: usize = 150 << 20;
 const LARGE_ROW_BYTES: usize = 60_000;
 
 /// Upserts `row_count` rows of [`LARGE_ROW_BYTES`]. Returns false if the index nodes lack the memory.
