@@ -8,3 +8,6 @@ version 3. A node validates a delete at the current version, but the store parse
 **Fix.** That commit is reverted, since it only lifted a harmless refusal.
 
 **Test.** `condition_limit_is_the_same_at_every_version` failed before the fix. The tester's script sees the refusal.
+
+**Later.** The count was changed again, with the store and mixed clusters covered. That test became
+`only_version_3_counts_two_array_equalities_as_one_condition`.

@@ -16,7 +16,8 @@ use crate::value::Operand;
 /// Longest filter text, in bytes.
 pub const MAX_FILTER_BYTES: usize = 4 << 20;
 /// Most conditions in one filter, which bounds the cost of testing a row. An `$in` list counts once,
-/// and so does an `$or` of equalities on one attribute.
+/// and so does an `$or` of equalities on one attribute. From cluster version 3, so do two equalities
+/// with an array, since a client may have to send two forms of one operand.
 pub const MAX_FILTER_CONDITIONS: usize = 1_024;
 
 const SCALAR_TYPES: &str = "a string, a finite number, a boolean or null";
@@ -31,9 +32,16 @@ pub(crate) fn parse_filter(json: &str, version: ClusterVersion) -> Result<Expres
         ))
     })?;
     let expression = parse_object(JsonText::new(json), &Path::Root, 1, version)?;
+    let mut condition_count = expression.sum_over_conditions(&|_| 1);
+    if version >= ClusterVersion::V3 {
+        let get_weight =
+            |condition: &_| 1 + usize::from(matches!(condition, Condition::EqualsArray(_)));
+        let array_count = expression.sum_over_conditions(&get_weight) - condition_count;
+        condition_count -= array_count / 2;
+    }
     validate_range(
         "filter condition count",
-        expression.sum_over_conditions(&|_| 1),
+        condition_count,
         1,
         MAX_FILTER_CONDITIONS,
     )?;

@@ -257,17 +257,20 @@ fn a_difference_is_no_larger_than_both_filters() {
 
 /// A node validates a delete at the current version, and replicas apply it at version 2.
 #[test]
-fn condition_limit_is_the_same_at_every_version() {
-    for condition in [r#"{"a":[1]}"#, r#"{"a":{"$gt":1}}"#] {
-        for count in [MAX_FILTER_CONDITIONS, MAX_FILTER_CONDITIONS + 1] {
-            let text = format!(r#"{{"$or":[{}]}}"#, vec![condition; count].join(","));
-            for version in [
-                ClusterVersion::V1,
-                ClusterVersion::V2,
-                ClusterVersion::CURRENT,
-            ] {
+fn only_version_3_counts_two_array_equalities_as_one_condition() {
+    for (condition, version_3_factor) in [(r#"{"a":[1]}"#, 2), (r#"{"a":{"$gt":1}}"#, 1)] {
+        for (version, factor) in [
+            (ClusterVersion::V1, 1),
+            (ClusterVersion::V2, 1),
+            (ClusterVersion::V3, version_3_factor),
+            // The store parses at version 3, and exits if a node has accepted more.
+            (ClusterVersion::CURRENT, version_3_factor),
+        ] {
+            let limit = factor * MAX_FILTER_CONDITIONS;
+            for count in [limit, limit + 1] {
+                let text = format!(r#"{{"$or":[{}]}}"#, vec![condition; count].join(","));
                 let result = Filter::parse_at_version(&text, version);
-                assert_eq!(result.is_ok(), count == MAX_FILTER_CONDITIONS);
+                assert_eq!(result.is_ok(), count == limit);
             }
         }
     }

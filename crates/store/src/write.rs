@@ -45,7 +45,8 @@ impl WriteFilters {
         Self::parse_at_version(
             changes.base.delete_filter,
             changes.delete_if,
-            ClusterVersion::V2,
+            // It accepts every filter of version 2, with the same meaning.
+            ClusterVersion::V3,
         )
         .inspect_err(|error| exit_on_uninterpretable_entry(&error.message))
     }

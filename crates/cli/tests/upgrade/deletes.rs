@@ -73,3 +73,33 @@ async fn the_repeat_of_an_applied_delete_returns_its_first_result() -> Result<()
     }
     Ok(())
 }
+
+#[tokio::test]
+#[ignore = "needs the released binary"]
+async fn a_delete_beyond_the_condition_limit_of_an_old_replica_is_refused() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let options = ClusterOptions::new(get_released_binary(), 3);
+    let mut cluster = LocalCluster::start(&options, directory.path()).await?;
+    (cluster.restart_with_binary(0, get_current_binary())).await?;
+    cluster.wait_until_healthy().await?;
+    let (node, settings) = (&cluster.nodes[0], json!({"dimension": 1, "metric": "l2"}));
+    expect_success(node, Method::PUT, "notes", settings).await?;
+    let filter = json!({"$or": vec![json!({"point": [1]}); 1025]});
+    for write in [
+        json!({"delete_filter": filter}),
+        json!({"delete_if": {"ids": ["a"], "filter": filter}}),
+    ] {
+        let reply = send_request(node, Method::POST, "notes/write", write).await?;
+        let code = reply.get_error_code();
+        // Version 1 has no `delete_if`.
+        ensure!(
+            matches!(code, Some("INVALID_ARGUMENT" | "FAILED_PRECONDITION")),
+            "{reply:?}"
+        );
+    }
+    for node in &cluster.nodes {
+        let count = json!({"consistency": "strong"});
+        expect_success(node, Method::POST, "notes/count", count).await?;
+    }
+    Ok(())
+}

@@ -9,7 +9,7 @@ use tidegate_core::command::staged::{StagedAction, StagedCommand};
 use tidegate_core::command::{CommandOutcome, Operation, Progress, RowChanges};
 use tidegate_core::limits::MAX_ATTRIBUTES_BYTES;
 use tidegate_core::{ClusterVersion, Command, Error, ErrorCode, Result};
-use tidegate_filter::check_delete_filters;
+use tidegate_filter::{Filter, check_delete_filters};
 use tidegate_proto::WriteRequest;
 
 use super::admission::{MAX_UNCOUNTED_COST, wait_for_admission};
@@ -87,6 +87,17 @@ impl LogNode {
                     .await;
             }
             Operation::ChangeRows { changes, .. } => {
+                if version < ClusterVersion::CURRENT {
+                    // A replica of an earlier release exits on a filter that it cannot parse.
+                    for json in changes
+                        .base
+                        .delete_filter
+                        .into_iter()
+                        .chain(changes.delete_if)
+                    {
+                        Filter::parse_at_version(json, version)?;
+                    }
+                }
                 let snapshot = self.replica.store.pin_latest();
                 let Some(cost) = snapshot.estimate_write_cost(command.collection, &changes) else {
                     drop(snapshot);

@@ -167,3 +167,25 @@ async fn the_token_of_a_refused_write_covers_the_cause() {
         .await;
     }
 }
+
+#[tokio::test]
+async fn filters_with_two_forms_of_1024_arrays_select_and_delete_rows() {
+    let node = TestNode::start().await;
+    let create_row =
+        |id: u32| json!({"id": id.to_string(), "vector": [1, 0], "attributes": {"point": [id]}});
+    let upserts = json!({"upserts": Value::from_iter((0..500).map(create_row))});
+    node.post(WRITE, upserts).await.expect_success();
+    let filter = json!({"$or": Value::from_iter((1..=2048).map(|id| json!({"point": [id]})))});
+    assert_eq!(count_rows(&node, filter.clone()).await, 499);
+    for (mut write, expected_count) in [
+        (
+            json!({"delete_if": {"ids": ["0", "1"], "filter": filter}}),
+            499,
+        ),
+        (json!({"delete_filter": filter}), 1),
+    ] {
+        write["timeout_ms"] = 60_000.into();
+        node.post(WRITE, write).await.expect_success();
+        assert_eq!(count_rows(&node, json!({})).await, expected_count);
+    }
+}
