@@ -5,6 +5,9 @@
 //! from the effort. A large `k`, a filter, deleted rows and an unusual query all raise `hit_distance`,
 //! so none of them needs its own margin. `journal/stopping-rule.md` has the measurements.
 //!
+//! That rank says too little where many lists are about equally near, as between two large topics.
+//! So at any effort, a search also goes well past the lists in which it has found its hits.
+//!
 //! The rule does not depend on how lists are stored or ranked. Both distances are squared Euclidean
 //! distances from the point for which the lists were ranked: to the hit, and to the list's centroid.
 
@@ -18,6 +21,13 @@ pub(crate) const MIN_LIST_COUNT: usize = 16;
 const MAX_ROUND_GROWTH: usize = 8;
 /// These find the length of a round to 2%.
 const BISECTION_STEP_COUNT: usize = 7;
+
+/// Returns the fewest lists to scan, if the lists that had the hits have `mean_hit_rank`.
+pub(crate) fn compute_min_list_count(mean_hit_rank: f32) -> usize {
+    /// Queries between two topics have a recall of about 0.95 at 6, and 0.975 at 8.
+    const LISTS_PER_MEAN_HIT_RANK: f32 = 8.0;
+    (LISTS_PER_MEAN_HIT_RANK * mean_hit_rank) as usize
+}
 
 #[derive(Clone, Copy)]
 pub(crate) struct StoppingRule {
@@ -42,7 +52,7 @@ impl StoppingRule {
     }
 
     /// Returns the distance from which no list is scanned after `scanned_count`.
-    pub fn compute_distance_limit(self, scanned_count: usize, hit_distance: f32) -> f32 {
+    fn compute_distance_limit(self, scanned_count: usize, hit_distance: f32) -> f32 {
         // The ratio falls as the rank grows, so the square makes the work about linear in the effort.
         let scale = self.typical_list_count * self.effort / scanned_count.max(1) as f32;
         hit_distance.max(0.0) / TYPICAL_DISTANCE_RATIO * scale.powf(DISTANCE_RATIO_EXPONENT.recip())

@@ -120,6 +120,11 @@ pub trait Reranker {
         true
     }
 
+    /// Returns whether `slot`, which has been submitted, is among the best `k`.
+    fn is_hit(&self, slot: u32) -> bool {
+        (self.compute_distance(slot)).is_some_and(|distance| distance <= self.get_distance_bound())
+    }
+
     /// Returns the precise distance of the tenth hit, which does not depend on `k`.
     fn find_tenth_distance(&self) -> f64 {
         self.get_precise_distance_bound()

@@ -225,3 +225,96 @@ impl<'a> Candidates<'a> {
         )
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+    use tidegate_core::command::{Operation, Upsert, Write};
+    use tidegate_core::{CollectionSettings, Command, Metric};
+    use tidegate_kernels::ExactQuery;
+    use tidegate_store::Store;
+
+    use super::*;
+    use crate::attribute::PinnedTable;
+    use crate::read::top_hits::{Criteria, TopHits};
+
+    /// Returns the recall of code scans, which the planner cannot replace by exact scans here.
+    fn measure_code_scan_recall(metric: Metric, row_scale: f32, query_scale: f32) -> f64 {
+        let (dimension, k, query_count) = (32, 10, 100);
+        let mut rng = StdRng::seed_from_u64(1);
+        let mut draw_vector = |scale: f32| {
+            Vec::from_iter((0..dimension).map(|_| scale * rng.random_range(-1.0..1.0)))
+        };
+        let rows = Vec::from_iter((0..6_000).map(|row| {
+            let attributes = format!(r#"{{"group":{}}}"#, row % 4);
+            (row.to_string(), draw_vector(row_scale), attributes)
+        }));
+        let upserts = rows.iter().map(|row| Upsert::new(&row.0, &row.1, &row.2));
+        let commands = [
+            Operation::CreateCollection(CollectionSettings { dimension, metric }),
+            Operation::Write(Write {
+                upserts: upserts.collect(),
+                ..Write::default()
+            }),
+        ]
+        .map(|operation| {
+            Command {
+                request_id: None,
+                collection: "rows",
+                operation,
+            }
+            .encode()
+        });
+        let (store, mut writer) = Store::open_in_memory();
+        writer.apply_batch(Timestamp(1), &commands);
+        let snapshot = store.pin_latest();
+        let table = snapshot.find_table("rows").unwrap();
+
+        let index = AttributeIndex::default();
+        let attributes =
+            (table.read_rows(table.scan_slots())).map(|(slot, row)| (slot, row.attributes));
+        index.insert(index.build_batch(attributes), (Timestamp(1), 0));
+        let open_reader = || AttributeReader {
+            tail: Vec::new(),
+            snapshot: index.get_snapshot(),
+        };
+        let filter = Filter::parse(r#"{"group":0}"#).unwrap();
+        assert!((0..100).any(|_| open_reader().select(&filter).record_code_scan(&index)));
+        assert!(index.update_codes(|| Some(PinnedTable {
+            snapshot: store.pin_latest(),
+            collection: table.get_collection().id
+        })));
+        let reader = open_reader();
+        let candidates = reader.select(&filter);
+        assert_eq!(candidates.measure_code_scan().unwrap().uncoded_row_count, 0);
+
+        let found_counts = (0..query_count).map(|_| {
+            let query = &ExactQuery::new(metric, &draw_vector(query_scale));
+            let criteria = Criteria {
+                table,
+                query,
+                k,
+                filter: Some(&filter),
+                excluded_slot: None,
+            };
+            let [mut expected, mut actual] = [criteria; 2].map(TopHits::new);
+            expected.rerank(&candidates.to_list());
+            candidates.scan_codes(query.get_vector(), k, 1.0, &mut actual);
+            let [expected, actual] = [expected, actual].map(TopHits::into_neighbors);
+            actual.iter().filter(|hit| expected.contains(hit)).count()
+        });
+        found_counts.sum::<usize>() as f64 / (k * query_count) as f64
+    }
+
+    #[test]
+    fn a_code_scan_keeps_the_recall_if_squared_norms_underflow() {
+        for case @ (metric, row_scale, query_scale) in [
+            (Metric::Dot, 1e-25, 1.0),
+            (Metric::Dot, 1.0, 1e-25),
+            (Metric::L2, 1e-25, 1e-25),
+        ] {
+            let recall = measure_code_scan_recall(metric, row_scale, query_scale);
+            assert!(recall >= 0.95, "{case:?}: recall {recall}");
+        }
+    }
+}

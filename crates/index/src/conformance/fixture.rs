@@ -188,11 +188,15 @@ impl<I: TestedIndex> Fixture<I> {
 
     /// Returns the tie-aware recall among the visible slots.
     pub fn measure_recall(&self, queries: &[Vec<f32>]) -> f64 {
+        self.measure_recall_at_effort(queries, 1.0)
+    }
+
+    pub fn measure_recall_at_effort(&self, queries: &[Vec<f32>], effort: f32) -> f64 {
         let slots: Vec<u32> = self.visible.iter().collect();
         let count_correct_hits = |query: &Vec<f32>| {
             let mut exact = self.create_reranker(query);
             exact.rerank(&slots);
-            let hits = self.run_search(query, 1.0, None).hits;
+            let hits = self.run_search(query, effort, None).hits;
             hits.iter()
                 .filter(|hit| hit.0 <= exact.get_precise_distance_bound())
                 .count()

@@ -21,6 +21,7 @@ macro_rules! define_conformance_tests {
             dot_handles_norms_over_eight_orders_of_magnitude,
             l2_handles_clusters_far_from_the_origin_and_each_other,
             handles_many_tight_clusters,
+            queries_between_two_topics_reach_the_recall_at_the_lowest_effort,
             identical_vectors_neither_trap_searches_nor_get_lost,
             every_row_is_found_by_its_own_vector_at_the_lowest_effort,
             searches_past_the_1000_nearest_rows_when_they_are_invisible_or_removed,
@@ -51,6 +52,28 @@ pub fn reaches_recall_under_every_metric_and_dimension<I: TestedIndex>() {
             fixture.assert_recall(&queries[..30]);
             fixture.assert_structure();
         }
+    }
+}
+
+pub fn queries_between_two_topics_reach_the_recall_at_the_lowest_effort<I: TestedIndex>() {
+    let mut rng = StdRng::seed_from_u64(9);
+    let mut add_noise = |center: &[f32], noise: f32| {
+        Vec::from_iter(
+            center
+                .iter()
+                .map(|value| value + rng.random_range(-noise..noise)),
+        )
+    };
+    let topics = [(); 12].map(|()| add_noise(&[0.0; 48], 1.0));
+    let rows = Vec::from_iter((0..40_000).map(|row| add_noise(&topics[row % topics.len()], 0.4)));
+    let queries = [(); 200].map(|()| {
+        let [first, second] = [(); 2].map(|()| rows.choose(&mut rng).unwrap());
+        Vec::from_iter(first.iter().zip(second).map(|(a, b)| (a + b) / 2.0))
+    });
+    for metric in [Metric::Cosine, Metric::Dot, Metric::L2] {
+        let fixture = Fixture::<I>::build(metric, rows.clone());
+        let recall = fixture.measure_recall_at_effort(&queries, 0.125);
+        assert!(recall >= 0.95, "recall under {metric:?} is {recall}");
     }
 }
 

@@ -7,6 +7,10 @@ use crate::slot_set::SlotSet;
 /// A node's edges are prefetched when it enters the beam this near to the next node to expand.
 const PREFETCH_RANK: usize = 4;
 
+/// Starts are skipped once they lie beyond the beam by this many *spreads*. A spread is the most
+/// that a descent has gained, or the range of the beam's distances if that is larger.
+const MAX_START_SPREADS: f32 = 4.0;
+
 /// A node and its distance, packed so that integer order is distance order.
 ///
 /// The lowest bit says whether the node was expanded, which limits slots to 31 bits.
@@ -108,6 +112,60 @@ impl Beam {
         self.visited[..length].sort_unstable();
         self.nearest.extend(&self.visited[self.cursor..length]);
 
+        self.expand_all(layer, target, width);
+    }
+
+    /// Descends from each of the visited `starts` that is outside the beam, and continues the search
+    /// from any node that enters it. Returns the nodes at which the descents ended.
+    pub(super) fn search_from_starts(
+        &mut self,
+        mut starts: Vec<Candidate>,
+        layer: &Layer,
+        target: &Target<'_>,
+        width: usize,
+    ) -> Vec<Candidate> {
+        starts.sort_unstable();
+        starts.dedup_by_key(|start| start.get_slot());
+        let (mut ends, mut max_gain) = (Vec::new(), 0.0_f32);
+        for start in starts {
+            let (first, last) = (self.nearest[0], self.nearest[self.nearest.len() - 1]);
+            if start <= last {
+                continue;
+            }
+            let end = self.descend_greedily(start, layer, target, width);
+            ends.push(end);
+            self.expand_all(layer, target, width);
+            max_gain = max_gain.max(start.get_distance() - end.get_distance());
+            let spread = max_gain.max(last.get_distance() - first.get_distance());
+            if start.get_distance() - last.get_distance() > MAX_START_SPREADS * spread {
+                break;
+            }
+        }
+        ends
+    }
+
+    /// Moves from `node` to its nearest unvisited neighbor while that is nearer, and returns the last node.
+    fn descend_greedily(
+        &mut self,
+        mut node: Candidate,
+        layer: &Layer,
+        target: &Target<'_>,
+        width: usize,
+    ) -> Candidate {
+        let mut batch = Batch::default();
+        loop {
+            let first_index = self.visited.len();
+            self.collect_neighbors(node.get_slot(), layer, target, &mut batch);
+            self.score_batch(layer, target, &batch.slots[..batch.length], width);
+            match self.visited[first_index..].iter().min() {
+                Some(&neighbor) if neighbor < node => node = neighbor,
+                _ => return node,
+            }
+        }
+    }
+
+    /// Expands the nodes of the beam until none is unexpanded.
+    fn expand_all(&mut self, layer: &Layer, target: &Target<'_>, width: usize) {
         // While one batch is scored, the codes of the next are on their way from memory.
         let mut batches = [Batch::default(), Batch::default()];
         let [mut ready, mut next] = batches.each_mut();
@@ -130,8 +188,25 @@ impl Beam {
             return false;
         };
         candidate.mark_expanded();
+        let slot = candidate.get_slot();
+        self.collect_neighbors(slot, layer, target, batch);
+        if let Some(next) = self.nearest.get(self.find_unexpanded(self.cursor)) {
+            layer.prefetch_neighbors(next.get_slot());
+        }
+        true
+    }
+
+    /// Fills `batch` with the unvisited neighbors of `slot`.
+    #[inline]
+    fn collect_neighbors(
+        &mut self,
+        slot: u32,
+        layer: &Layer,
+        target: &Target<'_>,
+        batch: &mut Batch,
+    ) {
         let mut length = 0;
-        for neighbor in layer.iter_neighbors(candidate.get_slot()) {
+        for neighbor in layer.iter_neighbors(slot) {
             // Whether a neighbor was visited is unpredictable, so do not branch on it.
             batch.slots[length % MAX_DEGREE] = neighbor;
             length += usize::from(self.visited_slots.insert(neighbor));
@@ -140,10 +215,6 @@ impl Beam {
         for &slot in &batch.slots[..length] {
             target.prefetch_code(slot);
         }
-        if let Some(next) = self.nearest.get(self.find_unexpanded(self.cursor)) {
-            layer.prefetch_neighbors(next.get_slot());
-        }
-        true
     }
 
     #[inline]

@@ -2,6 +2,9 @@
 //!
 //! The traversal ignores filters and visibility. Rows that the reranker rejects push the `k`-th
 //! hit toward the end of the beam, which then widens, so one rule covers every cause of rejection.
+//!
+//! The first cluster that a beam enters can fill it, which displaces the nodes that lead into another.
+//! So in each layer, a search also descends from the nodes that the layer above ended with.
 
 use super::beam::{Beam, Candidate};
 use super::distance::{CodeBuffer, Target};
@@ -10,8 +13,12 @@ use super::layer;
 use super::{GraphIndex, Scratch};
 use crate::vector_index::{IndexQuery, Reranker};
 
-/// The width of the beam in the layers above the one being searched.
+/// The width of an insert's beam in the layers above those of its node.
 const DESCENT_WIDTH: usize = 4;
+
+/// The width of a search's beam above layer 0. The effort does not scale it, because the samples
+/// cannot tell a search that has missed a cluster from one that has only one nearby.
+const UPPER_LAYER_WIDTH: usize = 64;
 
 /// At effort 1, the beam extends this many nodes past the `k`-th hit.
 const BASE_WIDTH: f32 = 100.0;
@@ -46,6 +53,18 @@ impl GraphIndex {
         }
     }
 
+    /// Searches the upper layers from `entry`, and returns nodes in each region near `target`.
+    fn find_starts(&self, entry: u32, target: &Target<'_>, beam: &mut Beam) -> Vec<Candidate> {
+        let mut starts = Vec::new();
+        beam.start_at(entry, target);
+        for layer in self.layers[1..=layer::get_level(entry)].iter().rev() {
+            beam.search_layer(layer, target, UPPER_LAYER_WIDTH);
+            starts = beam.search_from_starts(starts, layer, target, UPPER_LAYER_WIDTH);
+            starts.extend(beam.get_nearest());
+        }
+        starts
+    }
+
     pub(super) fn search_and_rerank(
         &self,
         query: &IndexQuery<'_>,
@@ -60,7 +79,7 @@ impl GraphIndex {
         } = scratch;
         self.codes.encode_vector(query.vector, code);
         let target = self.codes.load_query(code, reranker);
-        self.descend_to_layer(0, entry, &target, beam);
+        let starts = self.find_starts(entry, &target, beam);
         let own_node = self.fingerprints.find_node(Fingerprint::new(query.vector));
         match own_node {
             Some(node)
@@ -75,6 +94,7 @@ impl GraphIndex {
         // A filter may match far more rows near the query than elsewhere, so start narrow.
         let mut width = compute_width(query.k, query.effort);
         beam.search_layer(&self.layers[0], &target, width);
+        beam.search_from_starts(starts, &self.layers[0], &target, width);
         loop {
             let contender_count = self.rerank_beam(query, code, beam.get_nearest(), reranker);
             let required_width = compute_width(contender_count, query.effort);

@@ -159,6 +159,10 @@ impl Reranker for Renumbered<'_, &mut dyn Reranker> {
         self.inner.get_distance_bound()
     }
 
+    fn is_hit(&self, slot: u32) -> bool {
+        self.inner.is_hit(self.subset.get_table_slot(slot))
+    }
+
     fn find_tenth_distance(&self) -> f64 {
         self.inner.find_tenth_distance()
     }

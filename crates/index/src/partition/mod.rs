@@ -19,6 +19,7 @@ mod descent;
 mod exact_matches;
 mod filtering;
 mod generations;
+mod hit_ranks;
 mod kmeans;
 mod layer;
 mod persistence;

@@ -9,11 +9,12 @@ use tidegate_kernels::{Candidates, LANE_COUNT, compute_dot};
 use super::descent::Descent;
 use super::exact_matches::VectorHash;
 use super::filtering::{estimate_local_fraction, read_slots};
+use super::hit_ranks::HitRanks;
 use super::layer::{Band, Entry};
 use super::scaling::QueryScale;
 use super::scanner::{LIST_BAND_WEIGHT, Scan, Scanner, Scoring};
 use super::tree::{TOP_LEVEL, Tree};
-use crate::stopping::{MIN_LIST_COUNT, StoppingRule};
+use crate::stopping::{MIN_LIST_COUNT, StoppingRule, compute_min_list_count};
 use crate::vector_index::{IndexQuery, Reranker};
 
 /// The groups that are scanned for each list, and besides those.
@@ -71,6 +72,7 @@ struct Scratch {
     rows: Candidates,
     batch: Candidates,
     slots: Vec<u32>,
+    hit_ranks: HitRanks,
 }
 
 impl Scratch {
@@ -86,6 +88,7 @@ thread_local! {
 pub(super) fn search_tree(tree: &Tree, query: &IndexQuery<'_>, reranker: &mut dyn Reranker) {
     let _epoch = tree.epochs.pin();
     SCRATCH.with_borrow_mut(|scratch| {
+        scratch.hit_ranks.clear();
         scratch.vector.resize(tree.get_dimension(), 0.0);
         let scale = QueryScale::new(tree, query.vector);
         tree.rotate_scaled(query.vector, scale.vector_factor, &mut scratch.vector);
@@ -195,6 +198,7 @@ impl Search<'_> {
                     return;
                 }
             }
+            (self.scratch.hit_ranks).add_lists(layer, &self.scratch.descent.lists);
             scanned_count += self.scratch.descent.lists.get_items().len();
             match self.plan_round(rule, distances, scanned_count) {
                 0 => break,
@@ -318,14 +322,17 @@ impl Search<'_> {
         scanned_count: usize,
     ) -> usize {
         let (hit_distance, list_offset) = distances.convert_bound(self.get_score_bound());
-        let limit = rule.compute_distance_limit(scanned_count, hit_distance);
-        self.scratch.descent.frontiers[0].lower_limit(limit - list_offset);
+        let mean_rank = self.scratch.hit_ranks.compute_mean_rank(self.reranker);
+        let min_length = compute_min_list_count(mean_rank).saturating_sub(scanned_count);
         loop {
             let frontier = &self.scratch.descent.frontiers[0];
             let count_lists = |distance| frontier.count_below(distance - list_offset);
-            let length = rule.compute_round_length(scanned_count, hit_distance, count_lists);
+            let length = rule
+                .compute_round_length(scanned_count, hit_distance, count_lists)
+                .max(min_length);
+            let unscanned_count = frontier.get_items().len();
             if !self.widen_descent(scanned_count + length) {
-                return length;
+                return length.min(unscanned_count);
             }
         }
     }
@@ -465,7 +472,11 @@ impl Search<'_> {
         loop {
             let bound = self.get_score_bound();
             let Scratch {
-                rows, batch, slots, ..
+                rows,
+                batch,
+                slots,
+                hit_ranks,
+                ..
             } = self.scratch;
             rows.lower_limit(bound);
             if rows.get_items().is_empty() {
@@ -473,6 +484,7 @@ impl Search<'_> {
             }
             rows.split_off_best(batch_length, batch);
             let copy_sets = read_slots(layer, batch.get_items(), slots);
+            hit_ranks.add_entries(self.tree, batch.get_items());
             // A row has two entries, and both are often candidates.
             let mut length = 0;
             for index in 0..slots.len() {

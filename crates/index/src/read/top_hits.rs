@@ -267,6 +267,10 @@ impl Reranker for TopHits<'_> {
         rank <= self.max_rank
     }
 
+    fn is_hit(&self, slot: u32) -> bool {
+        self.seen_slots.contains(&slot) && self.hits.iter().any(|hit| hit.slot == slot)
+    }
+
     fn find_tenth_distance(&self) -> f64 {
         if self.hits.len() <= MIN_SAMPLED_K {
             return self.distance_bound;

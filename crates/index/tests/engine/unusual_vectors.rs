@@ -49,9 +49,10 @@ fn load_vectors(
 }
 
 /// Searches group 0 until the attribute has codes, and returns the filter.
+///
+/// It also returns once calibration has chosen exact scans, since those request no codes.
 fn wait_for_codes(fixture: &Fixture, vector: &[f32]) -> Filter {
     let filter = Filter::parse(r#"{"group":0}"#).unwrap();
-    let get_memory_bytes = || fixture.engine.get_status().indexes[1].memory_bytes as usize;
     let row_count = fixture.open_view().get_collection().unwrap().row_count;
     wait_until("the attribute has codes", || {
         let query = SearchQuery {
@@ -59,7 +60,9 @@ fn wait_for_codes(fixture: &Fixture, vector: &[f32]) -> Filter {
             ..build_query(vector, 10)
         };
         search_numbers(&fixture.open_view(), &query);
-        (get_memory_bytes() >= row_count * (vector.len() / 8).max(18)).then_some(())
+        let indexes = fixture.engine.get_status().indexes;
+        let has_codes = indexes[1].memory_bytes as usize >= row_count * (vector.len() / 8).max(18);
+        (has_codes || indexes[0].search_effort == Some(f32::INFINITY)).then_some(())
     });
     filter
 }
