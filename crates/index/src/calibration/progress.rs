@@ -539,14 +539,26 @@ mod tests {
                 max_distance: 50.0,
             });
             calibration.stratum_efforts.store(Arc::new(efforts));
-            let recalls = (0..200).map(|_| {
-                calibration.queries.offer_query(|| SampledQuery {
+            let has_miss = |query: &SampledQuery| {
+                let query = SampledQuery {
+                    vector: query.vector.clone(),
+                    filter: None,
+                    ..*query
+                };
+                let measurement = sampler.measure_query(query, [0.125, 8.0], &Default::default());
+                measurement.curves[usize::from(is_small_k)].interpolate(0.125) < 0.75
+            };
+            let recalls = (0..200).map(|index| {
+                let mut queries = std::iter::repeat_with(|| SampledQuery {
                     vector: draw_vector(rng).into(),
                     k: 10,
                     is_small_k,
                     match_fraction: 1.0,
                     ..SampledQuery::default()
                 });
+                // Most random queries reach the recall even at the least effort.
+                let query = queries.find(|query| index % 3 != 0 || has_miss(query));
+                calibration.queries.offer_query(|| query.unwrap());
                 calibration
                     .progress
                     .lock()
