@@ -1,14 +1,24 @@
-# Bug: on a graph, rare queries between two topics have a recall of 0.78
+# Bug: on a graph, rare queries between two topics miss the recall
 
 Status: open
 
 Found by an independent tester of the recall fixes (a model), on 80,000 × 64 rows in 200 topics. The common queries vary in their distance
-from a topic, and 2% are the sum of two rows. Those have a recall of 0.77 to 0.80 at `k` 10 and 20, while the metric shows 0.99. Release 0.2.0 has 0.795.
+from a topic, and 2% are the sum of two rows. Those had a recall of 0.77 to 0.80 at `k` 10 and 20, while the metric showed 0.99. Release 0.2.0 has 0.795.
+That case is fixed, and another remains.
 
-**Cause** (by reading). A search that finds only one of its two topics has the distances and the contrast of a distant on-topic query, so it takes that group's low effort.
+**Cause.** The first topic that the beam entered filled it, and displaced the nodes that lead into the second.
+Such a search has the distances and the contrast of a distant on-topic query, so it took that group's low effort.
 
-**Tried.** Taking the effort of similar [mixtures](bug-best-hit-recall-after-other-traffic.md) gave 0.999 at `k` 5. But it made plain searches
-[cost 50 times as much and fail](bug-graph-small-k-overloads.md), and was undone. `k` 5 now has 0.89 in one run, and 0.77 in release 0.2.0.
-A fix needs a measure that separates the two kinds of query, or a graph search that starts in several topics. An `exact` search is unaffected.
+**Fix.** At any effort, a search keeps 64 nodes in each upper layer instead of 4, and descends greedily from each in the layer below.
+It skips those that are too distant for what its descents have gained. The scripts have 0.996 at `k` 10 and 0.998 at `k` 5.
 
-**Expected failures.** `graph_two_topic_recall.py` and `graph_two_topic_small_k_recall.py` in `tests/known_bugs/timing_dependent`.
+**Not kept.** Wider upper beams alone gave 0.78 to 0.92 at effort 0.3. With topics of varied width at the lowest effort, descents only in layer 0 gave 0.94,
+32 nodes gave 0.93, and the fix 0.976. The effort of [mixtures](bug-best-hit-recall-after-other-traffic.md) [overloaded the node](bug-graph-small-k-overloads.md).
+
+**Cost.** The index alone, in single runs on a loaded machine. An on-topic search takes 140 to 200 µs on synthetic topics, against 40 to 130 µs.
+On 70,000 sentence embeddings it takes 860 µs against 55 to 160 µs.
+
+**Test.** `queries_between_two_topics_reach_the_recall_at_the_lowest_effort`: 0.776 before.
+
+**Remaining case.** In one run of mixed traffic on 70,000 unnormalized sentence embeddings under `l2`, the means of two sentences had 0.92 to 0.945
+at `k` 1 and 10, over 200 searches of each kind. The cause is unknown, and no test shows it yet.

@@ -10,3 +10,7 @@ Partial indexes get the precise bound. Both scripts pass.
 **Cost.** Such searches gain nothing from codes.
 
 **Test.** `code_scans_keep_the_recall_on_tiny_rows_or_queries`: 0.03 before.
+
+That test once timed out under load. Under `l2`, calibration chooses exact scans for these rows, and those request no codes. If it finished before
+the first searches, the test waited for codes forever. It now accepts either plan, and `a_code_scan_keeps_the_recall_if_squared_norms_underflow`
+scans the codes without the planner: 0.007 without the fix.
