@@ -18,12 +18,12 @@ const MAX_STAGED_BYTES: usize = 64 << 20;
 const MAX_UNCOUNTED_BYTES: usize = 4 << 10;
 
 /// One mutex for each collection, except that names with equal hashes share one.
-pub(super) struct CollectionLocks<T = ()> {
-    locks: Vec<Mutex<T>>,
+pub(super) struct CollectionLocks {
+    locks: Vec<Mutex<()>>,
     hasher: RandomState,
 }
 
-impl<T: Default> CollectionLocks<T> {
+impl CollectionLocks {
     const LOCK_COUNT: usize = 1024;
 
     fn new() -> Self {
@@ -33,7 +33,7 @@ impl<T: Default> CollectionLocks<T> {
         }
     }
 
-    pub(super) async fn lock(&self, collection: &str) -> MutexGuard<'_, T> {
+    pub(super) async fn lock(&self, collection: &str) -> MutexGuard<'_, ()> {
         let index = self.hasher.hash_one(collection) as usize % Self::LOCK_COUNT;
         self.locks[index].lock().await
     }
@@ -76,8 +76,10 @@ pub(crate) struct WriteAdmission {
     pub(super) staged_updates: CollectionLocks,
     /// Long scans of one collection run in turn, since each holds a list of its matches.
     pub(super) long_scans: CollectionLocks,
-    /// When the background work of a collection's paced writes should be done.
-    paced_until: CollectionLocks<Option<tokio::time::Instant>>,
+    /// Lets one write of each collection wait for `paced_until`.
+    paced_waiters: CollectionLocks,
+    /// When the background work of the paced writes should be done.
+    paced_until: Mutex<Option<tokio::time::Instant>>,
 }
 
 impl Default for WriteAdmission {
@@ -87,15 +89,18 @@ impl Default for WriteAdmission {
             staged_bytes: FairSemaphore::new(MAX_STAGED_BYTES),
             staged_updates: CollectionLocks::new(),
             long_scans: CollectionLocks::new(),
-            paced_until: CollectionLocks::new(),
+            paced_waiters: CollectionLocks::new(),
+            paced_until: Mutex::default(),
         }
     }
 }
 
 impl WriteAdmission {
-    /// Waits until the earlier writes of `collection` have had their durations, and adds `duration`.
+    /// Waits until the earlier writes have had their durations, and adds `duration`. Collections are
+    /// served round-robin.
     pub(super) async fn pace_write(&self, collection: &str, duration: Duration) {
-        let mut paced_until = self.paced_until.lock(collection).await;
+        let _guard = self.paced_waiters.lock(collection).await;
+        let mut paced_until = self.paced_until.lock().await;
         let now = tokio::time::Instant::now();
         if let Some(time) = paced_until.filter(|&time| time > now) {
             tokio::time::sleep_until(time).await;
@@ -151,20 +156,34 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn a_paced_write_delays_only_the_next_of_its_collection() {
+    async fn paced_writes_of_all_collections_share_one_rate() {
         let (admission, start) = (WriteAdmission::default(), tokio::time::Instant::now());
         let duration = Duration::from_millis(50);
         for _ in 0..3 {
             admission.pace_write("bulk", duration).await;
         }
         assert_eq!(start.elapsed(), 2 * duration);
-        let is_admitted = |name| {
-            admission
-                .pace_write(name, duration)
-                .now_or_never()
-                .is_some()
-        };
-        assert!(["a", "b", "c"].into_iter().any(is_admitted));
+        for name in ["a", "b", "c"] {
+            admission.pace_write(name, duration).await;
+        }
+        assert_eq!(start.elapsed(), 5 * duration);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_paced_write_passes_the_queue_of_another_collection() {
+        let (admission, start) = (WriteAdmission::default(), tokio::time::Instant::now());
+        let duration = Duration::from_millis(50);
+        let mut queue = Box::pin(futures::future::join_all(
+            (0..10).map(|_| admission.pace_write("bulk", duration)),
+        ));
+        assert!((&mut queue).now_or_never().is_none());
+        let other_name = ((0..).map(|index: u32| index.to_string()))
+            .find(|name| admission.paced_waiters.lock(name).now_or_never().is_some())
+            .unwrap();
+        tokio::join!(queue, async {
+            admission.pace_write(&other_name, duration).await;
+            assert_eq!(start.elapsed(), 2 * duration);
+        });
     }
 
     #[test]
