@@ -33,6 +33,8 @@ pub(crate) async fn run(node: Weak<LogNode>) {
     while let Some(node) = node.upgrade() {
         let now = Instant::now();
         node.reader.measure_read_rate(&mut rate_sample, INTERVAL);
+        (node.reader.executor.index_node_reads_per_second)
+            .store(node.sharding.get_max_reads_per_second(), Ordering::Relaxed);
 
         let replica = &node.replica;
         let watermark = replica.engine.get_watermark();
@@ -109,4 +111,63 @@ pub(crate) fn find_lagging_collection(status: EngineStatus) -> Option<String> {
         })
         .min_by_key(|index| index.watermark.0)
         .map(|index| index.collection)
+}
+
+#[cfg(test)]
+mod tests {
+    use tidegate_log::{LogConfig, Member};
+    use tidegate_proto::{BuildVersion, HeartbeatRequest, IndexNodeReport};
+
+    use super::*;
+    use crate::{NodeConfig, NodeRole};
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_log_node_is_busy_while_an_index_node_has_many_reads() {
+        let directory = tempfile::tempdir().unwrap();
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let config = NodeConfig {
+            role: NodeRole::Log,
+            data_directory: directory.path().to_owned(),
+            member: Member {
+                replica: 0,
+                url: url.clone(),
+                zone: "a".to_owned(),
+            },
+            seed_urls: Vec::new(),
+            thread_count: 1,
+            cluster_secret: None,
+            log_retention_bytes: LogConfig::DEFAULT_RETENTION_BYTES,
+            deleted_data_retention: NodeConfig::DEFAULT_DELETED_DATA_RETENTION,
+            forwarding: Default::default(),
+            shard_api_key: None,
+        };
+        let node = LogNode::start(config).await.unwrap();
+        for (reads_per_second, is_busy) in [(1000, true), (999, false)] {
+            let request = HeartbeatRequest {
+                report: Some(IndexNodeReport {
+                    node_id: "i0".to_owned(),
+                    url: url.clone(),
+                    zone: "a".to_owned(),
+                    reads_per_second,
+                    build: Some(BuildVersion {
+                        max_cluster_version: 3,
+                        ..Default::default()
+                    }),
+                    ..Default::default()
+                }),
+                ..Default::default()
+            };
+            let deadline = Instant::now() + Duration::from_secs(60);
+            while node.reader.executor.is_busy() != is_busy {
+                let response = node.sharding.topology.answer_heartbeat(request.clone());
+                let error = response.await.err();
+                assert!(
+                    Instant::now() < deadline,
+                    "is_busy is not {is_busy} at {reads_per_second} reads/s; heartbeat error: {error:?}"
+                );
+                tokio::time::sleep(INTERVAL).await;
+            }
+        }
+    }
 }

@@ -76,6 +76,8 @@ pub(crate) struct Executor {
     pub(crate) shed_reads: Counter,
     /// The smoothed rate of admitted reads.
     pub(crate) reads_per_second: AtomicU32,
+    /// On a log node, the highest such rate among the live index nodes.
+    pub(crate) index_node_reads_per_second: AtomicU32,
     queues: ThreadLocal<Arc<JobQueue>>,
     cheap_pool: Pool,
     /// Separate, so that exact scans do not delay ordinary searches.
@@ -91,6 +93,7 @@ impl Executor {
             thread_count,
             shed_reads: Counter::default(),
             reads_per_second: AtomicU32::new(0),
+            index_node_reads_per_second: AtomicU32::new(0),
             queues: ThreadLocal::new(),
             // It holds at most one task for each queue.
             cheap_pool: Pool::start("read", thread_count, usize::MAX)?,
@@ -158,16 +161,18 @@ impl Executor {
 
     /// Returns the priority of costly work that starts now.
     pub(crate) fn get_bulk_priority(&self) -> ThreadPriority {
-        if self.is_busy() {
+        if self.reads_per_second.load(Ordering::Relaxed) >= MIN_BUSY_READS_PER_SECOND {
             ThreadPriority::Idle
         } else {
             ThreadPriority::Bulk
         }
     }
 
-    /// Returns whether costly work must leave idle cores to many ordinary reads.
+    /// Returns whether bulk writes compete with many reads, on this node or on an index node.
     pub(crate) fn is_busy(&self) -> bool {
-        self.reads_per_second.load(Ordering::Relaxed) >= MIN_BUSY_READS_PER_SECOND
+        [&self.reads_per_second, &self.index_node_reads_per_second]
+            .iter()
+            .any(|rate| rate.load(Ordering::Relaxed) >= MIN_BUSY_READS_PER_SECOND)
     }
 
     /// Counts a read that the node has no time for, and returns its error.

@@ -81,6 +81,16 @@ impl Sharding {
         )
     }
 
+    /// Returns the highest read rate among the live index nodes, or 0 if there is none.
+    pub(crate) fn get_max_reads_per_second(&self) -> u32 {
+        let overview = self.topology.get_overview();
+        (overview.state.map.nodes.iter())
+            .filter_map(|node| overview.find_live_node(&node.id))
+            .map(|node| node.report.reads_per_second)
+            .max()
+            .unwrap_or(0)
+    }
+
     /// Returns the collections with whose writes most copies of some shard cannot keep up. Shards
     /// keep only a short history, so searches fail once one of them lags far behind the others.
     pub(crate) fn list_lagging_collections(&self) -> BTreeSet<String> {
