@@ -142,3 +142,17 @@ def test_repeat_of_a_generated_id_is_recognized_without_process_state(
         assert caught.value.code == ErrorCode.OUTCOME_UNKNOWN
         options["request_id"] = caught.value.request_id
         _uncertain_request_ids.clear()
+
+
+def test_expired_retry_of_an_uncertain_write_has_an_unknown_outcome(network: Network) -> None:
+    [node] = start_nodes(network, 7, URLS[:1])
+    codes = iter(["OUTCOME_UNKNOWN"])
+
+    def refuse_write(_: messages.Request, response: messages.Response) -> None:
+        response.error.code = next(codes, "REQUEST_EXPIRED")
+
+    node.on_request = refuse_write
+    with Client(URLS[0]) as client, pytest.raises(TidegateError) as caught:
+        client.create_session().delete("notes", ["a"], timeout_ms=TIMEOUT_MS)
+    assert caught.value.code == ErrorCode.OUTCOME_UNKNOWN
+    assert "REQUEST_EXPIRED" in caught.value.message
