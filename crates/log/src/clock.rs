@@ -6,9 +6,13 @@
 //!
 //! If some voters' clocks are unknown, any of several known ones can be that median. The time in a
 //! request id then decides between them, for its own entry only.
+//!
+//! An entry gets the time at which a quorum last confirmed its leader, and a new leader starts after
+//! the clock readings that it has received. So a deposed leader's uncommitted entries precede its
+//! successor's writes, and a forced recovery of those entries validates no token of a lost write.
 
 use std::collections::BTreeMap;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 
@@ -30,6 +34,8 @@ const MAX_SILENCE_MS: u64 = 3000;
 pub(crate) struct ClusterClock {
     faults: watch::Receiver<LogFaults>,
     peers: Mutex<PeerClocks>,
+    /// The term of the last proposal, and the lowest time for that term in milliseconds.
+    term_floor: Mutex<Option<(u64, u64)>>,
 }
 
 impl ClusterClock {
@@ -37,6 +43,7 @@ impl ClusterClock {
         Self {
             faults,
             peers: Mutex::default(),
+            term_floor: Mutex::default(),
         }
     }
 
@@ -52,9 +59,12 @@ impl ClusterClock {
         (self.peers.lock()).record_reading(peer, clock_ms, boot_ms, || self.read_local_ms());
     }
 
-    /// Returns the timestamp for the entry of `batch`. A leader has heard from a quorum of `voters`.
+    /// Returns the timestamp for the entry of `batch` in `term`. A quorum of `voters` has
+    /// acknowledged a request that this leader sent `confirmation_age` ago.
     pub(crate) fn propose_timestamp(
         &self,
+        term: u64,
+        confirmation_age: Duration,
         voters: impl Iterator<Item = ReplicaId>,
         batch: &CommandBatch,
         store: &Store,
@@ -63,7 +73,21 @@ impl ClusterClock {
         let voters = Vec::from_iter(voters);
         let peer_clocks_ms = (self.peers.lock()).estimate_clocks(voters.iter().copied(), boot_ms);
         let cluster_ms = choose_clock(local_ms, peer_clocks_ms.clone());
-        let proposed = Timestamp::from_unix_millis(cluster_ms);
+        let floor_ms = match &mut *self.term_floor.lock() {
+            Some((floor_term, floor_ms)) if *floor_term == term => {
+                // The window of request ids must follow clocks that have been set back.
+                if *floor_ms > cluster_ms + 2 * MAX_DEVIATION_MS {
+                    *floor_ms = 0;
+                }
+                *floor_ms
+            }
+            floor => {
+                let latest_ms = self.peers.lock().find_latest_reading(cluster_ms);
+                floor.insert((term, latest_ms + 1)).1
+            }
+        };
+        let confirmed_ms = cluster_ms.saturating_sub(confirmation_age.as_millis() as u64);
+        let proposed = Timestamp::from_unix_millis(confirmed_ms.max(floor_ms));
         let mut alternatives_ms = list_possible_medians(local_ms, peer_clocks_ms, voters.len());
         alternatives_ms.retain(|clock_ms| clock_ms.abs_diff(cluster_ms) > MAX_DEVIATION_MS);
         // At version 1, the window of request ids cannot return from a later clock.
@@ -110,6 +134,14 @@ impl PeerClocks {
                         <= MAX_DEVIATION_MS
             });
         }
+    }
+
+    /// Returns the latest reading that a leader could have used while another uses `cluster_ms`.
+    fn find_latest_reading(&self, cluster_ms: u64) -> u64 {
+        (self.0.values().map(|&(clock_ms, _)| clock_ms))
+            .filter(|&clock_ms| clock_ms <= cluster_ms + 2 * MAX_DEVIATION_MS)
+            .max()
+            .unwrap_or(0)
     }
 
     fn estimate_clocks(&self, peers: impl Iterator<Item = ReplicaId>, boot_ms: u64) -> Vec<u64> {
@@ -170,6 +202,15 @@ fn find_accepting_clock(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_new_leader_starts_after_every_reading_that_is_near_its_clock() {
+        let mut peers = PeerClocks::default();
+        for (peer, clock_ms) in (1..).zip([70_000, 70_200, 999_000]) {
+            peers.record_reading(peer, clock_ms, 0, || 70_000);
+        }
+        assert_eq!(peers.find_latest_reading(70_050), 70_200);
+    }
 
     #[test]
     fn a_stopped_peer_counts_only_if_its_clock_was_correct() {

@@ -17,6 +17,7 @@ use crate::batch::{BatchPart, CommandBatch};
 use crate::config::{LogConfig, Member, ReplicaId};
 use crate::context::Context;
 use crate::faults::LogFaults;
+use crate::history::check_not_diverged;
 use crate::identity::EpochStart;
 use crate::queue::{MAX_COMMAND_BYTES, Waiter};
 use crate::required_version::RequiredVersion;
@@ -178,7 +179,7 @@ impl ReplicatedLog {
     /// The log renews the proof twice a second. [`Self::confirm_commit_timestamp`] renews it too.
     pub fn get_freshness_floor(&self, max_staleness: Duration) -> Option<Timestamp> {
         let floor = self.context.freshness.get_floor(max_staleness);
-        floor.filter(|_| !self.context.checksums.is_divergent())
+        floor.filter(|_| !self.has_diverged())
     }
 
     /// Returns the newest confirmed commit timestamp and its age. It is at or above that of every
@@ -230,10 +231,20 @@ impl ReplicatedLog {
         self.context.list_members()
     }
 
-    /// Returns the identity to put in new tokens, or `None` until the node belongs to a cluster.
-    /// Call it after the read or write whose timestamp goes in the token.
+    /// Returns the identity of this node's rows, or `None` until the node belongs to a cluster.
+    /// Call it after the read whose timestamp goes in the token.
     pub fn get_cluster_identity(&self) -> Option<ClusterIdentity> {
         self.context.identity.get()
+    }
+
+    /// Returns the identity for the token of a write. Call it after the write.
+    pub fn get_write_identity(&self) -> Option<ClusterIdentity> {
+        self.context.identity.get_write_identity()
+    }
+
+    /// Returns whether this node's rows or log are known to differ from its cluster's.
+    pub fn has_diverged(&self) -> bool {
+        self.context.checksums.is_divergent() || check_not_diverged(&self.context).is_err()
     }
 
     /// Checks that a token with `identity` and `timestamp` belongs to this node's history.

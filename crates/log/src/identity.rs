@@ -38,12 +38,21 @@ pub struct Identity {
 }
 
 impl Identity {
-    /// Returns the identity to put in new tokens, or `None` outside a cluster.
+    /// Returns the identity of the applied rows, or `None` outside a cluster.
     pub fn get(&self) -> Option<ClusterIdentity> {
         Some(ClusterIdentity {
             cluster_id: self.get_cluster_id()?,
-            epoch: (self.get_applied_epoch()).max(self.result_epoch.load(Ordering::Acquire)),
+            epoch: self.get_applied_epoch(),
         })
+    }
+
+    /// Returns the identity of the newest write result, which may be ahead of the applied rows.
+    pub(crate) fn get_write_identity(&self) -> Option<ClusterIdentity> {
+        let mut identity = self.get()?;
+        identity.epoch = identity
+            .epoch
+            .max(self.result_epoch.load(Ordering::Acquire));
+        Some(identity)
     }
 
     pub(crate) fn get_cluster_id(&self) -> Option<u64> {
@@ -139,6 +148,15 @@ impl Identity {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_epoch_of_a_write_result_does_not_label_local_rows() {
+        let identity = Identity::default();
+        identity.adopt_cluster_id(7);
+        identity.record_result_epoch(1);
+        assert_eq!(identity.get().unwrap().epoch, 0);
+        assert_eq!(identity.get_write_identity().unwrap().epoch, 1);
+    }
 
     #[test]
     fn accepts_only_tokens_of_its_own_history() {

@@ -7,6 +7,8 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use openraft::Instant as _;
+use openraft::async_runtime::WatchReceiver;
 use openraft::errors::{ClientWriteError, RaftError};
 use tidegate_core::Error;
 use tokio::time::{sleep, sleep_until, timeout, timeout_at};
@@ -20,7 +22,7 @@ use crate::queue::{Pending, RETRY_AFTER_MS};
 use crate::raft_types::{CommandResults, Proposal};
 use crate::transport::{Connection, Lane, PeerError, Request, RequestError, Response};
 use crate::version::build_version_batch;
-use crate::view::ClusterView;
+use crate::view::{ClusterView, is_quorum};
 
 /// An idle leader appends a tick this often, so that watermarks follow the clock.
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
@@ -190,8 +192,21 @@ async fn append_entry(context: &Context, batch: CommandBatch) -> Outcome {
         return Outcome::Refused;
     };
     let membership = context.view.borrow().membership.clone();
-    let timestamp =
-        (context.clock).propose_timestamp(membership.voter_ids(), &batch, &context.store);
+    let (term, confirmed_at) = {
+        let metrics = consensus.raft.metrics();
+        let metrics = metrics.borrow_watched();
+        (metrics.current_term, metrics.last_quorum_acked)
+    };
+    // Raft does not renew that time for a sole voter.
+    let confirmed_at =
+        confirmed_at.filter(|_| !is_quorum(&membership, &[context.get_replica()].into()));
+    let timestamp = context.clock.propose_timestamp(
+        term,
+        confirmed_at.map_or(Duration::ZERO, |time| time.elapsed()),
+        membership.voter_ids(),
+        &batch,
+        &context.store,
+    );
     let write = (consensus.raft).client_write(Proposal::Commands { timestamp, batch });
     tokio::select! {
         biased;

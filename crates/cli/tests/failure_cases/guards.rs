@@ -107,7 +107,13 @@ async fn cluster_waits_for_a_missing_member_until_the_operator_proceeds() -> Res
     })
     .await?;
 
-    fixture.proceed_without(leader, lagging).await?;
+    // This write waits for a leader while its token is still valid.
+    let write = json!({"deletes": format_ids([99]), "token": lost.token});
+    let (reply, ()) = tokio::try_join!(
+        client.call_until_final(Method::POST, "/write", write),
+        fixture.proceed_without(leader, lagging)
+    )?;
+    assert_eq!(reply.get_error_code(), Some("INVALID_TOKEN"), "{reply:?}");
     let latest = client.load_rows(21..22).await?;
     for index in [follower, lagging] {
         let client = &fixture.clients[index];

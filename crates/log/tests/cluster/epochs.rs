@@ -1,7 +1,7 @@
 //! Forced recoveries that know nothing of each other, and members that miss a forced recovery.
 
 use std::collections::BTreeSet;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tidegate_core::ErrorCode;
 use tidegate_log::LogFaults;
@@ -280,4 +280,61 @@ async fn an_uncommitted_term_does_not_supersede_the_last_copy_of_a_committed_wri
     let has_result = || is_diverged(holder) || holder.get_log().get_status().is_voter;
     wait_until("the rejoin", has_result).await;
     assert!(is_diverged(holder));
+}
+
+#[tokio::test]
+async fn a_recovered_log_of_a_deposed_leader_does_not_validate_lost_tokens() {
+    let cluster = Cluster::start(3, |_| {}).await;
+    let order = cluster.order_by_leadership().await;
+    let [deposed, emptied, missing] = [0, 1, 2].map(|index| &cluster.nodes[order[index]]);
+    deposed.upsert("kept").await;
+    cluster.wait_until_converged().await;
+    let identity = deposed.get_log().get_cluster_identity().unwrap();
+    let kept = deposed.upsert("kept").await;
+    // The clock is fast, but near enough to the others to be used.
+    let mut faults = LogFaults {
+        clock_offset_ms: 200,
+        ..LogFaults::default()
+    };
+    deposed.get_log().set_faults(faults.clone());
+    deposed.upsert("kept").await;
+    cluster.wait_until_converged().await;
+    faults.blocked_inbound = (0..3).collect();
+    faults.blocked_outbound = (0..3).collect();
+    deposed.get_log().set_faults(faults);
+    let write_without_quorum = async {
+        loop {
+            let deadline = Instant::now() + Duration::from_millis(50);
+            let command = encode_write(&["uncommitted"], &[]);
+            let _ = deposed.get_log().submit(command, deadline).await;
+            tokio::time::sleep_until(deadline.into()).await;
+        }
+    };
+    let lost = tokio::select! {
+        timestamp = missing.upsert("lost") => timestamp,
+        () = write_without_quorum => unreachable!(),
+    };
+    cluster.nodes.iter().for_each(Node::stop);
+    recover_and_write([deposed, emptied, missing], 0, "last").await;
+    assert!(!deposed.has_row("lost"));
+    deposed.get_log().check_token(identity, kept).unwrap();
+    let error = deposed.get_log().check_token(identity, lost).unwrap_err();
+    assert_eq!(error.code, ErrorCode::InvalidToken);
+}
+
+#[tokio::test]
+async fn a_member_that_returns_with_lost_writes_serves_no_read() {
+    let cluster = Cluster::start(3, |_| {}).await;
+    let [missing, emptied, intact] = [0, 1, 2].map(|index| &cluster.nodes[index]);
+    intact.stop();
+    missing.upsert("lost").await;
+    let log = missing.get_log();
+    let get_floor = || log.get_freshness_floor(Duration::from_secs(600));
+    wait_until("a confirmation", || get_floor().is_some()).await;
+    missing.block_peers([1, 2]);
+    emptied.stop();
+    recover_and_write([intact, emptied, missing], 0, "kept").await;
+    missing.block_peers([]);
+    missing.wait_for_cause_text(DIVERGED_TEXT).await;
+    assert_eq!(get_floor(), None);
 }

@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use tidegate_core::command::CommandOutcome;
 use tidegate_core::limits::DEFAULT_WRITE_TIMEOUT_MS;
 use tidegate_core::validation::{parse_request_id, parse_timeout, parse_token};
-use tidegate_core::{Command, Error, ErrorCode, Result, RowKey, SessionToken};
+use tidegate_core::{Command, Error, ErrorCode, Result, RowKey, SessionToken, Timestamp};
 use tidegate_proto::{WriteOperation, WriteResponse};
 
 pub(crate) use self::admission::WriteAdmission;
@@ -117,10 +117,14 @@ impl LogNode {
             Err(error) => return Err(self.attach_refusal_token(error, write.sent_token)),
         };
         let commit_timestamp = outcome.timestamp;
-        let identity = self.replica.log.get_cluster_identity().ok_or_else(|| {
-            Error::outcome_unknown("this node left the cluster while the write was in progress")
-        })?;
-        let mut token = SessionToken::extend(write.sent_token, identity, commit_timestamp);
+        let mut token = self
+            .extend_token(write.sent_token, commit_timestamp)
+            .map_err(|error| {
+                Error::outcome_unknown(format!(
+                    "the cluster changed while the write was in progress: {}",
+                    error.message
+                ))
+            })?;
         token.record_write(commit_timestamp, write.own_rows.iter().copied());
         Ok(WriteResponse {
             commit_timestamp: commit_timestamp.0,
@@ -131,12 +135,34 @@ impl LogNode {
 
     /// Gives a refusal that the log decided a token that covers its watermark.
     fn attach_refusal_token(&self, mut error: Error, sent_token: Option<SessionToken>) -> Error {
-        if let Some(watermark) = error.watermark.filter(|_| !error.code.is_retryable())
-            && let Some(identity) = self.replica.log.get_cluster_identity()
-        {
-            error.token = Some(SessionToken::extend(sent_token, identity, watermark.0).encode());
+        if let Some(watermark) = error.watermark.filter(|_| !error.code.is_retryable()) {
+            match self.extend_token(sent_token, watermark.0) {
+                Ok(token) => error.token = Some(token.encode()),
+                Err(cause) if cause.code == ErrorCode::InvalidToken => return cause,
+                Err(cause) => return Error::unavailable(cause.message),
+            }
         }
         error
+    }
+
+    /// Returns a token that covers `sent` and the result of a write at `timestamp`.
+    ///
+    /// A forced recovery may have lost the writes of `sent` since it was checked, and a token of
+    /// the new epoch would hide that.
+    fn extend_token(
+        &self,
+        sent: Option<SessionToken>,
+        timestamp: Timestamp,
+    ) -> Result<SessionToken> {
+        let log = &self.replica.log;
+        let identity = (log.get_write_identity())
+            .ok_or_else(|| Error::unavailable("this node belongs to no cluster"))?;
+        if let Some(sent) = sent.as_ref().filter(|sent| sent.get_identity() != identity) {
+            // Only a node that has applied the start of the epoch knows what it recovered.
+            log.check_token(identity, Timestamp::ZERO)?;
+            self.replica.check_token(sent)?;
+        }
+        Ok(SessionToken::extend(sent, identity, timestamp))
     }
 
     /// Returns `OVERLOADED` if most replicas' indexes are behind, unless this replica's own show that
