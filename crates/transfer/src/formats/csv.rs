@@ -164,8 +164,9 @@ impl CsvSource {
         }
     }
 
-    /// Returns whether a line of the multiline `record` is a row with another id of the same type,
-    /// if its quotes are ignored. Ordinary text has such lines if the delimiter is a comma.
+    /// Returns whether a line of the multiline `record` is a row with another id, if its quotes are
+    /// ignored. Ordinary text has such lines if the delimiter is a comma, and text beside an integer
+    /// id is no id.
     fn has_hidden_row(&self, record: &ByteRecord) -> bool {
         let Self {
             names,
@@ -179,7 +180,8 @@ impl CsvSource {
             let cells = line.split(|byte| byte == delimiter).collect();
             convert(&cells).is_ok_and(|row| {
                 id.as_ref().is_none_or(|id| {
-                    row.id != *id && TextType::from_value(&row.id) == TextType::from_value(id)
+                    let types = [id, &row.id].map(|id| TextType::from_value(id));
+                    row.id != *id && types != [TextType::Integer, TextType::String]
                 })
             })
         };

@@ -13,6 +13,7 @@ mod npz;
 mod npz_columns;
 mod pandas;
 mod parquet;
+mod parquet_json;
 mod parquet_schema;
 mod parquet_times;
 mod partitions;

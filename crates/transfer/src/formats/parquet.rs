@@ -27,6 +27,7 @@ use super::decimals::DecimalEncoderFactory;
 use super::fields::Record;
 use super::infinity::InfinityEncoderFactory;
 use super::pandas::{PandasMetadata, RangeIndex};
+use super::parquet_json::JsonEncoderFactory;
 use super::parquet_schema::create_reader_builder;
 use super::parquet_times::{TimeEncoderFactory, check_times};
 use super::partitions::{InputFile, Partition};
@@ -242,7 +243,7 @@ impl RowSource for ParquetSource {
             InfinityEncoderFactory,
         )));
         let mut writer = WriterBuilder::new()
-            .with_encoder_factory(Arc::new(encoder_factory))
+            .with_encoder_factory(Arc::new(JsonEncoderFactory(encoder_factory)))
             .build::<_, LineDelimited>(Vec::new());
         let fields = select_fields(&batch, &self.other_columns, &self.args.id_field)
             .with_context(describe_position)?;

@@ -16,6 +16,8 @@ use tidegate_core::validation::quote;
 pub(super) const INT96_KEY: &str = "tidegate:int96";
 /// Field metadata that marks the bytes of an interval.
 pub(super) const INTERVAL_KEY: &str = "tidegate:interval";
+/// Field metadata that marks the text of a JSON value.
+pub(super) const JSON_KEY: &str = "tidegate:json";
 const RAW_VALUE_BYTES: i32 = 12;
 
 /// Arrow's timestamps lack either the range or the precision of INT96, and its reader drops the
@@ -113,6 +115,10 @@ impl FieldConverter<'_> {
                         .metadata_mut()
                         .insert(key.to_owned(), value.to_owned());
                     DataType::FixedSizeBinary(RAW_VALUE_BYTES)
+                }
+                Some(column) if column.converted_type() == ConvertedType::JSON => {
+                    (field.metadata_mut()).insert(JSON_KEY.to_owned(), String::new());
+                    leaf_type.clone()
                 }
                 Some(column) if column.converted_type() == ConvertedType::ENUM => DataType::Utf8,
                 _ => leaf_type.clone(),

@@ -255,6 +255,7 @@ fn valid_row_that_stray_quotes_merge_with_an_invalid_one_is_refused() {
     for text in [
         "id\tnote\tvector\n1\tok\t[1,1]\n2\t\"open\t\n3\tmonitor 27\"\t[1,3]",
         "id\tnote\tvector\n2\t\"open\n3\tmonitor 27\"\t[1,3]",
+        "id\tnote\tvector\n099\t\"open\n100\tmonitor 27\"\t[1,3]",
         "id|note|vector\n2|\"open | now|[1,2]\n3|monitor 27\"|[1,3]",
         "id|vector|note\n2|[1,2]|\"open\r\n3|[1,3]|monitor 27\"",
         "vector|note|id\n[1,2]|\"open|2\nmonitor 27\"|3",

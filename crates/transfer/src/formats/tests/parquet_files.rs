@@ -395,3 +395,44 @@ fn variant_column_is_refused() {
         assert!(error.to_string().contains("\"x\" is a VARIANT"), "{error}");
     }
 }
+
+#[test]
+fn json_column_becomes_its_value() {
+    let read = |declaration, text: &str| {
+        read_physical_value::<data_type::ByteArrayType>(declaration, text.into(), "")
+    };
+    for (declaration, text, expected) in [
+        ("optional binary x (JSON);", "\"a\"", r#"{"x":"a"}"#),
+        (
+            "optional binary x (JSON);",
+            " [1,\n null]\n",
+            r#"{"x":[1,null]}"#,
+        ),
+        (
+            "required group x (LIST) { repeated group list { required binary element (JSON); } }",
+            "5",
+            r#"{"x":[5]}"#,
+        ),
+        (
+            "optional binary attributes (JSON);",
+            r#"{"x": null}"#,
+            r#"{"x":null}"#,
+        ),
+        ("optional binary x (UTF8);", "5", r#"{"x":"5"}"#),
+    ] {
+        assert_eq!(read(declaration, text).as_deref(), Ok(expected));
+    }
+    let error = read("optional binary x (JSON);", r#"1,"y":2"#).unwrap_err();
+    assert!(error.contains("invalid JSON"), "{error}");
+}
+
+#[test]
+fn map_keeps_the_keys_of_null_values() {
+    use arrow_array::builder::{Int64Builder, MapBuilder, StringBuilder};
+    let mut builder = MapBuilder::new(None, StringBuilder::new(), Int64Builder::new());
+    builder.keys().extend([Some("a"), Some("b")]);
+    builder.values().extend([None, Some(1)]);
+    builder.append(true).unwrap();
+    let row = read_row(Int8Array::from(vec![1]), Arc::new(builder.finish()));
+    assert_eq!(row.unwrap().attributes, r#"{"x":{"a":null,"b":1}}"#);
+}
