@@ -8,7 +8,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidegate_core::{ClusterIdentity, Error, Result, Timestamp, Watermark};
 use tidegate_index::{ReadTarget, ReadView, ViewRefusal};
-use tidegate_log::{ChecksumState, ReplicatedLog, format_node_id};
+use tidegate_log::{ReplicatedLog, format_node_id};
 use tidegate_proto::{IndexNodeStatus, PullChangesRequest, PullChangesResponse};
 use tidegate_shard::coordinator::RouteBuilder;
 use tidegate_shard::{
@@ -150,8 +150,9 @@ struct PublishedLog(ReplicatedLog);
 impl LogState for PublishedLog {
     fn get_cluster_identity(&self) -> Option<ClusterIdentity> {
         // Without an identity, the publisher answers no pull.
-        let is_divergent = self.0.get_checksum_state() == ChecksumState::Divergent;
-        self.0.get_cluster_identity().filter(|_| !is_divergent)
+        self.0
+            .get_cluster_identity()
+            .filter(|_| !self.0.has_diverged())
     }
 
     fn check_token(&self, identity: ClusterIdentity, timestamp: Timestamp) -> Result<()> {
