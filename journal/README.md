@@ -111,29 +111,23 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A bad block that holds no entry keeps the cluster down after a reboot](bug-unused-bad-block-stops-cluster.md)
 - [A damaged replica ends its dispute when the opponent loses the end of its log](bug-shortened-log-ends-dispute.md)
 - [A dispute with a dead replica stops the intact majority](bug-dispute-with-dead-replica-stops-majority.md)
+- [A drained index node that restarts within 5 s stays leaving](bug-drained-node-stays-leaving-after-restart.md)
 - [A duplicate that arrives after `purge` puts a deleted row back into the log](bug-duplicate-after-purge-logs-deleted-row.md)
 - [A later epoch on a node of 0.2.0 counts as another branch](bug-mixed-cluster-reports-false-branch.md)
 - [A repeat in another process reports a refused key for a write that applied](bug-repeat-in-other-process-reports-not-applied.md)
 - [A replica with a load mismatch keeps serving its wrong row](bug-load-mismatch-serves-wrong-row.md)
 - [A restarted index node does not join a new cluster while a seed is silent](bug-index-node-never-joins-restored-cluster.md)
 - [A returning member is stopped for a write that was never acknowledged](bug-unacknowledged-write-stops-returning-member.md)
-- [A single node whose seeds name an index node does not restart](bug-index-node-seed-blocks-single-node.md)
 - [A slow link to all nodes fails large writes](bug-slow-uplink-fails-large-writes.md)
 - [An emptied node of 0.2.0 revives an abandoned epoch](bug-emptied-old-node-revives-abandoned-epoch.md)
-- [An import of one topic passes the write limit, and the shard's copy is discarded](bug-one-topic-import-discards-shard.md)
-- [An outage of the index nodes clears their memory alarm, and no copy fits afterwards](bug-index-outage-clears-memory-alarm.md)
-- [Equality with a float32 array counts as two conditions](bug-array-operands-exceed-condition-limit.md)
-- [From 85% of a node's memory, its alarm outlasts scattered deletes](bug-high-memory-alarm-ignores-deletes.md)
-- [On a graph, rare queries between two topics have a recall of 0.78](bug-graph-two-topic-recall.md)
-- [On slow links, a node whose indexes lag gets no strong answer from a peer](bug-slow-link-lagging-node-refuses-strong-read.md)
-- [On slow links, index nodes fail every strong search](bug-index-node-strong-read-fails-on-slow-links.md)
-- [On the default index, rare queries between two large topics have a recall of 0.92](bug-partitioned-two-topic-recall.md)
-- [One write larger than the index nodes' free memory makes them discard their copies](bug-large-write-discards-index-copies.md)
+- [Another busy process starves a node's costly requests](bug-busy-machine-starves-costly-requests.md)
+- [From 90% of a node's memory, its alarm outlasts scattered deletes](bug-exhausted-node-ignores-deletes.md)
+- [Large batches and bulk writes of long rows make other searches on shards fail](bug-costly-requests-fail-sharded-searches.md)
+- [On a graph, rare queries between two topics miss the recall](bug-graph-two-topic-recall.md)
 - [Round trips of 1 s stop writes](bug-one-second-round-trips-stop-writes.md)
 - [Stray quotes merge a comma-separated row that has too few cells](bug-csv-stray-quote-merges-short-row.md)
 - [Two revisions of one data frame are refused in one command](bug-parquet-revisions-refused.md)
 - [Under uWSGI's default fork, a worker with an inherited Python client can hang](bug-native-fork-hangs-python-worker.md)
-- [`backup` and `export` wait 20 s if the first URL is a removed node that still runs](bug-backup-waits-for-removed-node.md)
 
 ## Fixed bugs
 
@@ -280,6 +274,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A LangChain delete that had partly applied raised a "did not apply" code](bug-langchain-partial-delete-reports-not-applied.md)
 - [A NumPy date operand missed stored midnights](bug-numpy-date-operand-misses-midnight.md)
 - [A NumPy date was sent as a midnight time](bug-numpy-date-becomes-midnight.md)
+- [A Parquet JSON column was stored as its text](bug-parquet-json-column-stays-text.md)
 - [A Parquet `VARIANT` was stored as its binary encoding](bug-parquet-variant-imports-encoding.md)
 - [A Polars Series lost its nanoseconds](bug-polars-nanoseconds-truncated.md)
 - [A Python write waited on three paused nodes](bug-write-stalls-on-three-paused-nodes.md)
@@ -287,8 +282,10 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A checkpoint from a 0.2.0 source replaced the last copy of lost writes](bug-old-source-overwrites-last-copy.md)
 - [A checkpoint with wrong rows still affects its receiver](bug-refused-checkpoint-affects-receiver.md)
 - [A connection refused deletes after the cluster version had risen](bug-connection-keeps-old-cluster-version.md)
+- [A connection without stream ids was never replaced](bug-exhausted-stream-ids-fail-proxied-requests.md)
 - [A copy from between a shrink and a regrowth leads alone while its peers are down](bug-regrown-copy-acknowledges-lost-write.md)
 - [A copy from between a shrink and a regrowth led alone beside running peers](bug-regrown-copy-ignores-running-peers.md)
+- [A copy skipped a rebuild if one snapshot also renamed the collection](bug-snapshot-rename-hides-rebuild.md)
 - [A dispute can outlast the emptying of the wrong replica](bug-dispute-outlasts-emptied-opponent.md)
 - [A diverged node's report stopped a healthy majority](bug-diverged-report-fences-majority.md)
 - [A first layout on index nodes above their memory alarm stopped all upserts](bug-first-layout-stops-writes.md)
@@ -306,6 +303,8 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A long batch search kept overwritten rows until writes were refused](bug-long-batch-pins-overwrites.md)
 - [A member refused to start if its member history was damaged with its log](bug-damaged-history-blocks-refill.md)
 - [A member started without seeds if its checkpoint predated the growth](bug-seedless-member-starts-after-crash.md)
+- [A member that returned after `proceed-without` made an index node keep lost rows](bug-returning-member-keeps-lost-rows-in-shard.md)
+- [A member that returned after `proceed-without` served lost rows under a valid token](bug-returning-member-relabels-lost-rows.md)
 - [A new member took all index nodes of its zone, and three copies of a shard became one](bug-new-member-collapses-shard-copies.md)
 - [A new single node occasionally never finished its start](bug-single-founder-never-votes.md)
 - [A node's own reserve raised a disk alarm that stayed](bug-reserve-raises-lasting-disk-alarm.md)
@@ -337,10 +336,12 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A second leader stall within 3 s takes up to 2 s to fail over](bug-second-stall-delays-failover.md)
 - [A seed that is an alias is not awaited after it has moved to a new member](bug-moved-alias-revives-membership.md)
 - [A semicolon in a file's only multiline note made `import` refuse it](bug-valid-multiline-csv-is-refused.md)
+- [A sharded cluster paced no bulk write, and its searches failed](bug-sharded-bulk-writes-are-not-paced.md)
 - [A sharded search keeps running after its caller has left](bug-abandoned-search-runs-on-shards.md)
 - [A short outage made a replica that was too small drop the old layout](bug-small-replica-vacated-in-outage.md)
 - [A shrink to a divergent replica made its wrong rows the only ones](bug-shrink-clears-divergence.md)
 - [A single node stays disputed after the restore that its status asks for](bug-restore-keeps-load-mismatch.md)
+- [A single node whose seeds name an index node does not restart](bug-index-node-seed-blocks-single-node.md)
 - [A single node without `log/` started as an empty database](bug-missing-log-directory-founds-database.md)
 - [A single search of over 6 s loses its watermark between its rounds](bug-long-search-loses-watermark.md)
 - [A slow link to one node failed large requests](bug-one-slow-node-fails-requests.md)
@@ -348,6 +349,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A small replica blocked a change of layout](bug-small-replica-blocks-relayout.md)
 - [A sole voter from an earlier release set its damaged rows aside](bug-upgraded-sole-voter-drops-rows.md)
 - [A valid CSV file was refused for citations in its text](bug-csv-citations-refused.md)
+- [A write that waited during `proceed-without` accepted the token of a lost write](bug-write-accepts-lost-token.md)
 - [A write with a caller's `request_id` never reported `INVALID_TOKEN`](bug-own-request-id-hides-invalid-token.md)
 - [A wrong replica served indefinitely against two intact ones](bug-unverified-replica-keeps-wrong-rows-serving.md)
 - [After `member remove` and `member add`, one zone could hold all copies of a shard](bug-readded-replica-has-no-index-nodes.md)
@@ -364,6 +366,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [An aligned CSV file keeps its padding](bug-csv-aligned-quoted-vectors.md)
 - [An expired certificate on the leader alone failed `/readyz` on every node](bug-leader-certificate-stops-shards.md)
 - [An import from a named pipe hung](bug-import-named-pipe-hangs.md)
+- [An import of one topic passes the write limit, and the shard's copy is discarded](bug-one-topic-import-discards-shard.md)
 - [An incomplete layout filled the spare, and a lost shard was never rebuilt](bug-partial-layout-blocks-spare.md)
 - [An index node ended a running `count` after 1.1 s although it had no `timeout_ms`](bug-index-node-ends-reads-without-timeout.md)
 - [An index node stayed in an abandoned epoch with a higher number](bug-index-node-stays-in-abandoned-epoch.md)
@@ -371,12 +374,14 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [An index saved during a `rebuild` request counted as its result](bug-concurrent-save-cancels-rebuild.md)
 - [An intact replica that is down during a dispute cannot win it](bug-intact-replica-cannot-win-dispute.md)
 - [An old member list left a client without a usable node](bug-old-member-list-strands-client.md)
+- [An outage of the index nodes clears their memory alarm, and no copy fits afterwards](bug-index-outage-clears-memory-alarm.md)
 - [An overestimate of arrays blocked the first layout](bug-array-estimate-blocks-first-layout.md)
 - [An overestimate of arrays kept a spare from rebuilding a lost shard](bug-array-estimate-blocks-repair.md)
 - [An unacknowledged write made a second `proceed-without` fail](bug-superseded-write-blocks-second-recovery.md)
 - [Another secured cluster at one seed failed requests with `UNAUTHENTICATED`](bug-foreign-seed-with-keys-fails-requests.md)
 - [Arrow and masked arrays lost time zones and nulls](bug-arrow-array-values-change.md)
 - [Beside many small rows, the history of large rows raised the memory alarm](bug-small-rows-hide-large-history.md)
+- [Bulk writes to many collections made searches fail](bug-bulk-writes-to-many-collections-add-up.md)
 - [CSV rows with the missing id `NA` overwrote each other](bug-csv-missing-ids-merge-rows.md)
 - [Cancelled reads counted as server failures](bug-cancelled-reads-fire-failure-alert.md)
 - [Chunks of a pandas frame get each other's range index](bug-parquet-range-attribute-wrong-without-hive.md)
@@ -385,9 +390,11 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Copies on dead index nodes suppressed the memory alarm](bug-dead-copies-suppress-memory-alarm.md)
 - [Deleting the long rows of a collection freed no disk space](bug-deleted-long-rows-keep-disk.md)
 - [During an upgrade, `proceed-without` marked an intact participant as diverged](bug-mixed-recovery-diverges-survivor.md)
+- [Equality with a float32 array counts as two conditions](bug-array-operands-exceed-condition-limit.md)
 - [Every purge failed after an index node's disk had been full](bug-purge-fails-after-full-index-disk.md)
 - [Forced recoveries by two releases marked the healthy majority as diverged](bug-mixed-recoveries-stop-majority.md)
 - [Founding a cluster from restored rows could fail a debug assertion of Raft](bug-founding-from-rows-fails-assertion.md)
+- [From 85% of a node's memory, its alarm outlasts scattered deletes](bug-high-memory-alarm-ignores-deletes.md)
 - [If no seed names a replacement, one old disk revives the old membership](bug-unnamed-replacement-loses-writes.md)
 - [In uWSGI workers, every request of an inherited Python client timed out](bug-uwsgi-worker-inherits-dead-connections.md)
 - [LangChain's time-weighted retriever could not add documents](bug-langchain-add-refuses-retriever-arguments.md)
@@ -397,6 +404,9 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [On a slow link, hedges made every large read time out](bug-slow-link-hedges-fail-reads.md)
 - [On shards, rare queries between two topics had a recall of 0.85](bug-two-topic-queries-skip-shards.md)
 - [On slow links a strong read spends half of its timeout on a forward](bug-slow-link-strong-read-wastes-timeout.md)
+- [On slow links, a node whose indexes lag gets no strong answer from a peer](bug-slow-link-lagging-node-refuses-strong-read.md)
+- [On slow links, index nodes fail every strong search](bug-index-node-strong-read-fails-on-slow-links.md)
+- [On the default index, rare queries between two large topics had a recall of 0.92](bug-partitioned-two-topic-recall.md)
 - [One binary id that is not UTF-8 ended an import despite `--skip-invalid`](bug-invalid-binary-id-aborts-import.md)
 - [One delete with over 1,024 array equalities stopped all replicas](bug-array-delete-filter-stops-all-replicas.md)
 - [One deleted row ended the first layout's wait for memory](bug-one-delete-activates-first-layout.md)
@@ -404,8 +414,10 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [One name with a long suffix put all counters in text order](bug-suffixed-name-reverses-counters.md)
 - [One old disk made the node with the newest epoch stop as diverged](bug-old-disk-diverges-newest-epoch.md)
 - [One temporary read error cut a replica's log for good](bug-transient-read-error-cuts-log.md)
+- [One write larger than the index nodes' free memory makes them discard their copies](bug-large-write-discards-index-copies.md)
 - [Only the first array of a `.npy` file saved in batches was imported](bug-npy-appended-arrays-dropped.md)
 - [Padded CSV kept quotes in values and spaces in ids](bug-csv-padded-cells-change-values.md)
+- [Parquet import dropped the keys of a map's null values](bug-parquet-drops-nested-nulls.md)
 - [Parquet names that sort by time as text were reordered](bug-parquet-sortable-names-misordered.md)
 - [Partitions got each other's values of a range index](bug-parquet-repeated-range-attribute-wrong.md)
 - [Partitions of equal size all got the same ids](bug-parquet-repeated-range-index-loses-rows.md)
@@ -422,6 +434,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Spaces in two column names trimmed all text](bug-csv-header-spaces-trim-text.md)
 - [Staged writes that changed no row stayed in memory](bug-noop-staged-writes-leak-memory.md)
 - [Stray quotes merge an invalid row with a valid one](bug-csv-stray-quote-merges-invalid-row.md)
+- [Stray quotes merged the rows `099` and `100` of a TSV file](bug-stray-quotes-merge-rows-with-mixed-ids.md)
 - [Temporary read errors at the log's end lost acknowledged writes](bug-unreadable-tail-loses-acknowledged-writes.md)
 - [The Rust client left a write on three paused nodes](bug-write-stays-on-three-paused-nodes.md)
 - [The advice for replacing a failed node beside a reused URL stops the cluster](bug-readded-member-blocks-replacement.md)
@@ -434,7 +447,9 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [The planner refused a repair that fitted](bug-fitting-repair-is-refused.md)
 - [The private fields of a dataclass were stored](bug-dataclass-private-fields-stored.md)
 - [The recall metric did not fall with the real recall](bug-sampled-recall-never-falls.md)
+- [The recovered log of a deposed leader made the tokens of lost writes valid](bug-deposed-leader-log-validates-lost-tokens.md)
 - [The repeat of a large LangChain delete raised a "did not apply" code](bug-langchain-repeated-delete-reports-not-applied.md)
+- [The staging collections of a restore counted toward the limit of collections](bug-staging-collections-count-toward-limit.md)
 - [The witness check trusts seeds that a stopped voter no longer awaits](bug-stale-seed-report-revives-membership.md)
 - [Three smaller faults of the Python client](bug-python-client-leads.md)
 - [Three steps of erasure and installation lacked a sync or an eviction](bug-missing-syncs-in-checkpoint-files.md)
@@ -453,6 +468,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [`TidegateQuorumAtRisk` counted members without a vote](bug-quorum-alert-counts-learners.md)
 - [`TidegateRequestFailures` counted requests between nodes](bug-failure-alert-counts-internal-requests.md)
 - [`backup --overwrite` during a restore put rows into other collections](bug-restore-reads-replaced-backup.md)
+- [`backup` and `export` wait 20 s if the first URL is a removed node that still runs](bug-backup-waits-for-removed-node.md)
 - [`cluster up --replicas 1` could not grow](bug-cluster-up-cannot-grow.md)
 - [`cluster up` keeps waiting after a voter's exit has left no quorum](bug-cluster-up-waits-without-quorum.md)
 - [`cluster up` stopped a serving majority when one node died during a restart](bug-cluster-up-stops-after-early-death.md)
@@ -461,6 +477,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [`import notes/*` gave all partitions the same ids](bug-parquet-glob-repeats-range-index.md)
 - [`proceed-without` marked an intact participant as diverged](bug-proceed-without-diverges-survivor.md)
 - [`purge` failed if a copy of a shard was removed meanwhile](bug-purge-fails-for-removed-copy.md)
+- [`purge` failed while an index node loaded a copy or had no active layout](bug-purge-fails-while-copy-loads.md)
 - [`purge` left a late duplicate of a write in the logs](bug-purge-leaves-late-duplicate.md)
 - [`restore --replace` accepted URLs of two clusters](bug-restore-accepts-two-clusters.md)
 - [`shards --wait` hung if its node died](bug-shards-wait-hangs-on-dead-node.md)
