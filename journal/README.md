@@ -9,6 +9,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Runs on separate machines](cluster-runs.md)
 - [What the correctness fixes of 0.2.0 cost](correctness-cost.md)
 - [What the correctness fixes of 0.3.0 cost](correctness-cost-0.3.md)
+- [The documented load limits, reproduced on 0.3.0](admitted-limits-0.3.md)
 - [Cluster versions](cluster-versions.md)
 
 ## Log
@@ -123,6 +124,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Another busy process starves a node's costly requests](bug-busy-machine-starves-costly-requests.md)
 - [From 90% of a node's memory, its alarm outlasts scattered deletes](bug-exhausted-node-ignores-deletes.md)
 - [Large batches and bulk writes of long rows make other searches on shards fail](bug-costly-requests-fail-sharded-searches.md)
+- [Off-topic recall is 0.82 among large groups of near-duplicates](bug-near-duplicate-off-topic-recall.md)
 - [On a graph, rare queries between two topics miss the recall](bug-graph-two-topic-recall.md)
 - [Round trips of 1 s stop writes](bug-one-second-round-trips-stop-writes.md)
 - [Stray quotes merge a comma-separated row that has too few cells](bug-csv-stray-quote-merges-short-row.md)
