@@ -13,7 +13,7 @@ before it had succeeded.
 
 **Cost.** A lagging replica waits for an intact source. A sole voter with a mismatch keeps serving, but alerts and cannot
 send its rows to a new member until an operator acts. Refusing to serve was rejected: the saved checksum can be the wrong
-one, after damage in memory.
+one, after damage in memory. [A later fix](bug-load-mismatch-serves-wrong-row.md) reversed that.
 
 **Tests.** `a_replica_with_a_load_mismatch_sends_no_checkpoint`,
 `a_checkpoint_whose_rows_lack_its_checksum_is_not_installed`, `a_sole_voter_does_not_end_its_own_load_mismatch`.

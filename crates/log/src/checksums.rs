@@ -44,7 +44,7 @@ pub enum ChecksumState {
     Consistent,
     /// Checksums differ, and nothing proves which is right. The node keeps serving.
     Disputed,
-    /// The node's rows are proven wrong, and it does not serve them.
+    /// The node's rows differ from a majority's or from the saved ones. It does not serve them.
     Divergent,
 }
 
@@ -96,8 +96,8 @@ impl Checksums {
             markers.has_load_mismatch |= has_load_mismatch;
         });
         if has_load_mismatch {
-            tracing::warn!(
-                "the loaded rows differ from those that the checkpoint was written from"
+            tracing::error!(
+                "the loaded rows differ from those that the checkpoint was written from; not serving them"
             );
             // The next checkpoint records the checksum of the loaded rows.
             self.try_save_markers(store);
@@ -137,7 +137,8 @@ impl Checksums {
     fn update_markers<T>(&self, update: impl FnOnce(&mut Markers) -> T) -> T {
         let mut markers = self.markers.lock();
         let result = update(&mut markers);
-        (self.is_divergent).store(markers.divergent_since.is_some(), Ordering::Relaxed);
+        let is_divergent = markers.get_state() == ChecksumState::Divergent;
+        self.is_divergent.store(is_divergent, Ordering::Relaxed);
         result
     }
 
@@ -166,11 +167,15 @@ impl Checksums {
     #[inline]
     pub(crate) fn check_not_divergent(&self) -> Result<()> {
         if self.is_divergent() {
-            let message = "the node's rows differ from those of the majority";
-            return Err(Error::new(ErrorCode::NotReady, message));
+            return Err(create_divergence_error());
         }
         Ok(())
     }
+}
+
+fn create_divergence_error() -> Error {
+    let message = "the node's rows differ from those of the majority or from the saved ones";
+    Error::new(ErrorCode::NotReady, message)
 }
 
 impl ReplicatedLog {
@@ -201,17 +206,23 @@ impl ReplicatedLog {
     }
 }
 
-/// Only an admitted voter that is not about to discard its disk counts toward a majority.
+/// Only an admitted voter that is not about to discard its disk counts toward a majority. One
+/// with a load mismatch counts, so that writes can repair the rows of several such voters.
 pub(crate) fn report_checksums(context: &Context) -> Result<Response, RequestError> {
-    context.checksums.check_not_divergent()?;
-    if context.get_recovery_cause().is_some() {
-        return Err(RequestError::Recovering);
-    }
+    let is_admitted = context.get_recovery_cause().is_none();
     let markers = context.checksums.markers.lock();
-    if !markers.is_unverified {
-        Ok(Response::Checksums(build_report(context)))
+    if markers.divergent_since.is_some() || (markers.has_load_mismatch && !is_admitted) {
+        Err(create_divergence_error().into())
+    } else if !is_admitted {
+        Err(RequestError::Recovering)
     } else if context.required_version.get() >= ClusterVersion::V3 {
-        Ok(Response::UnverifiedChecksums(build_report(context)))
+        Ok(Response::ChecksumsWithDetails {
+            report: build_report(context),
+            is_unverified: markers.is_unverified,
+            has_load_mismatch: markers.has_load_mismatch,
+        })
+    } else if !markers.is_unverified {
+        Ok(Response::Checksums(build_report(context)))
     } else {
         Err(RequestError::Recovering)
     }
@@ -235,6 +246,10 @@ pub(crate) async fn check_remaining_voters(
         match peer.call_control(Request::FetchChecksums).await {
             Err(PeerError::Refused(RequestError::Failed(error)))
                 if error.code == ErrorCode::NotReady => {}
+            Ok(Response::ChecksumsWithDetails {
+                has_load_mismatch: true,
+                ..
+            }) => {}
             _ => return Ok(()),
         }
     }
@@ -339,7 +354,8 @@ fn list_opponents<'a>(
     };
     let mut opponents = context.checksums.list_opponents();
     for (replica, response) in responses {
-        if let Response::Checksums(report) | Response::UnverifiedChecksums(report) = response
+        if let Response::Checksums(report) | Response::ChecksumsWithDetails { report, .. } =
+            response
             && report.samples.iter().any(is_different)
         {
             opponents.insert(*replica);
@@ -412,7 +428,11 @@ fn collect_votes(
     for (replica, response) in responses {
         let (report, is_unverified) = match response {
             Response::Checksums(report) => (report, false),
-            Response::UnverifiedChecksums(report) => (report, true),
+            Response::ChecksumsWithDetails {
+                report,
+                is_unverified,
+                ..
+            } => (report, is_unverified),
             _ => continue,
         };
         unverified.extend(is_unverified.then_some(replica));

@@ -69,15 +69,19 @@ impl LogNode {
         let (log, topology) = (&self.replica.log, &self.sharding.topology);
         let (own_state, shard_state) = (log.get_checksum_state(), topology.get_checksum_state());
         let problem = match (own_state, shard_state) {
+            (ChecksumState::Divergent, _) if log.has_load_mismatch() => Some(format!(
+                "the node loaded other rows than it had saved, and does not serve them; {}",
+                match log.list_members().len() {
+                    1 => "restore a backup into an empty data directory, or accept the rows as \
+                          docs/checksums.md describes"
+                        .into(),
+                    _ => self.rebuild_policy.describe_next_step(),
+                }
+            )),
             (ChecksumState::Divergent, _) => Some(format!(
                 "the node's rows differ from those of the majority; {}",
                 self.rebuild_policy.describe_next_step()
             )),
-            (ChecksumState::Disputed, _) if log.has_load_mismatch() => Some(
-                "the node loaded other rows than it had saved; start the other replicas, or restore \
-                 a backup if there are none"
-                    .into(),
-            ),
             (ChecksumState::Disputed, _) => {
                 Some("the replicas' rows differ, and no majority agrees; overwrite those rows, or start \
                  the wrong or lost replica with an empty disk".into())

@@ -42,6 +42,15 @@ fn delete_stored_row(directory: &Path, row_index: usize) -> Result<String> {
     Ok(id.to_owned())
 }
 
+/// Invalidates the checksum at the end of the checkpoint's log state, so a start finds no mismatch.
+fn remove_saved_checksum(directory: &Path) -> Result<()> {
+    let (store, mut writer) = Store::open(&directory.join("rows"), StoreOptions::default())?;
+    let checkpoint = store.get_checkpoint().context("no checkpoint")?;
+    let log_state = &checkpoint.log_state;
+    writer.write_checkpoint(log_state[..log_state.len() - 1].to_vec())?;
+    Ok(())
+}
+
 fn list_entries(directory: &Path, prefix: &str) -> Result<Vec<PathBuf>> {
     let mut entries = fs::read_dir(directory)?.collect::<Result<Vec<_>, _>>()?;
     entries.retain(|entry| entry.file_name().to_string_lossy().starts_with(prefix));
@@ -158,6 +167,7 @@ async fn replicas_without_a_majority_raise_an_alarm_and_keep_their_files() -> Re
     let mut fixture = start_loaded_cluster(&ClusterOptions::new(BINARY, 3)).await?;
     for index in [1, 2] {
         fixture.stop_and_alter(index).await?;
+        remove_saved_checksum(&fixture.cluster.nodes[index].description.data_dir)?;
     }
     fixture.recover().await?;
     for (index, client) in fixture.clients.iter().enumerate() {
@@ -168,6 +178,60 @@ async fn replicas_without_a_majority_raise_an_alarm_and_keep_their_files() -> Re
     }
     fixture.clients[0].load_rows(0..ROW_COUNT).await?;
     assert!(fixture.verify_all_nodes().await?.1.is_empty());
+    Ok(())
+}
+
+async fn assert_reads_are_refused(fixture: &Fixture, index: usize) -> Result<()> {
+    for consistency in ["session", "strong"] {
+        let body = json!({"ids": [format_id(0)], "on_lag": "wait", "consistency": consistency});
+        let reply = fixture.clients[index]
+            .call(Method::POST, "/get", body)
+            .await?;
+        assert_eq!(reply.get_error_code(), Some("NOT_READY"), "{reply:?}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn replicas_with_a_load_mismatch_serve_no_read_until_their_rows_are_overwritten() -> Result<()>
+{
+    let mut fixture = start_loaded_cluster(&ClusterOptions::new(BINARY, 3)).await?;
+    for index in [1, 2] {
+        fixture.stop_and_alter(index).await?;
+    }
+    for index in [1, 2] {
+        fixture.cluster.nodes[index].restart()?;
+    }
+    fixture.clients[0].delete_rows([ROW_COUNT]).await?;
+    for index in [1, 2] {
+        fixture
+            .wait_for_checksum(index, |checksum| checksum["state"] == "divergent")
+            .await?;
+        assert_reads_are_refused(&fixture, index).await?;
+    }
+    fixture.clients[0].load_rows(0..ROW_COUNT).await?;
+    assert!(fixture.verify_all_nodes().await?.1.is_empty());
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_single_node_with_a_load_mismatch_serves_no_read_until_its_rows_are_accepted()
+-> Result<()> {
+    let mut fixture = start_loaded_cluster(&ClusterOptions::new(BINARY, 1)).await?;
+    fixture.stop_and_alter(0).await?;
+    // The second start loads a checkpoint with the checksum of the altered rows.
+    for _ in 0..2 {
+        fixture.cluster.nodes[0].restart()?;
+        fixture.wait_for_checksum(0, |_| true).await?;
+        assert_reads_are_refused(&fixture, 0).await?;
+        fixture.cluster.nodes[0].terminate().await?;
+    }
+    let directory = &fixture.cluster.nodes[0].description.data_dir;
+    fs::remove_file(directory.join("rows/checksum-load-mismatch"))?;
+    fixture.recover().await?;
+    let (token, _) = fixture.verify_all_nodes().await?;
+    let rows = fixture.clients[0].get_rows(0..ROW_COUNT, &token).await?;
+    assert_eq!(rows.len(), ROW_COUNT as usize - 1);
     Ok(())
 }
 

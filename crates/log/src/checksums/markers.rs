@@ -28,9 +28,9 @@ pub(super) struct Markers {
 
 impl Markers {
     pub(super) fn get_state(&self) -> ChecksumState {
-        if self.divergent_since.is_some() {
+        if self.divergent_since.is_some() || self.has_load_mismatch {
             ChecksumState::Divergent
-        } else if self.disputes.is_empty() && !self.has_load_mismatch {
+        } else if self.disputes.is_empty() {
             ChecksumState::Consistent
         } else {
             ChecksumState::Disputed

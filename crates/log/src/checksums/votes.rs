@@ -211,19 +211,19 @@ mod tests {
             has_load_mismatch: true,
             ..Markers::default()
         };
-        assert_eq!(update_state(&mut markers, &[&[0]], &["x"]), Disputed);
+        assert_eq!(update_state(&mut markers, &[&[0]], &["x"]), Divergent);
     }
 
     #[test]
     fn a_load_mismatch_proves_divergence_only_with_an_opposing_majority() {
-        // The mismatch alone makes the state `Disputed`, so the opponents are compared too.
-        for (replicas, expected, expected_opponents) in [
-            (["x", "a", "A"], Divergent, vec![]),
-            (["x", "a", "-"], Disputed, vec![1]),
-            (["x", "X", "a"], Disputed, vec![2]),
-            (["a", "A", "-"], Disputed, vec![]),
-            (["a", "a", "-"], Consistent, vec![]),
-            (["ax", "ab", "-B"], Disputed, vec![1, 2]),
+        // The mismatch alone makes the state `Divergent`, but only a proof starts a rebuild.
+        for (replicas, expected, is_proven, expected_opponents) in [
+            (["x", "a", "A"], Divergent, true, vec![]),
+            (["x", "a", "-"], Divergent, false, vec![1]),
+            (["x", "X", "a"], Divergent, false, vec![2]),
+            (["a", "A", "-"], Divergent, false, vec![]),
+            (["a", "a", "-"], Consistent, false, vec![]),
+            (["ax", "ab", "-B"], Disputed, false, vec![1, 2]),
         ] {
             let mut markers = Markers {
                 has_load_mismatch: true,
@@ -231,6 +231,7 @@ mod tests {
             };
             let state = update_state(&mut markers, &[&[0, 1, 2]], &replicas);
             assert_eq!(state, expected, "{replicas:?}");
+            assert_eq!(markers.divergent_since.is_some(), is_proven, "{replicas:?}");
             let opponents = Vec::from_iter(markers.disputes.into_keys());
             assert_eq!(opponents, expected_opponents, "{replicas:?}");
         }

@@ -272,8 +272,13 @@ pub(crate) enum Response {
     Checksums(ChecksumReport),
     Health(NodeHealth),
     RecordReport(RecordReport),
-    /// Stands for `Checksums` if the rows are an unverified copy. Needs cluster version 3.
-    UnverifiedChecksums(ChecksumReport),
+    /// Stands for `Checksums` from cluster version 3.
+    ChecksumsWithDetails {
+        report: ChecksumReport,
+        /// Whether the rows are an unverified copy.
+        is_unverified: bool,
+        has_load_mismatch: bool,
+    },
     DescriptionWithDetails(Box<(NodeDescription, NodeDetails)>),
     /// In bytes, or `None` without a known limit.
     FreeMemory(Option<u64>),

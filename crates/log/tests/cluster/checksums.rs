@@ -80,6 +80,13 @@ pub async fn truncate_logs(running_nodes: [&Node; 2]) {
     }
 }
 
+fn get_disputing_state(node: &Node) -> ChecksumState {
+    match node.get_log().has_load_mismatch() {
+        true => Divergent,
+        false => Disputed,
+    }
+}
+
 /// Returns an intact and a damaged replica in a dispute, and a stopped one that needs a checkpoint.
 async fn create_dispute(cluster: &Cluster, damage_rows: fn(&Node)) -> [&Node; 3] {
     let [intact, damaged, lagging] = list_nodes(cluster).await;
@@ -93,31 +100,34 @@ async fn create_dispute(cluster: &Cluster, damage_rows: fn(&Node)) -> [&Node; 3]
     // After a final checkpoint it replays nothing, so it has no sample that could settle the dispute.
     shut_down(lagging).await;
     wait_for_state(intact, Disputed).await;
-    wait_for_state(damaged, Disputed).await;
+    wait_for_state(damaged, get_disputing_state(damaged)).await;
     [intact, damaged, lagging]
 }
 
 #[tokio::test]
 async fn a_dispute_outlasts_silence_and_a_restart_and_ends_when_a_disk_is_emptied() {
-    assert_dispute_lasts_until_disk_is_emptied(delete_stored_row_and_checksum).await;
+    assert_dispute_lasts_until_disk_is_emptied(delete_stored_row_and_checksum, Disputed).await;
 }
 
 #[tokio::test]
 async fn a_dispute_outlasts_silence_also_if_the_opponent_has_a_load_mismatch() {
-    assert_dispute_lasts_until_disk_is_emptied(delete_stored_row).await;
+    assert_dispute_lasts_until_disk_is_emptied(delete_stored_row, Divergent).await;
 }
 
-async fn assert_dispute_lasts_until_disk_is_emptied(damage_rows: fn(&Node)) {
+async fn assert_dispute_lasts_until_disk_is_emptied(
+    damage_rows: fn(&Node),
+    damaged_state: ChecksumState,
+) {
     let cluster = start_cluster().await;
     let [intact, damaged, lagging] = create_dispute(&cluster, damage_rows).await;
     lagging.start();
     block_link(intact, damaged);
     tokio::time::sleep(2 * OBSERVATION_PERIOD).await;
-    assert_eq!([intact, damaged].map(get_state), [Disputed; 2]);
+    assert_eq!([intact, damaged].map(get_state), [Disputed, damaged_state]);
     assert!(!lagging.has_row("other"));
     damaged.stop();
     damaged.start();
-    assert_eq!(get_state(damaged), Disputed);
+    assert_eq!(get_state(damaged), damaged_state);
 
     damaged.stop();
     damaged.erase_directory();
@@ -168,7 +178,7 @@ async fn a_divergent_replica_serves_after_a_restart_only_if_a_majority_has_its_r
     shut_down(damaged).await;
     delete_stored_row(damaged);
     damaged.start();
-    wait_for_state(damaged, Divergent).await;
+    wait_until_replaceable(damaged).await;
 
     shut_down(damaged).await;
     damaged.start();
@@ -231,13 +241,27 @@ async fn a_removal_that_leaves_only_a_divergent_voter_is_refused() {
     let cluster = start_cluster().await;
     let [leader, other, damaged] = list_nodes(&cluster).await;
     restart_without_row(damaged).await;
-    wait_for_state(damaged, Divergent).await;
+    wait_until_replaceable(damaged).await;
     let log = leader.get_log();
     let remove_node = async |node: &Node| log.remove_member(node.config.member.replica).await;
     remove_node(other).await.unwrap();
     let error = remove_node(leader).await.unwrap_err();
     assert!(error.to_string().contains("divergent"), "{error}");
     remove_node(damaged).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_removal_that_leaves_only_a_voter_with_a_load_mismatch_is_refused() {
+    let cluster = start_cluster().await;
+    let [leader, other, damaged] = list_nodes(&cluster).await;
+    let log = leader.get_log();
+    let remove_node = async |node: &Node| log.remove_member(node.config.member.replica).await;
+    remove_node(other).await.unwrap();
+    restart_without_row(damaged).await;
+    wait_until("a voter", || damaged.get_log().get_status().is_voter).await;
+    leader.upsert("other").await;
+    let error = remove_node(leader).await.unwrap_err();
+    assert!(error.to_string().contains("divergent"), "{error}");
 }
 
 #[tokio::test]
@@ -273,8 +297,8 @@ async fn a_replica_with_a_load_mismatch_sends_no_checkpoint() {
     tokio::time::sleep(2 * OBSERVATION_PERIOD).await;
     assert!(!receiver.has_row("other"));
     intact.start();
-    cluster.wait_until_converged().await;
     wait_for_state(source, Consistent).await;
+    cluster.wait_until_converged().await;
 }
 
 #[tokio::test]
@@ -292,7 +316,8 @@ async fn the_load_mismatch_of_a_sole_voter_ends_with_its_loaded_collections() {
     delete_stored_row(node);
     node.start();
     node.upsert("other").await;
-    assert_eq!(get_state(node), Disputed);
+    assert_eq!(get_state(node), Divergent);
+    assert_eq!(node.get_log().get_freshness_floor(TIMEOUT), None);
 
     node.commit(encode_command(Operation::DropCollection)).await;
     node.commit(encode_create_collection()).await;
