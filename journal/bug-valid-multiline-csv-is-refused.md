@@ -7,3 +7,7 @@ Found by an independent tester of the import fixes (a model).
 **Fix.** That id must have the type of the record's own. If both are text, the file is ambiguous and stays refused.
 
 **Test.** `line_of_text_is_no_row_beside_an_integer_id` failed before the fix. The tester's script passes.
+
+**Later.** A reviewer (a model) saw that even a file with every cell quoted was refused if its ids were text, so no way of writing it helped.
+A quoted name in the header, or a doubled quote in the first line of a cell, now shows that the writer quotes, and the message advises
+quoting everything. `quoted_header_or_doubled_quote_shows_that_a_file_uses_quoting` failed before.

@@ -164,29 +164,27 @@ impl CsvSource {
         }
     }
 
-    /// Returns whether a line of the multiline `record` is a row with another id, if its quotes are
-    /// ignored. Ordinary text has such lines if the delimiter is a comma, and text beside an integer
-    /// id is no id.
-    fn has_hidden_row(&self, record: &ByteRecord) -> bool {
+    /// Returns the other ids in the lines of the multiline `record` that are rows if its quotes are
+    /// ignored. Ordinary text has such lines if the delimiter is a comma.
+    fn find_hidden_ids(&self, record: &ByteRecord) -> Vec<String> {
         let Self {
             names,
             args,
             delimiter,
             ..
         } = self;
-        let convert = |record: &_| convert_untyped_record(record, names, args, TextType::String);
-        let id = convert(record).ok().map(|row| row.id);
-        let is_other_row = |line: &[u8]| {
-            let cells = line.split(|byte| byte == delimiter).collect();
-            convert(&cells).is_ok_and(|row| {
-                id.as_ref().is_none_or(|id| {
-                    let types = [id, &row.id].map(|id| TextType::from_value(id));
-                    row.id != *id && types != [TextType::Integer, TextType::String]
-                })
-            })
+        if *delimiter == b',' {
+            return Vec::new();
+        }
+        let parse_id = |record: &_| {
+            let row = convert_untyped_record(record, names, args, TextType::String);
+            row.ok().map(|row| row.id)
         };
-        *delimiter != b','
-            && (Vec::from_iter(record).join(delimiter).split(is_line_end)).any(is_other_row)
+        let record_id = parse_id(record);
+        (Vec::from_iter(record).join(delimiter).split(is_line_end))
+            .filter_map(|line| parse_id(&line.split(|byte| byte == delimiter).collect()))
+            .filter(|id| Some(id) != record_id.as_ref())
+            .collect()
     }
 
     /// Returns the next record that has a cell which is not blank.
@@ -222,6 +220,8 @@ impl CsvSource {
     ) -> Result<()> {
         // One multiline record that hides no row shows that the file's writer uses quoting.
         let (mut ambiguous_index, mut uses_quoting) = (None, false);
+        // Words are not ids in a file whose ids are all integers.
+        let (mut hides_only_words, mut has_text_id) = (false, false);
         let mut alignments: Vec<_> = self.header.iter().map(Alignment::new).collect();
         while let Some(records) = self.read_chunk()? {
             let Self { names, args, .. } = &self;
@@ -236,9 +236,13 @@ impl CsvSource {
                     "row index {row_index}: a cell starts with a quote and spans lines that are complete rows; {QUOTING_HINT}, or use JSON Lines"
                 );
                 if !uses_quoting && is_multiline(record) {
-                    uses_quoting = !self.has_hidden_row(record);
+                    let ids = self.find_hidden_ids(record);
+                    uses_quoting = ids.is_empty();
+                    hides_only_words |= row.is_ok() && ids.iter().all(|id| is_prose(id));
                     ambiguous_index.get_or_insert(*row_index);
                 }
+                has_text_id |= (row.as_ref())
+                    .is_ok_and(|row| TextType::from_value(&row.id) != TextType::Integer);
                 if row.and_then(|row| validator.validate_row(row)).is_ok() {
                     valid_rows.push((*row_index, split_cells(record, names)?));
                 }
@@ -253,9 +257,11 @@ impl CsvSource {
                 }
             }
         }
+        uses_quoting |=
+            self.reader.get_ref().has_writer_quotes || (hides_only_words && !has_text_id);
         if let Some(row_index) = ambiguous_index.filter(|_| !uses_quoting) {
             bail!(
-                "row index {row_index}: a cell starts with a quote and spans a line that is a complete row; {QUOTING_HINT}, or use JSON Lines"
+                "row index {row_index}: a cell starts with a quote and spans a line that is a complete row; write the file with all cells and names quoted, or use JSON Lines"
             );
         }
         for (name, alignment) in self.names.iter().zip(alignments) {
@@ -304,6 +310,11 @@ impl CsvSource {
         };
         profiles.into_iter().map(choose_type).collect()
     }
+}
+
+/// Returns whether `text` has several words or no digit, unlike `099` or `A7`.
+fn is_prose(text: &str) -> bool {
+    text.trim().contains(' ') || !text.contains(|character: char| character.is_ascii_digit())
 }
 
 fn is_line_end(byte: &u8) -> bool {

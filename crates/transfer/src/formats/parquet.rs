@@ -27,7 +27,7 @@ use super::decimals::DecimalEncoderFactory;
 use super::fields::Record;
 use super::infinity::InfinityEncoderFactory;
 use super::pandas::{PandasMetadata, RangeIndex};
-use super::parquet_json::JsonEncoderFactory;
+use super::parquet_json::{JsonEncoderFactory, check_json_columns};
 use super::parquet_schema::create_reader_builder;
 use super::parquet_times::{TimeEncoderFactory, check_times};
 use super::partitions::{InputFile, Partition};
@@ -278,6 +278,7 @@ impl RowSource for ParquetSource {
                 )));
             }
             check_times(line)?;
+            check_json_columns(line)?;
             let mut record = Record::parse(line, args)?;
             // Of two directories with one column name, the nearer one comes first.
             for (name, json) in range_field.iter().chain(partition_fields) {

@@ -3,12 +3,14 @@
 use std::fs::File;
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use arrow_schema::{DataType, FieldRef, Fields, Schema};
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
 };
 use parquet::basic::{ConvertedType, LogicalType, Type as PhysicalType};
+use parquet::errors::ParquetError;
+use parquet::file::metadata::ParquetMetaDataReader;
 use parquet::schema::types::{ColumnDescPtr, SchemaDescriptor, Type, TypePtr};
 use tidegate_core::validation::quote;
 
@@ -94,7 +96,17 @@ impl FieldConverter<'_> {
             }
             DataType::Struct(fields) => DataType::Struct(self.convert_fields(fields)?),
             DataType::Map(entries, is_sorted) => {
-                DataType::Map(self.convert_field(entries)?, *is_sorted)
+                let entries = self.convert_field(entries)?;
+                if let DataType::Struct(fields) = entries.data_type()
+                    && let Some(key_type) = fields.first().map(|key| key.data_type())
+                {
+                    ensure!(
+                        !key_type.is_nested() && !key_type.is_floating(),
+                        "column {} has a map with keys of type {key_type}; cast them to strings",
+                        quote(field.name())
+                    );
+                }
+                DataType::Map(entries, *is_sorted)
             }
             DataType::List(item) => DataType::List(self.convert_field(item)?),
             DataType::LargeList(item) => DataType::LargeList(self.convert_field(item)?),
@@ -128,8 +140,25 @@ impl FieldConverter<'_> {
     }
 }
 
+/// Names the column if Arrow cannot parse the schema that Polars records for 128-bit integers. In
+/// the Parquet schema they are 16 bytes without a type.
+fn explain_schema_error(file: &File, error: ParquetError) -> anyhow::Error {
+    if error.to_string().contains("bit width of 128")
+        && let Ok(metadata) = ParquetMetaDataReader::new().parse_and_finish(file)
+        && let Some(column) = (metadata.file_metadata().schema_descr().columns().iter())
+            .find(|column| column.type_length() == 16 && column.logical_type_ref().is_none())
+    {
+        return anyhow!(
+            "column {} has 128-bit integers; cast them to 64 bits, decimals or strings",
+            quote(&column.path().parts()[0])
+        );
+    }
+    error.into()
+}
+
 pub(super) fn create_reader_builder(file: File) -> Result<ParquetRecordBatchReaderBuilder<File>> {
-    let mut metadata = ArrowReaderMetadata::load(&file, ArrowReaderOptions::new())?;
+    let mut metadata = ArrowReaderMetadata::load(&file, ArrowReaderOptions::new())
+        .map_err(|error| explain_schema_error(&file, error))?;
     let (schema, physical_schema) = (metadata.schema(), metadata.parquet_schema());
     refuse_variants(physical_schema.root_schema())?;
     let is_from_spark = (schema.metadata().keys()).any(|key| key.starts_with("org.apache.spark."));

@@ -296,3 +296,30 @@ fn line_of_text_is_no_row_beside_an_integer_id() {
     let rows = read_bytes("rows.csv", "id;note;vector\n2;\"a\nb; c\";[1, 2]", &[]);
     assert_eq!(describe_rows(rows), [r#"2 {"note":"a\nb; c"}"#]);
 }
+
+#[test]
+fn text_id_that_stray_quotes_merge_with_an_integer_id_is_refused() {
+    for rows in [
+        "100\t\"open\n099\tmonitor 27\"\t[1,3]",
+        "100\t\"open\nA7\tmonitor 27\"\t[1,3]",
+        "100\t\"open\nbeta\tmonitor 27\"\t[1,3]\nalpha\tok\t[1,1]",
+        "1\t\"Save\"\t[1,1]\n2\t\"open\n3\tmonitor 27\"\t[1,3]",
+    ] {
+        let error = read_bytes("rows.tsv", format!("id\tnote\tvector\n{rows}"), &[]).unwrap_err();
+        assert!(error.to_string().contains("complete row"), "{error}");
+    }
+    let text = "id;note;vector\n2;\"a\nroom 7; c\";[1, 2]";
+    let rows = read_bytes("rows.csv", text, &[]);
+    assert_eq!(describe_rows(rows), [r#"2 {"note":"a\nroom 7; c"}"#]);
+}
+
+#[test]
+fn quoted_header_or_doubled_quote_shows_that_a_file_uses_quoting() {
+    for text in [
+        "\"id\"\t\"note\"\t\"vector\"\n\"a\"\t\"x\ny\tz\"\t\"[1,2]\"",
+        "id\tnote\tvector\na\t\"x\ny\tz\"\t[1,2]\nb\t\"27\"\" wide\"\t[1,3]",
+    ] {
+        let rows = read_bytes("rows.tsv", text, &[]);
+        assert_eq!(describe_rows(rows)[0], r#"a {"note":"x\ny\tz"}"#);
+    }
+}

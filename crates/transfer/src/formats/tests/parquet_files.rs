@@ -423,7 +423,7 @@ fn json_column_becomes_its_value() {
         assert_eq!(read(declaration, text).as_deref(), Ok(expected));
     }
     let error = read("optional binary x (JSON);", r#"1,"y":2"#).unwrap_err();
-    assert!(error.contains("invalid JSON"), "{error}");
+    assert_eq!(error, r#"row index 0: column "x" has invalid JSON"#);
 }
 
 #[test]
@@ -435,4 +435,50 @@ fn map_keeps_the_keys_of_null_values() {
     builder.append(true).unwrap();
     let row = read_row(Int8Array::from(vec![1]), Arc::new(builder.finish()));
     assert_eq!(row.unwrap().attributes, r#"{"x":{"a":null,"b":1}}"#);
+}
+
+fn create_map(keys: ArrayRef) -> ArrayRef {
+    use arrow_array::{MapArray, StructArray};
+    use arrow_schema::Field;
+    let values: ArrayRef = Arc::new(Int8Array::from(vec![7]));
+    let entries = StructArray::try_from(vec![("key", keys), ("value", values)]).unwrap();
+    let field = Field::new_struct("entries", entries.fields().clone(), false);
+    let offsets = ListArray::from_iter_primitive::<Float64Type, _, _>([Some([None])]);
+    let offsets = offsets.offsets().clone();
+    Arc::new(MapArray::new(field.into(), offsets, entries, None, false))
+}
+
+#[test]
+fn map_keys_become_their_text() {
+    let cases: [(ArrayRef, _); 3] = [
+        (Arc::new(Int8Array::from(vec![-1])), "-1"),
+        (
+            Arc::new(arrow_array::BooleanArray::from(vec![true])),
+            "true",
+        ),
+        (Arc::new(Date32Array::from(vec![1])), "1970-01-02"),
+    ];
+    for (keys, expected) in cases {
+        let row = read_row(Int8Array::from(vec![1]), create_map(keys));
+        let expected = json!({"x": {expected: 7}});
+        assert_eq!(row.unwrap().attributes, expected.to_string());
+    }
+}
+
+#[test]
+fn unsupported_type_is_refused_with_its_column() {
+    let float_map = create_map(Arc::new(Float32Array::from(vec![1.5])));
+    for (bytes, expected) in [
+        (
+            encode_parquet([("x", float_map)]),
+            r#"column "x" has a map with keys of type Float32"#,
+        ),
+        (
+            include_bytes!("fixtures/int128.parquet").to_vec(),
+            r#"column "x" has 128-bit integers"#,
+        ),
+    ] {
+        let error = read_bytes("rows.parquet", bytes, &[]).unwrap_err();
+        assert!(error.to_string().contains(expected), "{error}");
+    }
 }
