@@ -9,7 +9,6 @@ if that log ended before the first differing sample, and here it ended just afte
 **Fix.** From the comparison that starts a dispute on, a node records how far its opponent has committed and applied.
 A log that ends before that, with older rows, is no longer the disputed one.
 
-**Cost.** None. The positions are kept in memory and need cluster version 3. A node that restarts and never hears the old
-opponent again has only the former rule; keeping the lagging replica stopped until the dispute has ended avoids the race.
+That rule caused [another bug](bug-shortened-log-ends-dispute.md), whose fix replaced it.
 
 **Test.** `a_dispute_ends_when_the_emptied_opponent_has_copied_entries_past_its_start`.

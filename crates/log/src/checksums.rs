@@ -8,33 +8,27 @@ mod votes;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::future::{OptionFuture, join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidegate_core::{ClusterVersion, Error, ErrorCode, Result, Timestamp};
+use tidegate_core::{ClusterVersion, Error, ErrorCode, Result};
 use tidegate_store::{ChecksumHistory, ChecksumSample, Store};
 use tokio::sync::Notify;
 
-use self::markers::Markers;
+use self::markers::{Dispute, Markers};
 use self::votes::Votes;
 use crate::config::ReplicaId;
 use crate::context::Context;
 use crate::host::spawn_blocking;
-use crate::rejoin::LogPosition;
 use crate::transport::{PeerError, Request, RequestError, Response};
 use crate::{ReplicatedLog, admin};
 
 const COMPARISON_INTERVAL: Duration = Duration::from_secs(1);
 /// Replicas that are more seconds apart than this are not compared.
 const REPORTED_SAMPLE_COUNT: usize = 16;
-
-/// The voters whose rows differ from a node's, each with the timestamp of a sample that differed.
-type Disputes = BTreeMap<ReplicaId, Timestamp>;
-/// The committed entry and the applied timestamp that each of those voters has reached.
-type OpponentPositions = BTreeMap<ReplicaId, (Option<LogPosition>, Timestamp)>;
 
 /// The result of comparing checksums, from best to worst.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -67,6 +61,7 @@ pub(crate) struct Checksums {
     saved_markers: Mutex<Option<Markers>>,
     /// Mirrors `markers`, for the read path.
     is_divergent: AtomicBool,
+    empty_start_id: AtomicU64,
     /// Signals that a majority without this divergent node has just reported intact data.
     replacement_confirmed: Notify,
 }
@@ -81,8 +76,15 @@ impl Checksums {
         self.markers.lock().get_state()
     }
 
-    pub(crate) fn list_opponents(&self) -> BTreeSet<ReplicaId> {
-        self.markers.lock().disputes.keys().copied().collect()
+    /// Records that this start found neither a checkpoint nor a log entry.
+    pub(crate) fn record_empty_start(&self) {
+        (self.empty_start_id).store(rand::random_range(1..=u64::MAX), Ordering::Relaxed);
+    }
+
+    /// Returns a random id if this start found neither a checkpoint nor a log entry, and else 0.
+    /// The id is never stored, so no copy of a directory can pass for an emptied one.
+    pub(crate) fn get_empty_start_id(&self) -> u64 {
+        self.empty_start_id.load(Ordering::Relaxed)
     }
 
     /// Restores what earlier processes have found about the rows of `store`. `has_load_mismatch`
@@ -220,6 +222,7 @@ pub(crate) fn report_checksums(context: &Context) -> Result<Response, RequestErr
             report: build_report(context),
             is_unverified: markers.is_unverified,
             has_load_mismatch: markers.has_load_mismatch,
+            empty_start_id: context.checksums.get_empty_start_id(),
         })
     } else if !markers.is_unverified {
         Ok(Response::Checksums(build_report(context)))
@@ -275,7 +278,6 @@ pub(crate) async fn run_comparisons(context: Arc<Context>) {
     // A divergence from before the start must be proven again, because the start has reloaded the
     // rows. One that this process has proven is final, because a rebuild may be under way.
     let mut is_divergence_final = false;
-    let mut opponent_positions = OpponentPositions::new();
     loop {
         tokio::time::sleep(COMPARISON_INTERVAL).await;
         let membership = context.view.borrow().membership.clone();
@@ -290,12 +292,7 @@ pub(crate) async fn run_comparisons(context: Arc<Context>) {
             ))
         });
         let responses = join_all(requests).await;
-        let opponents = list_opponents(&context, responses.iter().flatten());
-        opponent_positions.retain(|replica, _| opponents.contains(replica));
-        for replica in opponents {
-            opponent_positions.entry(replica).or_default();
-        }
-        end_obsolete_disputes(&context, &voters, &mut opponent_positions).await;
+        end_obsolete_disputes(&context, &voters).await;
         let is_admitted = context.get_recovery_cause().is_none();
         // The lock keeps samples of the rows before an installation from verifying the new ones.
         checksums.update_markers(|markers| {
@@ -342,81 +339,33 @@ async fn call_peer(
     response.ok()?.ok()?.ok()
 }
 
-/// Returns the replicas that are in a dispute with this node, or whose `responses` may start one.
-fn list_opponents<'a>(
-    context: &Context,
-    responses: impl Iterator<Item = &'a (ReplicaId, Response)>,
-) -> BTreeSet<ReplicaId> {
-    let own_samples = build_report(context).samples;
-    let is_different = |other: &ChecksumSample| {
-        (own_samples.iter())
-            .any(|own| own.timestamp == other.timestamp && own.checksum != other.checksum)
-    };
-    let mut opponents = context.checksums.list_opponents();
-    for (replica, response) in responses {
-        if let Response::Checksums(report) | Response::ChecksumsWithDetails { report, .. } =
-            response
-            && report.samples.iter().any(is_different)
-        {
-            opponents.insert(*replica);
-        }
-    }
-    opponents
-}
-
 /// Ends the disputes with replicas that have been removed or emptied. An empty one may need this
 /// node's checkpoint before it can be compared again.
-async fn end_obsolete_disputes(
-    context: &Arc<Context>,
-    voters: &BTreeSet<ReplicaId>,
-    positions: &mut OpponentPositions,
-) {
+async fn end_obsolete_disputes(context: &Arc<Context>, voters: &BTreeSet<ReplicaId>) {
     let disputes = context.checksums.markers.lock().disputes.clone();
-    let disputes = &disputes;
-    join_all(positions.iter_mut().map(|(&replica, position)| async move {
-        let since = disputes.get(&replica).copied().unwrap_or_default();
-        let is_emptied = match call_peer(context, replica, Request::Describe).await {
-            Some(Response::Description(node))
-                if node.cluster_id == context.identity.get_cluster_id() =>
-            {
-                !node.has_data || has_only_older_entries(context, replica, since, position).await
-            }
-            _ => false,
-        };
-        if is_emptied || !voters.contains(&replica) {
+    join_all(disputes.into_iter().map(|(replica, dispute)| async move {
+        if !voters.contains(&replica) || is_emptied(context, replica, dispute).await {
             (context.checksums).update_markers(|markers| markers.disputes.remove(&replica));
         }
     }))
     .await;
 }
 
-/// Returns whether the log of `replica` ends before `timestamp` or before the position that it had
-/// reached, as it does after an emptied replica has copied a lagging one. Advances that position.
-/// A replica that still records the dispute has kept its rows, however short its log is.
-async fn has_only_older_entries(
-    context: &Arc<Context>,
-    replica: ReplicaId,
-    timestamp: Timestamp,
-    (max_committed, max_applied): &mut (Option<LogPosition>, Timestamp),
-) -> bool {
-    if context.required_version.get() < ClusterVersion::V3 {
-        return false;
-    }
-    let Some(Response::DescriptionWithDetails(node)) =
-        call_peer(context, replica, Request::DescribeWithDetails).await
-    else {
-        return false;
+/// Returns whether `replica` is empty, or has started empty since the report that `dispute` records.
+/// A short log proves neither, because damage or an older copy of the directory leaves one too.
+async fn is_emptied(context: &Arc<Context>, replica: ReplicaId, dispute: Dispute) -> bool {
+    let request = match dispute.empty_start_id {
+        Some(_) => Request::DescribeWithDetails,
+        None => Request::Describe,
     };
-    let (last_log, committed, applied) = (
-        node.0.report.last_log,
-        node.1.committed,
-        node.1.applied_timestamp,
-    );
-    *max_committed = committed.max(*max_committed);
-    *max_applied = applied.max(*max_applied);
-    !node.1.opponents.contains(&context.get_replica())
-        && ((applied < timestamp && committed == last_log)
-            || (applied < *max_applied && last_log < *max_committed))
+    let (node, empty_start_id) = match call_peer(context, replica, request).await {
+        Some(Response::DescriptionWithDetails(node)) => (node.0, node.1.empty_start_id),
+        Some(Response::Description(node)) => (node, 0),
+        _ => return false,
+    };
+    let is_empty = !node.has_data && node.report.last_log.is_none();
+    let has_started_empty = empty_start_id != 0 && dispute.empty_start_id != Some(empty_start_id);
+    node.cluster_id == context.identity.get_cluster_id() && (is_empty || has_started_empty)
 }
 
 fn collect_votes(
@@ -425,14 +374,19 @@ fn collect_votes(
     epoch: u32,
 ) -> Votes<'_> {
     let (mut samples, mut unverified) = (BTreeMap::new(), BTreeSet::new());
+    let mut empty_start_ids = BTreeMap::new();
     for (replica, response) in responses {
         let (report, is_unverified) = match response {
             Response::Checksums(report) => (report, false),
             Response::ChecksumsWithDetails {
                 report,
                 is_unverified,
+                empty_start_id,
                 ..
-            } => (report, is_unverified),
+            } => {
+                empty_start_ids.insert(replica, empty_start_id);
+                (report, is_unverified)
+            }
             _ => continue,
         };
         unverified.extend(is_unverified.then_some(replica));
@@ -444,6 +398,7 @@ fn collect_votes(
         voter_sets,
         samples,
         unverified,
+        empty_start_ids,
     }
 }
 

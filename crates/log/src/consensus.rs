@@ -230,7 +230,6 @@ impl Consensus {
         let details = NodeDetails {
             committed,
             committed_membership,
-            applied_timestamp: context.store.get_applied_timestamp(),
             seed_urls: context.config.seed_urls.clone(),
             has_unknown_removals: context.has_unknown_removals.load(Ordering::Acquire),
             member_history: context.member_history.borrow().clone(),
@@ -239,7 +238,7 @@ impl Consensus {
             // Admission removes the marker, so an admitted node answers without disk access.
             has_missing_entries: context.get_recovery_cause().is_some()
                 && (Marker::MissingEntries.is_present(&context.config.directory)).unwrap_or(true),
-            opponents: context.checksums.list_opponents(),
+            empty_start_id: context.checksums.get_empty_start_id(),
         };
         Ok((description, details))
     }

@@ -50,6 +50,9 @@ impl LogThread {
         seeds::check_own_seeds(&context, wal)?;
         if let Some(wal) = wal {
             member_history::rebuild_missing_history(&context, wal);
+            if wal.get_last_log_id().is_none() && context.store.get_checkpoint().is_none() {
+                context.checksums.record_empty_start();
+            }
         }
 
         let (stop_signal, stop) = watch::channel(false);

@@ -3,23 +3,32 @@
 //! Each marker is an empty file beside the row checkpoint. It needs no free block, cannot be torn,
 //! and goes wherever the rows are moved.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::{fs, io};
 
 use tidegate_core::Timestamp;
 use tidegate_store::file::{create_corruption_error, sync_directory};
 
-use super::{ChecksumState, Disputes};
+use super::ChecksumState;
+use crate::config::ReplicaId;
 
 const FILE_NAME_PREFIX: &str = "checksum-";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Dispute {
+    pub(super) since: Timestamp,
+    /// The [`super::Checksums::get_empty_start_id`] in the opponent's last report that differed.
+    /// Reports have none before cluster version 3.
+    pub(super) empty_start_id: Option<u64>,
+}
 
 /// Each timestamp is that of a sample that differed. Only a later one can end the difference.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Markers {
     pub(super) divergent_since: Option<Timestamp>,
     /// The voters whose rows differ from this node's, with no majority for either.
-    pub(super) disputes: Disputes,
+    pub(super) disputes: BTreeMap<ReplicaId, Dispute>,
     /// The rows are a copy of a peer's, and would repeat its faults in a comparison.
     pub(super) is_unverified: bool,
     /// A start loaded other rows than its checkpoint was written from.
@@ -64,8 +73,13 @@ impl Markers {
         let parse_timestamp = |text: &str| text.parse().ok().map(Timestamp);
         match Vec::from_iter(name.strip_prefix(FILE_NAME_PREFIX)?.split('-'))[..] {
             ["divergent", since] => self.divergent_since = Some(parse_timestamp(since)?),
-            ["disputed", replica, since] => {
-                (self.disputes).insert(replica.parse().ok()?, parse_timestamp(since)?);
+            ["disputed", replica, since, ref start_id @ ..] if start_id.len() <= 1 => {
+                let empty_start_id = start_id.first().map(|text| text.parse());
+                let dispute = Dispute {
+                    since: parse_timestamp(since)?,
+                    empty_start_id: empty_start_id.transpose().ok()?,
+                };
+                self.disputes.insert(replica.parse().ok()?, dispute);
             }
             ["unverified"] => self.is_unverified = true,
             ["load", "mismatch"] => self.has_load_mismatch = true,
@@ -76,7 +90,10 @@ impl Markers {
 
     fn format_names(&self) -> BTreeSet<String> {
         (self.disputes.iter())
-            .map(|(replica, since)| format!("disputed-{replica}-{}", since.0))
+            .map(|(replica, dispute)| match dispute.empty_start_id {
+                Some(start_id) => format!("disputed-{replica}-{}-{start_id}", dispute.since.0),
+                None => format!("disputed-{replica}-{}", dispute.since.0),
+            })
             .chain((self.divergent_since).map(|since| format!("divergent-{}", since.0)))
             .chain(self.is_unverified.then(|| "unverified".into()))
             .chain(self.has_load_mismatch.then(|| "load-mismatch".into()))

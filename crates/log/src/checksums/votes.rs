@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidegate_core::Timestamp;
 use tidegate_store::{Checksum, ChecksumSample};
 
-use super::markers::Markers;
+use super::markers::{Dispute, Markers};
 use crate::config::ReplicaId;
 
 pub(super) struct Votes<'a> {
@@ -14,6 +14,8 @@ pub(super) struct Votes<'a> {
     pub(super) samples: BTreeMap<ReplicaId, Vec<ChecksumSample>>,
     /// The replicas with [`Markers::is_unverified`].
     pub(super) unverified: BTreeSet<ReplicaId>,
+    /// The [`Dispute::empty_start_id`] of each replica that reports one.
+    pub(super) empty_start_ids: BTreeMap<ReplicaId, u64>,
 }
 
 impl Votes<'_> {
@@ -86,7 +88,7 @@ impl Votes<'_> {
                     let is_shared = checksums.filter(|&(_, other)| other == majority).count() > 1;
                     (markers.divergent_since).take_if(|since| is_shared && *since <= timestamp);
                     markers.has_load_mismatch &= !is_shared;
-                    markers.disputes.retain(|_, since| *since > timestamp);
+                    (markers.disputes).retain(|_, dispute| dispute.since > timestamp);
                     markers.is_unverified = false;
                     differences = Differences::default();
                 }
@@ -96,10 +98,15 @@ impl Votes<'_> {
                 }
                 None => {
                     for (replica, other) in self.iter_checksums(timestamp) {
+                        let since = markers.disputes.get(&replica).map(|dispute| dispute.since);
                         if other != own.checksum {
-                            markers.disputes.entry(replica).or_insert(timestamp);
+                            let dispute = Dispute {
+                                since: since.unwrap_or(timestamp),
+                                empty_start_id: self.empty_start_ids.get(&replica).copied(),
+                            };
+                            markers.disputes.insert(replica, dispute);
                             differences.from_peer = Some((own, other));
-                        } else if markers.disputes.get(&replica) <= Some(&timestamp) {
+                        } else if since <= Some(timestamp) {
                             markers.disputes.remove(&replica);
                         }
                     }
@@ -144,6 +151,7 @@ mod tests {
         let voter_sets = Vec::from_iter(voter_sets.iter().map(|set| set.iter().copied().collect()));
         let votes = Votes {
             voter_sets: &voter_sets,
+            empty_start_ids: BTreeMap::new(),
             samples: (0..).zip(replicas.iter().map(parse_samples)).collect(),
             unverified: (0..replicas.len() as ReplicaId)
                 .filter(|&replica| replicas[replica as usize].contains(char::is_uppercase))

@@ -278,6 +278,8 @@ pub(crate) enum Response {
         /// Whether the rows are an unverified copy.
         is_unverified: bool,
         has_load_mismatch: bool,
+        /// See [`NodeDetails::empty_start_id`].
+        empty_start_id: u64,
     },
     DescriptionWithDetails(Box<(NodeDescription, NodeDetails)>),
     /// In bytes, or `None` without a known limit.
@@ -381,7 +383,6 @@ pub(crate) struct NodeDetails {
     /// The last entry that it has and knows to be committed.
     pub(crate) committed: Option<LogPosition>,
     pub(crate) committed_membership: StoredMembership,
-    pub(crate) applied_timestamp: Timestamp,
     pub(crate) seed_urls: Vec<String>,
     /// Whether it may still take seeds that are no members to have been removed.
     pub(crate) has_unknown_removals: bool,
@@ -391,8 +392,8 @@ pub(crate) struct NodeDetails {
     /// Whether its log may lack entries that it has acknowledged.
     pub(crate) has_missing_entries: bool,
     pub(crate) is_diverged: bool,
-    /// The replicas that it is in a checksum dispute with.
-    pub(crate) opponents: BTreeSet<ReplicaId>,
+    /// A random id if its start found neither a checkpoint nor a log entry, and else 0.
+    pub(crate) empty_start_id: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

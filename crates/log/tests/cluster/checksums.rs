@@ -375,3 +375,25 @@ async fn a_dispute_outlasts_the_loss_of_the_opponents_last_entries() {
     tokio::time::sleep(2 * OBSERVATION_PERIOD).await;
     assert_eq!([intact, damaged].map(get_state), [Disputed; 2]);
 }
+
+#[tokio::test]
+async fn a_dispute_outlasts_a_rollback_of_the_opponent_to_before_its_start() {
+    let cluster = start_cluster().await;
+    for node in &cluster.nodes {
+        node.stop();
+        node.save_directory();
+        node.start();
+        cluster.wait_until_converged().await;
+    }
+    let [intact, damaged, _] = create_dispute(&cluster, delete_stored_row_and_checksum).await;
+    intact.stop();
+    intact.roll_back_directory();
+    intact.start();
+    tokio::time::sleep(2 * OBSERVATION_PERIOD).await;
+    assert_eq!(get_state(damaged), Disputed);
+
+    shut_down(damaged).await;
+    damaged.start();
+    tokio::time::sleep(2 * OBSERVATION_PERIOD).await;
+    assert_eq!(get_state(damaged), Disputed);
+}
