@@ -19,5 +19,6 @@ higher number would [stop a healthy majority](bug-mixed-recoveries-stop-majority
 
 **Tests.** `a_descendant_epoch_of_the_released_build_is_no_branch` and
 `a_node_that_is_an_epoch_behind_recovers_with_the_released_build` in `crates/cli/tests/upgrade`.
-`a_descendant_epoch_of_the_released_build_is_no_branch_after_a_purge` is an expected failure. It accepts either outcome of its write,
-which committed in one run for a reason that we did not trace.
+`a_descendant_epoch_of_the_released_build_is_no_branch_after_a_purge` is an expected failure. Its write used to commit, in 2 of 42 traced runs, when all segment files were still present.
+The test waited for the log's size metric, but a purged segment's file stays until a later segment reuses it, and a restart reads it again.
+It now waits until the old files are gone.

@@ -604,6 +604,9 @@ impl Admission<'_> {
             if self.get_last_log() >= fence.last_log {
                 return None;
             }
+            if self.newest.is_some() && !self.is_listed() {
+                return Some(RecoveryCause::NotMember);
+            }
             // Without a leader, only a member that does not answer can supply or lower the fence.
             let voters = self.newest.iter().flat_map(|newest| &newest.report.voters);
             let has_failed = |replica: &ReplicaId| {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidegate_core::command::restore::is_staging_name;
 use tidegate_core::validation::validate_collection_name;
-use tidegate_core::{CollectionId, Error, Result, Watermark};
+use tidegate_core::{CollectionId, Error, Result, SessionToken, Watermark};
 use tidegate_index::ReadTarget;
 use tidegate_proto::{DumpHeader, DumpRequest, DumpResponse, DumpedCollection, OnLag};
 use tidegate_store::{Snapshot, TableView};
@@ -13,7 +13,7 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use crate::LogNode;
 use crate::gate::{GateOutcome, ReadRequirements};
-use crate::reads::copy_row;
+use crate::reads::{attach_token, build_no_cluster_error, copy_row};
 
 /// Each dump keeps the row versions of its snapshot in memory.
 pub(crate) const MAX_CONCURRENT_DUMPS: usize = 4;
@@ -69,10 +69,17 @@ impl LogNode {
                 .filter(|table| !is_staging_name(&table.get_collection().name))
                 .map(get_id)
                 .collect(),
-            Some(name) => vec![snapshot.find_table(name).map(get_id).ok_or_else(|| {
-                Error::collection_not_found(name)
-                    .with_watermark(Watermark(snapshot.get_timestamp()))
-            })?],
+            Some(name) => {
+                let Some(table) = snapshot.find_table(name) else {
+                    let watermark = Watermark(snapshot.get_timestamp());
+                    let identity = (self.replica.log.get_cluster_identity())
+                        .ok_or_else(|| build_no_cluster_error(watermark))?;
+                    let token = SessionToken::extend(requirements.token, identity, watermark.0);
+                    let error = Error::collection_not_found(name);
+                    return Err(attach_token(error, token.encode(), watermark));
+                };
+                vec![get_id(table)]
+            }
         };
         if let [id] = collections[..] {
             snapshot.restrict_to_collection(id);

@@ -4,6 +4,7 @@
 mod deletes;
 mod divergence;
 mod fixture;
+mod forced_recovery;
 mod freshness;
 mod guards;
 mod index_nodes;

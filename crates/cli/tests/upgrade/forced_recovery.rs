@@ -1,5 +1,6 @@
 //! `proceed-without` in a cluster of mixed releases.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -66,6 +67,12 @@ async fn proceed_without(
         })
         .await?;
     }
+    request_recovery(cluster, receiver, missing).await
+}
+
+/// Tells the running `receiver` once to proceed without `missing`.
+async fn request_recovery(cluster: &LocalCluster, receiver: usize, missing: usize) -> Result<()> {
+    let missing_id = &cluster.nodes[missing].description.id;
     let (path, body) = (
         "/v1/cluster/proceed-without",
         json!({"node_ids": [missing_id]}),
@@ -101,14 +108,29 @@ async fn stop_all_and_roll_back_last_node(
     copy_directory(&copy, &data_directory)
 }
 
-async fn write_past_retention(nodes: &[Node]) -> Result<()> {
-    // About 8 MiB, of which the log retains one.
+fn list_segment_paths(node: &Node) -> Result<Vec<PathBuf>> {
+    let entries = std::fs::read_dir(node.description.data_dir.join("log"))?;
+    let mut paths = Result::<Vec<_>>::from_iter(entries.map(|entry| Ok(entry?.path())))?;
+    paths.retain(|path| path.extension().is_some_and(|extension| extension == "wal"));
+    ensure!(!paths.is_empty(), "the log has no segment");
+    Ok(paths)
+}
+
+/// Writes about 200 KiB.
+async fn write_large_rows(node: &Node) -> Result<()> {
     let attributes = json!({"text": "x".repeat(1000)});
     let build_row =
         |index: u32| json!({"id": index.to_string(), "vector": [1, 2], "attributes": attributes});
     let write = json!({"upserts": Value::from_iter((0..200).map(build_row))});
+    expect_success(node, Method::POST, "notes/write", write)
+        .await
+        .map(drop)
+}
+
+async fn write_past_retention(nodes: &[Node]) -> Result<()> {
+    // About 8 MiB, of which the log retains one.
     for _ in 0..40 {
-        expect_success(&nodes[1], Method::POST, "notes/write", write.clone()).await?;
+        write_large_rows(&nodes[1]).await?;
     }
     for node in nodes {
         wait_until("the log to be truncated", async || {
@@ -257,11 +279,26 @@ async fn stop_after_consecutive_epochs(is_log_purged: bool) -> Result<(TempDir, 
         cluster.heal().await?;
         cluster.wait_until_healthy().await?;
         upsert_row(&cluster.nodes[0], "common").await?;
-        cluster.nodes[2].kill().await?;
+        match is_log_purged {
+            // The checkpoint before the stop stores the commit position, and so the committed epoch.
+            true => cluster.nodes[2].terminate().await?,
+            false => cluster.nodes[2].kill().await?,
+        }
         recover_and_write(&mut cluster, [0, 1, 2], id).await?;
     }
     if is_log_purged {
+        let old_segments = list_segment_paths(&cluster.nodes[0])?;
         write_past_retention(&cluster.nodes[..2]).await?;
+        // A purged segment stays until a later one reuses its file, and a restart reads it again.
+        wait_until("the old segments to be removed", async || {
+            write_large_rows(&cluster.nodes[1]).await?;
+            ensure!(
+                !old_segments.iter().any(|path| path.exists()),
+                "{old_segments:?}"
+            );
+            Ok(())
+        })
+        .await?;
     }
     cluster.kill_nodes(&[0, 1]).await?;
     empty_directory(&cluster.nodes[1].description.data_dir)?;
@@ -285,19 +322,49 @@ async fn a_node_that_is_an_epoch_behind_recovers_with_the_released_build() -> Re
     assert_only_kept_row(&cluster.nodes[2]).await
 }
 
-/// The write is an expected failure that does not show in every run, so either outcome is accepted; see
-/// journal/bug-mixed-cluster-reports-false-branch.md. The upgrade must always recover the rows.
+/// An open bug: `journal/bug-mixed-cluster-reports-false-branch.md`. The upgrade must recover the rows.
 #[tokio::test]
 #[ignore = "needs the released binary"]
+#[should_panic(expected = "no write commits before node 0 is upgraded")]
 async fn a_descendant_epoch_of_the_released_build_is_no_branch_after_a_purge() {
     let (_directory, mut cluster) = stop_after_consecutive_epochs(true).await.unwrap();
     cluster.heal().await.unwrap();
-    let write = upsert_row(&cluster.nodes[0], "kept");
+    let (node, write) = (&cluster.nodes[0], build_upsert("new"));
+    let write = expect_success(node, Method::POST, "notes/write", write);
     let written = tokio::time::timeout(3 * OBSERVATION_TIME, write).await;
+    let is_acknowledged = written.map(Result::unwrap).is_ok();
     (cluster.restart_with_binary(0, get_current_binary()).await).unwrap();
     cluster.wait_until_healthy().await.unwrap();
     assert_only_kept_row(&cluster.nodes[2]).await.unwrap();
-    if !matches!(written, Ok(Ok(()))) {
-        eprintln!("expected failure: no write commits before node 0 is upgraded");
-    }
+    assert!(
+        is_acknowledged,
+        "no write commits before node 0 is upgraded"
+    );
+    let get = json!({"ids": ["new"], "consistency": "strong"});
+    let response = expect_success(&cluster.nodes[2], Method::POST, "notes/get", get).await;
+    assert_eq!(response.unwrap()["rows"][0]["id"], "new");
+}
+
+#[tokio::test]
+#[ignore = "needs the released binary"]
+async fn a_released_leader_without_a_quorum_does_not_prevent_a_forced_recovery() -> Result<()> {
+    let (_directory, mut cluster) = start_mixed_cluster(&[]).await?;
+    let leader = cluster.wait_for_leader().await?;
+    let [follower, missing] = [1, 2].map(|offset| (leader + offset) % 3);
+    upsert_row(&cluster.nodes[leader], "kept").await?;
+    cluster.kill_nodes(&[follower, missing]).await?;
+    // The leader has no successor to resign to once it has not heard from the follower.
+    tokio::time::sleep(OBSERVATION_TIME).await;
+    let node = &mut cluster.nodes[follower];
+    empty_directory(&node.description.data_dir)?;
+    node.description.command[0] = get_current_binary().display().to_string();
+    node.restart()?;
+    wait_until("a heartbeat", async || {
+        let status = node.endpoint.get_status().await?;
+        ensure!(status["leader_id"].is_string(), "{status}");
+        Ok(())
+    })
+    .await?;
+    request_recovery(&cluster, follower, missing).await?;
+    assert_only_kept_row(&cluster.nodes[follower]).await
 }

@@ -22,6 +22,7 @@ pub(crate) use self::memory::find_memory_shortage;
 use crate::config::ReplicaId;
 use crate::context::Context;
 use crate::transport::{Lane, Request, Response};
+use crate::view::is_quorum;
 
 const PING_INTERVAL: Duration = Duration::from_millis(500);
 /// The interval on the leader, and on a node without one.
@@ -171,9 +172,16 @@ pub(crate) fn is_cut_off(context: &Context) -> bool {
 fn may_reach_leader(context: &Context) -> bool {
     let peers = context.health.list_peer_healths();
     let view = context.view.borrow();
+    let list_reachable = || {
+        peers
+            .keys()
+            .copied()
+            .chain([context.get_replica()])
+            .collect()
+    };
     view.leader.is_some()
         || peers.values().any(|health| health.leader.is_some())
-        || 1 + peers.keys().filter(|&&peer| view.is_voter(peer)).count() >= view.get_quorum_size()
+        || is_quorum(&view.membership, &list_reachable())
 }
 
 /// Pings `replica`. The round trip counts from `due_at`, and so includes this node's own delay.

@@ -251,3 +251,18 @@ async fn restored_rows_found_a_new_cluster() {
     cluster.wait_until_converged().await;
     assert!(cluster.nodes[0].has_row("restored"));
 }
+
+#[tokio::test]
+async fn a_replica_that_is_removed_while_it_catches_up_reports_that_it_is_not_a_member() {
+    let cluster = Cluster::start(3, |_| {}).await;
+    let order = cluster.order_by_leadership().await;
+    let [leader, removed] = [0, 2].map(|rank| &cluster.nodes[order[rank]]);
+    removed.stop();
+    leader.upsert("a").await;
+    removed.start();
+    removed.delay_log_delivery(2 * TIMEOUT);
+    removed.wait_for_cause_text("catching up").await;
+    let (log, replica) = (leader.get_log(), removed.config.member.replica);
+    complete_removal(|| log.remove_member(replica)).await;
+    removed.wait_for_cause_text("does not list").await;
+}

@@ -204,7 +204,7 @@ impl<S> Reader<S> {
 }
 
 /// An error that is not retryable is an answer from the snapshot too, so the session must cover it.
-fn attach_token(error: Error, token: String, watermark: Watermark) -> Error {
+pub(crate) fn attach_token(error: Error, token: String, watermark: Watermark) -> Error {
     if error.code.is_retryable() {
         return error;
     }

@@ -12,7 +12,9 @@ use smallvec::SmallVec;
 use tidegate_core::command::CommandOutcome;
 use tidegate_core::limits::DEFAULT_WRITE_TIMEOUT_MS;
 use tidegate_core::validation::{parse_request_id, parse_timeout, parse_token};
-use tidegate_core::{Command, Error, ErrorCode, Result, RowKey, SessionToken, Timestamp};
+use tidegate_core::{
+    ClusterVersion, Command, Error, ErrorCode, Result, RowKey, SessionToken, Timestamp,
+};
 use tidegate_proto::{WriteOperation, WriteResponse};
 
 pub(crate) use self::admission::WriteAdmission;
@@ -90,7 +92,22 @@ impl LogNode {
             // The first poll may run on a thread of idle priority, which must take no lock of the log.
             tokio::task::yield_now().await;
         }
+        self.resolve_required_version(&write).await?;
         self.commit_prepared(write).await
+    }
+
+    /// Waits for the cluster's version if the one that this node knows would refuse `write`.
+    /// [`Self::commit_rows`] does that for a costly write.
+    async fn resolve_required_version(&self, write: &PreparedWrite) -> Result<()> {
+        let log = &self.replica.log;
+        let version = log.get_cluster_version();
+        if version < ClusterVersion::CURRENT
+            && !write.may_be_costly
+            && version < (Command::decode(&write.command)?.operation).get_required_version()
+        {
+            log.resolve_cluster_version(write.deadline).await?;
+        }
+        Ok(())
     }
 
     /// Commits a write. It returns after a quorum has flushed it to disk.

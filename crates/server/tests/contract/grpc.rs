@@ -6,7 +6,7 @@ use futures::channel::mpsc;
 use futures::future::join_all;
 use serde_json::json;
 use tidegate_core::limits::MAX_REQUEST_BYTES;
-use tidegate_core::{Error, ErrorCode};
+use tidegate_core::{Error, ErrorCode, SessionToken};
 use tidegate_proto::*;
 use tonic::{Code, Streaming};
 use tonic_health::pb::health_check_response::ServingStatus;
@@ -338,4 +338,38 @@ async fn health_follows_readiness_and_reflection_lists_the_service() {
         &services,
         &["tidegate.v1.Tidegate", "grpc.health.v1.Health"],
     );
+}
+
+#[tokio::test]
+async fn the_dump_of_an_absent_collection_returns_a_token_that_covers_its_watermark() {
+    let node = TestNode::start().await;
+    let mut client = node.connect_unary();
+    let written = client.write(create_write("a", &[1.0, 0.0])).await;
+    let sent_token = written.unwrap().into_inner().token;
+    client.write(create_write("b", &[0.0, 1.0])).await.unwrap();
+    let request = DumpRequest {
+        collection: "absent".to_owned(),
+        options: create_read_options(&sent_token),
+    };
+    let error = expect_error(client.dump(request).await, Code::NotFound);
+    let mut expected: SessionToken = sent_token.parse().unwrap();
+    expected.advance(expected.get_identity(), error.watermark.unwrap().0);
+    assert_eq!(error.token, Some(expected.encode()));
+}
+
+#[tokio::test]
+async fn a_node_that_has_not_joined_does_not_refuse_a_restore_for_the_cluster_version() {
+    let silent_seed = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let seed_url = format!("http://{}", silent_seed.local_addr().unwrap());
+    let node = TestNode::start_with(|config| config.node.seed_urls = vec![seed_url]).await;
+    let request = CommitRestoreRequest {
+        options: Some(WriteOptions {
+            timeout_ms: Some(200),
+            ..Default::default()
+        }),
+        ..Default::default()
+    };
+    let result = node.connect_unary().commit_restore(request).await;
+    let error = expect_error(result, Code::Unavailable);
+    assert_eq!(error.code, ErrorCode::Unavailable);
 }

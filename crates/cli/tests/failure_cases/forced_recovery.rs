@@ -1,0 +1,103 @@
+//! What remains of the writes that a forced recovery loses.
+
+use anyhow::{Result, ensure};
+use serde_json::json;
+use tidegate_check::cluster::ClusterOptions;
+use tidegate_check::faults::disk::empty_directory;
+use tidegate_check::transport::Method;
+use tidegate_check::wait::wait_until;
+use tidegate_client::{Connection, ConnectionOptions};
+use tidegate_core::{ClusterVersion, ErrorCode, SessionToken};
+use tidegate_proto::PullChangesRequest;
+
+use crate::fixture::*;
+
+struct LostWrite {
+    commit: Commit,
+    /// The index of the paused node that has the write.
+    paused_index: usize,
+    /// The index of a node of the new epoch.
+    serving_index: usize,
+}
+
+/// Commits row 20 and loses it in a forced recovery.
+async fn lose_write(fixture: &mut Fixture) -> Result<LostWrite> {
+    let (leader, follower) = fixture.find_roles().await?;
+    let lagging = 3 - leader - follower;
+    let kept = fixture.clients[leader].load_rows(0..20).await?;
+    fixture.clients[lagging].get_rows(0..1, &kept.token).await?;
+    fixture.cluster.nodes[lagging].kill().await?;
+    let commit = fixture.clients[leader].load_rows(20..21).await?;
+    (fixture.clients[leader].get_rows(20..21, &commit.token)).await?;
+
+    fixture.cluster.nodes[leader].pause();
+    fixture.cluster.nodes[follower].kill().await?;
+    empty_directory(&fixture.cluster.nodes[follower].description.data_dir)?;
+    fixture.cluster.nodes[follower].restart()?;
+    fixture.cluster.nodes[lagging].restart()?;
+    fixture.proceed_without(leader, lagging).await?;
+    Ok(LostWrite {
+        commit,
+        paused_index: leader,
+        serving_index: lagging,
+    })
+}
+
+#[tokio::test]
+async fn a_node_whose_log_has_diverged_answers_no_pull() -> Result<()> {
+    let mut fixture =
+        Fixture::start_with(&ClusterOptions::new(BINARY, 3).with_shards(2, 1)).await?;
+    let settings = fixture.cluster.wait_until_settled().await?;
+    let request = PullChangesRequest {
+        layout: get_timestamp(&settings["active"], "layout"),
+        max_cluster_version: ClusterVersion::CURRENT.to_number(),
+        ..PullChangesRequest::default()
+    };
+    let pull_changes = async |fixture: &Fixture, index: usize| {
+        let url = &fixture.cluster.nodes[index].description.url;
+        let connection = Connection::new(url, &ConnectionOptions::default())?;
+        connection.call(request).await
+    };
+    for index in 0..3 {
+        wait_until("a pull", async || Ok(pull_changes(&fixture, index).await?)).await?;
+    }
+
+    let diverged = lose_write(&mut fixture).await?.paused_index;
+    fixture.cluster.nodes[diverged].resume();
+    wait_until("the node to stop as diverged", async || {
+        let status = fixture.clients[diverged].0.get_status().await?;
+        let cause = status["recovery_cause"].to_string();
+        ensure!(cause.contains("move the directory away"), "{status}");
+        Ok(())
+    })
+    .await?;
+    let result = pull_changes(&fixture, diverged).await;
+    assert_eq!(
+        result.err().map(|error| error.code),
+        Some(ErrorCode::NotReady)
+    );
+    Ok(())
+}
+
+/// An open bug: `journal/bug-merged-token-hides-lost-write.md`.
+#[tokio::test]
+#[should_panic(expected = "the merged token was accepted without the lost row")]
+async fn a_merged_token_reports_a_lost_write() {
+    let mut fixture = Fixture::start(3).await.unwrap();
+    let lost = lose_write(&mut fixture).await.unwrap();
+    let client = &fixture.clients[lost.serving_index];
+    let get_lost_row = async |token: &str| {
+        let get = json!({"ids": format_ids([20]), "token": token});
+        (client.call_until_final(Method::POST, "/get", get).await).unwrap()
+    };
+    let reply = get_lost_row(&lost.commit.token).await;
+    assert_eq!(reply.get_error_code(), Some("INVALID_TOKEN"), "{reply:?}");
+
+    let latest = client.load_rows(21..22).await.unwrap();
+    let mut merged: SessionToken = lost.commit.token.parse().unwrap();
+    merged.merge(&latest.token.parse().unwrap()).unwrap();
+    let reply = get_lost_row(&merged.encode()).await;
+    let code =
+        (reply.get_error_code()).expect("the merged token was accepted without the lost row");
+    assert_eq!(code, "INVALID_TOKEN");
+}
