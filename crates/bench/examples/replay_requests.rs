@@ -54,9 +54,8 @@ async fn measure_median<T>(
         .context("request_files is empty")
 }
 
-#[tokio::main(flavor = "current_thread")]
-async fn main() -> Result<()> {
-    let job: Job = serde_json::from_reader(std::io::stdin().lock())?;
+/// Returns the median milliseconds of the requests of `job`.
+async fn run_job(job: Job) -> Result<f64> {
     let files: Vec<_> = job
         .request_files
         .iter()
@@ -70,7 +69,9 @@ async fn main() -> Result<()> {
     };
     let median_ms = match job.interface {
         Interface::Http => {
-            let client = reqwest::Client::builder().no_proxy().build()?;
+            let client = ConnectionOptions::default()
+                .create_http_builder(&job.url)?
+                .build()?;
             measure_median(files, async |body| {
                 let request = client.post(format!("{}{}", job.url, job.path)).body(body);
                 let response = request
@@ -121,6 +122,24 @@ async fn main() -> Result<()> {
             .await?
         }
     };
-    println!("{median_ms}");
+    Ok(median_ms)
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() -> Result<()> {
+    let job = serde_json::from_reader(std::io::stdin().lock())?;
+    println!("{}", run_job(job).await?);
     Ok(())
+}
+
+#[tokio::test]
+async fn http_job_creates_its_client_and_refuses_an_empty_request_list() {
+    let job = Job {
+        interface: Interface::Http,
+        url: "http://127.0.0.1:7420".to_owned(),
+        path: String::new(),
+        request_files: Vec::new(),
+    };
+    let error = run_job(job).await.unwrap_err();
+    assert_eq!(error.to_string(), "request_files is empty");
 }
