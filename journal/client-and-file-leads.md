@@ -5,7 +5,7 @@ separate processes of a debug build, and *test* means that only the project's ow
 
 | Lead | Checked | Outcome |
 |---|---|---|
-| `restore` reads its file twice without comparing the headers | Only read | [Fixed earlier](bug-restore-reads-replaced-backup.md) |
+| `restore` reads its file twice without comparing the headers | Test | [Fixed earlier](bug-restore-reads-replaced-backup.md) |
 | `restore` waits only 90 s for indexing | Only read | Fixed earlier: `wait_for_index` repeats while the answer is `NOT_READY` |
 | `restore` fails on slow links | Run | [Fixed earlier](bug-import-slow-uplink-fails.md): 12 MB took 52 s at 2 Mbit/s |
 | Cleanup rolls back a completed export whose array was moved | Test | Fixed earlier: `complete_pair_is_not_rolled_back_after_its_array_was_moved` |
@@ -15,7 +15,7 @@ separate processes of a debug build, and *test* means that only the project's ow
 | The float32 id 123456792 changes | Run | Fixed earlier: it keeps its digits |
 | CSV garbles `\"` and stores `\N` | Run | [Fixed earlier](bug-csv-unclosed-quote-drops-rows.md): both are refused with their position |
 | The suggested `--first-id` is wrong after deletes | Run | Fixed earlier: it follows the largest id |
-| `Dump`'s `NOT_FOUND` has no token | Run | Real; fixed in the node |
+| `Dump`'s `NOT_FOUND` has no token | Run | [Real; fixed](bug-dump-not-found-lacks-token.md) |
 | Merging tokens across epochs drops own rows | Only read | [Fixed earlier](bug-merge-across-epochs-loses-token.md) in both clients |
 | Filter parsing outlives an aborted write | Run | True by reading, but bounded, so unchanged. For four filters of 3 to 4 MB, the low-priority thread lived at most 0.25 s. After 20 writes of each with a timeout of 30 ms, none was left |
 | All three attempts stay on paused nodes | Run (Python) | [Fixed earlier](bug-read-retry-stalls-on-paused-node.md): with 3 of 7 nodes paused, 200 writes and 100 reads succeeded |
