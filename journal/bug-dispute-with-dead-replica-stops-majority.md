@@ -18,9 +18,13 @@ answered, or only ones with a load mismatch. The copy was unverified and inherit
 such a checkpoint, so both versions of the rows lasted. Writes resumed after about 10 s. But a damaged survivor spread its
 rows, and [the intact replica could not win](bug-intact-replica-cannot-win-dispute.md). Without a load mismatch, a survivor
 sees the same whether it or its opponent is wrong, so no rule on silence is safe. Wrong rows are worse than an outage with
-a remedy. Not tried: recording that the opponent reported a load mismatch, and sending only then.
+a remedy.
+
+**Partial fix:** No dispute starts with a replica that reports a load mismatch, which covers damage to a checkpoint. That
+replica counts as failed: if the survivor is damaged too, its rows spread as they would with the other one stopped.
+Damage to a logged entry leaves no such evidence, and still causes the outage.
 
 **Tests:** `a_dispute_outlasts_silence_and_a_restart_and_ends_when_a_disk_is_emptied` shows both the refusal and the
-remedy.
+remedy. `a_dead_replica_with_a_load_mismatch_does_not_stop_the_others` shows the partial fix.
 
 **Expected failure.** `tests/known_bugs/timing_dependent/dispute_with_dead_replica_stops_majority.py`.

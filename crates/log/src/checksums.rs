@@ -374,16 +374,17 @@ fn collect_votes(
     epoch: u32,
 ) -> Votes<'_> {
     let (mut samples, mut unverified) = (BTreeMap::new(), BTreeSet::new());
-    let mut empty_start_ids = BTreeMap::new();
+    let (mut load_mismatches, mut empty_start_ids) = (BTreeSet::new(), BTreeMap::new());
     for (replica, response) in responses {
         let (report, is_unverified) = match response {
             Response::Checksums(report) => (report, false),
             Response::ChecksumsWithDetails {
                 report,
                 is_unverified,
+                has_load_mismatch,
                 empty_start_id,
-                ..
             } => {
+                load_mismatches.extend(has_load_mismatch.then_some(replica));
                 empty_start_ids.insert(replica, empty_start_id);
                 (report, is_unverified)
             }
@@ -398,6 +399,7 @@ fn collect_votes(
         voter_sets,
         samples,
         unverified,
+        load_mismatches,
         empty_start_ids,
     }
 }

@@ -12,17 +12,15 @@ VECTOR = [1.25, 2.5, 3.75, 5.0]
 CRC32_POLYNOMIAL = bytes([0x41, 0x06, 0x71, 0xDB, 0x01])
 
 
-def damage_vector(node: Node) -> None:
-    damaged_count = 0
-    for path in pathlib.Path(node.directory, "rows").glob("*.rows"):
-        content = bytearray(path.read_bytes())
-        offset = content.find(struct.pack("<4f", *VECTOR))
-        if offset >= 0:
-            for index, mask in enumerate(CRC32_POLYNOMIAL, offset + 2):
-                content[index] ^= mask
-            path.write_bytes(content)
-            damaged_count += 1
-    assert damaged_count, "no row file contains VECTOR"
+def damage_logged_vector(node: Node) -> None:
+    """XOR with the generator polynomial changes no CRC-32 that covers these bytes."""
+    pattern = struct.pack("<4f", *VECTOR)
+    paths = pathlib.Path(node.directory, "log").glob("*.wal")
+    path = next(path for path in paths if pattern in path.read_bytes())
+    content = bytearray(path.read_bytes())
+    for index, mask in enumerate(CRC32_POLYNOMIAL, content.find(pattern) + 2):
+        content[index] ^= mask
+    path.write_bytes(content)
 
 
 def read_vector(node: Node) -> list[float] | None:

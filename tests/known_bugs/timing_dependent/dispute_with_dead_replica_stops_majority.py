@@ -1,7 +1,7 @@
 """Two running, intact replicas of three commit nothing after the faulty third one has died.
 
-r2 is down during a purge. r1 gets one changed vector, disputes with r0, and is killed. r2 then
-starts.
+r2 is down. r1 gets one changed vector in its log, disputes with r0, and is killed after a purge.
+r2 then starts.
 
 --control leaves the rows of r1 intact.
 """
@@ -16,12 +16,10 @@ from checksum_support import (
     FIRST_PORT,
     IS_CONTROL,
     VECTOR,
-    damage_vector,
+    damage_logged_vector,
     read_vector,
 )
 from cluster_harness import Cluster, wait_until
-
-# XOR with the generator polynomial changes no CRC-32 that covers these bytes.
 
 
 def check_bug() -> bool:
@@ -34,16 +32,16 @@ def check_bug() -> bool:
         )
         time.sleep(3)
         absent.stop(signal.SIGTERM)
-        intact.write_rows("notes", {"deletes": ["old"]})
-        intact.send_request("POST", "/v1/cluster/purge", {})
-        damaged.stop(signal.SIGTERM)
+        damaged.stop()
         if not IS_CONTROL:
-            damage_vector(damaged)
+            damage_logged_vector(damaged)
         damaged.start()
         assert wait_until(damaged.is_ready)
         assert IS_CONTROL or wait_until(
             lambda: intact.get_status()["checksum"]["state"] == "disputed"
         )
+        intact.write_rows("notes", {"deletes": ["old"]})
+        intact.send_request("POST", "/v1/cluster/purge", {})
         time.sleep(2)
         damaged.stop()
         absent.start()

@@ -80,15 +80,17 @@ pub async fn truncate_logs(running_nodes: [&Node; 2]) {
     }
 }
 
-fn get_disputing_state(node: &Node) -> ChecksumState {
-    match node.get_log().has_load_mismatch() {
-        true => Divergent,
-        false => Disputed,
+/// Returns an intact and a damaged replica in a dispute, and a stopped one that needs a checkpoint.
+async fn create_dispute(cluster: &Cluster) -> [&Node; 3] {
+    let nodes = create_difference(cluster, delete_stored_row_and_checksum).await;
+    for node in &nodes[..2] {
+        wait_for_state(node, Disputed).await;
     }
+    nodes
 }
 
-/// Returns an intact and a damaged replica in a dispute, and a stopped one that needs a checkpoint.
-async fn create_dispute(cluster: &Cluster, damage_rows: fn(&Node)) -> [&Node; 3] {
+/// Like [`create_dispute`], but waits for no comparison.
+async fn create_difference(cluster: &Cluster, damage_rows: fn(&Node)) -> [&Node; 3] {
     let [intact, damaged, lagging] = list_nodes(cluster).await;
     block_link(lagging, damaged);
     shut_down(damaged).await;
@@ -99,27 +101,34 @@ async fn create_dispute(cluster: &Cluster, damage_rows: fn(&Node)) -> [&Node; 3]
     truncate_logs([intact, damaged]).await;
     // After a final checkpoint it replays nothing, so it has no sample that could settle the dispute.
     shut_down(lagging).await;
-    wait_for_state(intact, Disputed).await;
-    wait_for_state(damaged, get_disputing_state(damaged)).await;
     [intact, damaged, lagging]
 }
 
 #[tokio::test]
 async fn a_dispute_outlasts_silence_and_a_restart_and_ends_when_a_disk_is_emptied() {
-    assert_dispute_lasts_until_disk_is_emptied(delete_stored_row_and_checksum, Disputed).await;
+    assert_dispute_lasts_until_disk_is_emptied(false).await;
 }
 
 #[tokio::test]
 async fn a_dispute_outlasts_silence_also_if_the_opponent_has_a_load_mismatch() {
-    assert_dispute_lasts_until_disk_is_emptied(delete_stored_row, Divergent).await;
+    assert_dispute_lasts_until_disk_is_emptied(true).await;
 }
 
-async fn assert_dispute_lasts_until_disk_is_emptied(
-    damage_rows: fn(&Node),
-    damaged_state: ChecksumState,
-) {
+async fn assert_dispute_lasts_until_disk_is_emptied(has_load_mismatch: bool) {
     let cluster = start_cluster().await;
-    let [intact, damaged, lagging] = create_dispute(&cluster, damage_rows).await;
+    let [intact, damaged, lagging] = create_dispute(&cluster).await;
+    let damaged_state = if has_load_mismatch {
+        Divergent
+    } else {
+        Disputed
+    };
+    if has_load_mismatch {
+        shut_down(damaged).await;
+        std::fs::write(damaged.directory.join("rows/checksum-load-mismatch"), []).unwrap();
+        damaged.start();
+        wait_until("a voter", || damaged.get_log().get_status().is_voter).await;
+        tokio::time::sleep(2 * OBSERVATION_PERIOD).await;
+    }
     lagging.start();
     block_link(intact, damaged);
     tokio::time::sleep(2 * OBSERVATION_PERIOD).await;
@@ -156,7 +165,7 @@ async fn a_copy_and_its_source_do_not_outvote_another_replica() {
     // Both now have what they would if the source had lost the row before the transfer.
     for node in [receiver, source] {
         shut_down(node).await;
-        delete_stored_row(node);
+        delete_stored_row_and_checksum(node);
     }
     intact.block_peers([]);
     source.start();
@@ -267,7 +276,7 @@ async fn a_removal_that_leaves_only_a_voter_with_a_load_mismatch_is_refused() {
 #[tokio::test]
 async fn a_disputed_replica_sends_no_checkpoint_while_its_opponent_is_stopped() {
     let cluster = start_cluster().await;
-    let [intact, damaged, lagging] = create_dispute(&cluster, delete_stored_row_and_checksum).await;
+    let [intact, damaged, lagging] = create_dispute(&cluster).await;
     shut_down(intact).await;
     lagging.start();
     tokio::time::sleep(8 * OBSERVATION_PERIOD).await;
@@ -330,7 +339,7 @@ async fn the_load_mismatch_of_a_sole_voter_ends_with_its_loaded_collections() {
 #[tokio::test]
 async fn a_dispute_ends_when_the_emptied_opponent_has_copied_entries_past_its_start() {
     let cluster = start_cluster().await;
-    let [intact, damaged, lagging] = create_dispute(&cluster, delete_stored_row).await;
+    let [intact, damaged, lagging] = create_dispute(&cluster).await;
     shut_down(intact).await;
     // Moves the start of the dispute before the last entry of `lagging`.
     let prefix = format!("checksum-disputed-{}-", damaged.config.member.replica);
@@ -361,7 +370,7 @@ async fn a_dispute_ends_when_the_emptied_opponent_has_copied_entries_past_its_st
 #[tokio::test]
 async fn a_dispute_outlasts_the_loss_of_the_opponents_last_entries() {
     let cluster = start_cluster().await;
-    let [intact, damaged, _] = create_dispute(&cluster, delete_stored_row_and_checksum).await;
+    let [intact, damaged, _] = create_dispute(&cluster).await;
     tokio::time::sleep(OBSERVATION_PERIOD).await;
     shut_down(intact).await;
     intact.save_directory();
@@ -385,7 +394,7 @@ async fn a_dispute_outlasts_a_rollback_of_the_opponent_to_before_its_start() {
         node.start();
         cluster.wait_until_converged().await;
     }
-    let [intact, damaged, _] = create_dispute(&cluster, delete_stored_row_and_checksum).await;
+    let [intact, damaged, _] = create_dispute(&cluster).await;
     intact.stop();
     intact.roll_back_directory();
     intact.start();
@@ -396,4 +405,20 @@ async fn a_dispute_outlasts_a_rollback_of_the_opponent_to_before_its_start() {
     damaged.start();
     tokio::time::sleep(2 * OBSERVATION_PERIOD).await;
     assert_eq!(get_state(damaged), Disputed);
+}
+
+#[tokio::test]
+async fn a_dead_replica_with_a_load_mismatch_does_not_stop_the_others() {
+    let cluster = start_cluster().await;
+    let [intact, damaged, lagging] = create_difference(&cluster, delete_stored_row).await;
+    tokio::time::sleep(2 * OBSERVATION_PERIOD).await;
+    assert_eq!([intact, damaged].map(get_state), [Consistent, Divergent]);
+
+    damaged.stop();
+    lagging.start();
+    wait_until("the state transfer", || lagging.has_row("other")).await;
+    intact.upsert("later").await;
+    assert!(lagging.has_row(ROW_ID));
+    damaged.start();
+    wait_until_replaceable(damaged).await;
 }
