@@ -154,6 +154,13 @@ impl ReplicatedLog {
         async move { Ok(outcome?.await?.timestamp) }
     }
 
+    /// Returns true only if a command with `request_id` has been applied or refused. It does not
+    /// block, so it also returns false while this node lags or applies an entry.
+    pub fn has_result(&self, request_id: [u8; 16]) -> bool {
+        let consensus = self.context.consensus.load();
+        (consensus.as_ref()).is_some_and(|consensus| consensus.applier.has_result(request_id))
+    }
+
     /// Returns `OVERLOADED` while the indexes of most replicas are behind.
     pub fn check_index_backlog(&self) -> Result<()> {
         if self.context.gossip.are_most_indexes_behind() {

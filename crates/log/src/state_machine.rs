@@ -176,6 +176,11 @@ impl Applier {
         self.inner.lock().state.last_applied
     }
 
+    /// Does not block, and returns false while the writer is in use.
+    pub(crate) fn has_result(&self, request_id: [u8; 16]) -> bool {
+        (self.inner.try_lock()).is_some_and(|inner| inner.writer.has_result(request_id))
+    }
+
     pub(crate) fn is_checkpoint_due(&self) -> bool {
         self.inner.lock().writer.is_checkpoint_due()
     }

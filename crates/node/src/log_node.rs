@@ -24,7 +24,7 @@ use crate::reads::{ClientRead, LocalRead, SearchRead};
 use crate::replay::ReplayProgress;
 use crate::replica::Replica;
 use crate::sharded::{self, LinkSettings, Sharding};
-use crate::space::{self, DiskUsage, Space};
+use crate::space::{self, DiskUsage, LayoutMemory, Space};
 use crate::writes::{LogWrite, MAX_THROTTLED_WRITES, WriteAdmission};
 use crate::{NodeConfig, NodeFaults, monitor};
 
@@ -37,6 +37,8 @@ pub struct LogNode {
     pub(crate) sharding: Sharding,
     pub(crate) space: Space,
     pub(crate) throttled_writes: Limiter,
+    /// Separate from `throttled_writes`, which deletes need while upserts wait for memory.
+    pub(crate) shard_memory_waiters: Limiter,
     pub(crate) write_admission: WriteAdmission,
     /// The collections whose writes wait while the indexes are behind. Empty stands for all.
     pub(crate) lagging_collections: ArcSwap<BTreeSet<String>>,
@@ -50,8 +52,9 @@ impl LogNode {
         let disk = DiskUsage::measure(&config.data_directory);
         config.log_retention_bytes = config.log_retention_bytes.min(disk.total_bytes / 8);
         let task_config = config.clone();
-        let node = tokio::task::spawn_blocking(move || {
-            let replica = Replica::start(&config)?;
+        let (node, layout_memory) = tokio::task::spawn_blocking(move || {
+            let layout_memory = LayoutMemory::load_file(&config.data_directory);
+            let replica = Replica::start(&config, layout_memory.get_timestamp())?;
             let log = replica.log.clone();
             let get_cluster_id = move || Some(log.get_cluster_identity()?.cluster_id);
             config.forwarding.cluster = Some(ClusterBinding::from_node(get_cluster_id));
@@ -62,10 +65,11 @@ impl LogNode {
             };
             let forwarder = Forwarder::new(&config, config.forwarding.clone(), list_member_urls);
             let links = Arc::new(LinkSettings::new(&config));
-            io::Result::Ok(Arc::new(Self {
+            let node = Arc::new(Self {
                 reader: Reader::start(&config, replica.clone(), forwarder, Arc::clone(&links))?,
                 sharding: Sharding::start(&replica, links),
                 throttled_writes: Limiter::new(MAX_THROTTLED_WRITES),
+                shard_memory_waiters: Limiter::new(MAX_THROTTLED_WRITES),
                 write_admission: WriteAdmission::default(),
                 lagging_collections: ArcSwap::default(),
                 dump_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_DUMPS)),
@@ -75,7 +79,8 @@ impl LogNode {
                 member: config.member,
                 data_directory: config.data_directory,
                 replica,
-            }))
+            });
+            io::Result::Ok((node, layout_memory))
         })
         .await??;
         tokio::spawn(monitor::run(Arc::downgrade(&node)));
@@ -83,7 +88,7 @@ impl LogNode {
         tokio::spawn(crate::restore::delete_abandoned_collections(
             Arc::downgrade(&node),
         ));
-        tokio::spawn(space::run_monitor(Arc::downgrade(&node)));
+        tokio::spawn(space::run_monitor(Arc::downgrade(&node), layout_memory));
         tokio::spawn(sharded::follow_map(Arc::downgrade(&node)));
         Ok(node)
     }

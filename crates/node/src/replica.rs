@@ -36,7 +36,8 @@ pub(crate) struct Replica {
 
 impl Replica {
     /// Loads the row checkpoint, which blocks, and starts the log and the indexes.
-    pub(crate) fn start(config: &NodeConfig) -> io::Result<Self> {
+    /// The store counts the written bytes after `counting_start`.
+    pub(crate) fn start(config: &NodeConfig, counting_start: Timestamp) -> io::Result<Self> {
         let directory = &config.data_directory;
         // Before the store is opened: the files of a later version could look corrupt.
         let required_version = RequiredVersion::open(directory)?;
@@ -44,6 +45,7 @@ impl Replica {
         let _ = DiskUsage::measure(directory).update_reserve(directory);
         let (store, writer) = open_store(config)?;
         check_log_exists(config, &store, &required_version)?;
+        store.set_counting_start(counting_start);
         let options = EngineOptions {
             thread_count: config.thread_count,
             ..crate::space::build_engine_options()

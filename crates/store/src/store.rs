@@ -37,6 +37,8 @@ pub struct Store {
     pub(crate) storage: StorageHandle,
     pub(crate) metadata_sender: watch::Sender<()>,
     pub(crate) total_written_bytes: AtomicU64,
+    /// The last timestamp that `total_written_bytes` omits.
+    pub(crate) counting_start: AtomicU64,
 }
 
 impl Store {
@@ -82,6 +84,7 @@ impl Store {
                 .unwrap_or_default(),
             metadata_sender: watch::Sender::new(()),
             total_written_bytes: AtomicU64::new(0),
+            counting_start: AtomicU64::new(0),
         });
         (
             Arc::clone(&store),
@@ -102,6 +105,12 @@ impl Store {
     /// Returns the size of all row versions that were committed since the store was opened.
     pub fn get_total_written_bytes(&self) -> u64 {
         self.total_written_bytes.load(Ordering::Acquire)
+    }
+
+    /// Makes [`get_total_written_bytes`](Self::get_total_written_bytes) omit the batches through
+    /// `timestamp` that are applied from now on.
+    pub fn set_counting_start(&self, timestamp: Timestamp) {
+        self.counting_start.store(timestamp.0, Ordering::Relaxed);
     }
 
     /// Returns a snapshot at the applied timestamp.

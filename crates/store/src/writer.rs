@@ -9,6 +9,7 @@ use tidegate_core::command::CommandOutcome;
 use tidegate_core::{Result, Timestamp};
 
 use crate::checkpoint::{CheckpointJob, Checkpointer};
+use crate::deduplication::RequestId;
 use crate::state::{BatchEffects, State};
 use crate::{Checkpoint, ResolvedChange, Store, StoreError};
 
@@ -40,6 +41,11 @@ impl StoreWriter {
     /// Returns the readers' handle.
     pub fn get_store(&self) -> &Arc<Store> {
         &self.store
+    }
+
+    /// Returns whether the first result of `request_id` is stored.
+    pub fn has_result(&self, request_id: [u8; 16]) -> bool {
+        RequestId::parse(request_id).is_ok_and(|id| self.state.requests.find(id).is_some())
     }
 
     /// Applies encoded [`Command`](tidegate_core::Command)s in order and returns their results.
@@ -117,8 +123,10 @@ impl StoreWriter {
         for listener in registry.publish(self.state.timestamp, effects.catalogs) {
             listener.on_changes(&effects.changes);
         }
-        (self.store.total_written_bytes)
-            .fetch_add(effects.inserted_bytes as u64, Ordering::Release);
+        if self.state.timestamp.0 > self.store.counting_start.load(Ordering::Relaxed) {
+            (self.store.total_written_bytes)
+                .fetch_add(effects.inserted_bytes as u64, Ordering::Release);
+        }
         if effects.has_metadata_update {
             self.store.metadata_sender.send_replace(());
         }

@@ -66,3 +66,18 @@ async fn index_node_without_a_leader_refuses_requests_before_their_timeout() -> 
     assert_eq!(response.await?["count"], 1);
     Ok(())
 }
+
+#[tokio::test]
+async fn a_get_with_on_lag_fail_does_not_wait_for_a_silent_log_node() -> Result<()> {
+    let mut fixture = start_fixture().await?;
+    let token = fixture.clients[0].load_rows(0..1).await?.token;
+    let client = &fixture.clients[INDEX_NODE];
+    let get =
+        json!({"ids": format_ids([0]), "token": token, "on_lag": "fail", "timeout_ms": 600_000});
+    (client.call_until_success(Method::POST, "/get", get.clone())).await?;
+    (fixture.cluster.nodes[..=LOG_NODE].iter_mut()).for_each(|node| node.pause());
+    let reply = client.call(Method::POST, "/get", get);
+    let reply = tokio::time::timeout(std::time::Duration::from_secs(4), reply).await??;
+    assert_eq!(reply.get_error_code(), Some("NOT_READY"));
+    Ok(())
+}

@@ -6,7 +6,7 @@ use std::process::{Child, Command, Stdio};
 
 use anyhow::{Result, ensure};
 use serde_json::json;
-use tidegate_check::cluster::{ClusterOptions, Node};
+use tidegate_check::cluster::{ClusterOptions, Node, NodeDescription};
 use tidegate_check::faults::disk::{copy_directory, empty_directory, list_files};
 use tidegate_check::rows::{Key, generate_vector};
 use tidegate_check::transport::Method;
@@ -223,4 +223,55 @@ async fn a_purge_succeeds_for_a_copy_that_is_removed_meanwhile() -> Result<()> {
     let (is_success, output) = finish_purge(purge)?;
     assert!(is_success, "{output}");
     check_no_markers(&fixture)
+}
+
+#[tokio::test]
+async fn a_purge_succeeds_while_a_discarded_copy_awaits_its_rebuild() -> Result<()> {
+    let mut fixture =
+        Fixture::start_with(&ClusterOptions::new(BINARY, 1).with_shards(1, 3)).await?;
+    delete_marked_rows(&mut fixture).await?;
+    (fixture.cluster.nodes[1].inject_faults(json!({"memory_limit_bytes": 1}))).await?;
+    // The third discard is followed by a delay of 8 s.
+    wait_until("the third discard", async || {
+        fixture.clients[0].load_rows(0..1).await?;
+        let log = fixture.cluster.nodes[1].read_log();
+        ensure!(log.matches("discarding a copy").count() >= 3);
+        Ok(())
+    })
+    .await?;
+    let (is_success, output) = run_purge(&fixture.cluster.nodes[0])?;
+    assert!(is_success, "{output}");
+    check_no_markers(&fixture)
+}
+
+#[tokio::test]
+async fn a_purge_succeeds_on_an_index_node_before_the_first_layout() -> Result<()> {
+    // One index node for three replicas gets no layout.
+    let fixture = Fixture::start_with(&ClusterOptions::new(BINARY, 3)).await?;
+    let mut node = fixture.cluster.start_spare_node(0)?;
+    node.kill().await?;
+    node.description.data_dir.set_file_name("i3");
+    let NodeDescription {
+        command, data_dir, ..
+    } = &mut node.description;
+    for index in 1..command.len() {
+        match command[index - 1].as_str() {
+            "--replica" => command[index - 1] = "--index-node".to_owned(),
+            "--data-dir" => command[index] = data_dir.display().to_string(),
+            _ => {}
+        }
+    }
+    node.restart()?;
+    let output = wait_until("a purge that includes the index node", async || {
+        let (is_success, output) = run_purge(&fixture.cluster.nodes[0])?;
+        ensure!(is_success && output.contains("i3: purged"), "{output}");
+        Ok(output)
+    })
+    .await?;
+    let status = node.endpoint.get_status().await?;
+    assert!(
+        status["shards"].as_array().is_none_or(Vec::is_empty),
+        "{output}"
+    );
+    Ok(())
 }

@@ -1,12 +1,15 @@
 //! Copies of shards that lag, lack memory or are removed.
 
+use std::fs;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
-use serde_json::json;
+use anyhow::{Context, Result, ensure};
+use serde_json::{Value, json};
 use tidegate_check::cluster::ClusterOptions;
 use tidegate_check::transport::{Method, Reply};
 use tidegate_check::wait::wait_until;
+use uuid::Uuid;
 
 use crate::fixture::*;
 
@@ -255,4 +258,209 @@ async fn the_memory_alarm_outlasts_an_outage_and_a_restart_of_the_log_node() -> 
     fixture.cluster.nodes[INDEX_NODE].resume();
     fixture.cluster.nodes[INDEX_NODE].clear_faults().await?;
     writer.load_rows(0..20).await.map(drop)
+}
+
+fn build_large_write(row_count: usize) -> Value {
+    let upserts = (0..row_count).map(|row| {
+        json!({
+            "id": row.to_string(),
+            "vector": vec![1; DIMENSION],
+            "attributes": {"text": "x".repeat(LARGE_ROW_BYTES)},
+        })
+    });
+    json!({"upserts": Vec::from_iter(upserts), "request_id": Uuid::now_v7().to_string()})
+}
+
+/// Pauses the only index node, and returns the number of large rows that take 60% of its write limit.
+async fn start_outage() -> Result<(Fixture, usize)> {
+    let mut fixture = start_fixture(1, 1).await?;
+    limit_index_node(&mut fixture, 0).await?;
+    fixture.cluster.nodes[INDEX_NODE].pause();
+    wait_for_unavailable_shard(&fixture.clients[0]).await?;
+    let row_count = count_accepted_rows(&fixture).await? * 6 / 10;
+    Ok((fixture, row_count))
+}
+
+/// Returns the number of large rows that the write limit leaves room for.
+async fn count_accepted_rows(fixture: &Fixture) -> Result<usize> {
+    let write = build_large_write(MEMORY_LIMIT_BYTES / 5 / LARGE_ROW_BYTES);
+    let free_bytes = wait_until("a refusal that names the limit", async || {
+        let reply = fixture.clients[0].call(Method::POST, "/write", write.clone());
+        let reply = format!("{:?}", reply.await?);
+        let (_, suffix) = reply.split_once("a write of ").context(reply.clone())?;
+        Ok(suffix.split(' ').next().unwrap().parse::<usize>()?)
+    })
+    .await?;
+    Ok(free_bytes / LARGE_ROW_BYTES)
+}
+
+fn get_limit_path(fixture: &Fixture) -> PathBuf {
+    (fixture.cluster.nodes[0].description.data_dir).join("shard-memory")
+}
+
+#[tokio::test]
+async fn a_repeat_gets_its_first_result_beyond_the_write_limit() -> Result<()> {
+    let (fixture, row_count) = start_outage().await?;
+    let write = build_large_write(row_count);
+    let first = fixture.clients[0].write(write.clone()).await?;
+    let repeat = fixture.clients[0].write(write).await?;
+    assert_eq!(repeat.timestamp, first.timestamp);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_repeat_gets_its_first_result_under_the_space_alarm() -> Result<()> {
+    let mut fixture = Fixture::start(1).await?;
+    let client = fixture.clients[0].clone();
+    let [mut applied, mut refused, unsent] = [1, 2, 3].map(build_large_write);
+    client.load_rows(0..1).await?;
+    applied["deletes"] = format_ids([0]);
+    refused["conditions"] = json!([{"id": "absent", "commit_timestamp": "1"}]);
+    let first = (client.call_until_success(Method::POST, "/write", applied.clone())).await?;
+    let reply = client.call_until_final(Method::POST, "/write", refused.clone());
+    assert_eq!(reply.await?.get_error_code(), Some("FAILED_PRECONDITION"));
+    (fixture.cluster.nodes[0].inject_faults(json!({"memory_limit_bytes": 1}))).await?;
+    wait_until("a refusal of the new write", async || {
+        let reply = client.call(Method::POST, "/write", build_large_write(1));
+        ensure!(reply.await?.get_error_code() == Some("OVERLOADED"));
+        Ok(())
+    })
+    .await?;
+
+    let repeat = (client.call_until_success(Method::POST, "/write", applied)).await?;
+    assert_eq!(repeat["commit_timestamp"], first["commit_timestamp"]);
+    assert_eq!(repeat["deleted_count"], 1);
+    let reply = (client.call_until_final(Method::POST, "/write", refused)).await?;
+    assert_eq!(reply.get_error_code(), Some("FAILED_PRECONDITION"));
+    assert!(!format!("{reply:?}").contains("outcome-query"), "{reply:?}");
+
+    // A refusal for space stores no result.
+    let reply = client.call(Method::POST, "/write", unsent.clone()).await?;
+    assert_eq!(reply.get_error_code(), Some("OVERLOADED"));
+    fixture.cluster.nodes[0].clear_faults().await?;
+    client.write(unsent).await.map(drop)
+}
+
+#[tokio::test]
+async fn an_update_that_waits_for_memory_does_not_block_smaller_ones() -> Result<()> {
+    let mut fixture = start_fixture(1, 1).await?;
+    limit_index_node(&mut fixture, 600_000).await?;
+    let (client, row_count) = (
+        &fixture.clients[0],
+        count_accepted_rows(&fixture).await? * 55 / 100,
+    );
+    client.write(build_large_write(row_count)).await?;
+    let build_update = |row_count: usize, timeout_ms: u64| {
+        let updates =
+            (0..row_count).map(|row| json!({"id": row.to_string(), "attributes": {"a": 1}}));
+        // The filter makes it a staged write.
+        json!({"updates": Vec::from_iter(updates), "delete_filter": {"a": 2}, "timeout_ms": timeout_ms})
+    };
+    let update_all = async {
+        drop(
+            client
+                .call(Method::POST, "/write", build_update(row_count, 600_000))
+                .await,
+        );
+        std::future::pending().await
+    };
+    let update_one = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        client
+            .call(Method::POST, "/write", build_update(1, 15_000))
+            .await
+    };
+    let reply = tokio::select! {
+        reply = update_all => reply,
+        reply = update_one => reply?,
+    };
+    assert!(matches!(reply, Reply::Success(_)), "{reply:?}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_write_beyond_the_limit_of_an_unavailable_shard_does_not_wait() -> Result<()> {
+    let (fixture, row_count) = start_outage().await?;
+    let client = &fixture.clients[0];
+    client.write(build_large_write(row_count)).await?;
+    let mut write = build_large_write(row_count);
+    // It exceeds `REQUEST_TIMEOUT`.
+    write["timeout_ms"] = 600_000.into();
+    let reply = client.call(Method::POST, "/write", write).await?;
+    assert_eq!(reply.get_error_code(), Some("OVERLOADED"));
+    Ok(())
+}
+
+#[tokio::test]
+async fn log_replay_does_not_count_toward_the_saved_write_limit() -> Result<()> {
+    let (mut fixture, row_count) = start_outage().await?;
+    let (client, path) = (fixture.clients[0].clone(), get_limit_path(&fixture));
+    let previous_content = fs::read(&path)?;
+    client.write(build_large_write(row_count)).await?;
+    wait_until("the new limit in the file", async || {
+        ensure!(fs::read(&path)? != previous_content);
+        Ok(())
+    })
+    .await?;
+    fixture.cluster.kill_nodes(&[0]).await?;
+    fixture.cluster.nodes[0].restart()?;
+    let count = json!({"consistency": "strong"});
+    (client.call_until_success(Method::POST, "/count", count)).await?;
+    assert!(!try_write_large_rows(&client, 0, row_count).await?);
+    assert!(try_write_large_rows(&client, 1, row_count / 4).await?);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_failed_save_of_the_write_limit_is_repeated() -> Result<()> {
+    let mut fixture = start_fixture(1, 1).await?;
+    let path = get_limit_path(&fixture);
+    // A file cannot be renamed over a directory.
+    wait_until("a directory in place of the file", async || {
+        drop(fs::remove_file(&path));
+        Ok(fs::create_dir(&path)?)
+    })
+    .await?;
+    (fixture.cluster.nodes[INDEX_NODE].inject_faults(json!({"memory_limit_bytes": 1}))).await?;
+    wait_for_space_alarm(&fixture.clients[0]).await?;
+    fixture.cluster.nodes[INDEX_NODE].pause();
+    wait_for_unavailable_shard(&fixture.clients[0]).await?;
+    fs::remove_dir(&path)?;
+    wait_until("the file", async || Ok(fs::metadata(&path).map(drop)?)).await
+}
+
+#[tokio::test]
+async fn the_saved_write_limit_of_another_cluster_is_ignored() -> Result<()> {
+    let mut sharded = start_fixture(1, 1).await?;
+    (sharded.cluster.nodes[INDEX_NODE].inject_faults(json!({"memory_limit_bytes": 1}))).await?;
+    wait_for_space_alarm(&sharded.clients[0]).await?;
+    sharded.cluster.nodes[INDEX_NODE].pause();
+    wait_for_unavailable_shard(&sharded.clients[0]).await?;
+    let mut fixture = Fixture::start(1).await?;
+    fs::copy(get_limit_path(&sharded), get_limit_path(&fixture))?;
+    fixture.restart_cluster().await?;
+    fixture.clients[0].load_rows(0..20).await.map(drop)
+}
+
+#[tokio::test]
+async fn a_drained_node_that_restarts_at_once_joins_as_a_new_node() -> Result<()> {
+    let mut fixture = start_fixture(1, 2).await?;
+    for _ in 0..2 {
+        fixture.cluster.remove_index_node(INDEX_NODE).await?;
+        wait_for_copy_count(&fixture, 0).await?;
+        fixture.cluster.kill_nodes(&[INDEX_NODE]).await?;
+        fixture.recover().await?;
+        wait_for_copy_count(&fixture, 1).await?;
+    }
+    Ok(())
+}
+
+async fn wait_for_copy_count(fixture: &Fixture, expected: usize) -> Result<()> {
+    wait_until(&format!("{expected} copies on i0"), async || {
+        let status = fixture.cluster.wait_until_settled().await?;
+        let copies = get_array(&status["nodes"][0], "copies");
+        ensure!(copies.len() == expected, "{status}");
+        Ok(())
+    })
+    .await
 }

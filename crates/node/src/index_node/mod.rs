@@ -164,10 +164,19 @@ impl IndexNode {
                         log_node.wait_for_silence().await;
                     }
                 };
+                let wait_for_failure = async {
+                    // Most reads end before this delay, and so cause no ping.
+                    tokio::time::sleep(heartbeat::INTERVAL).await;
+                    log_node.wait_for_silence().await;
+                };
                 tokio::select! {
+                    biased;
                     response = log_node.send(request) => response.map_err(hide_credential_error)?,
                     () = wait_for_timeout => {
                         return Err(Error::unavailable("the log node did not answer"));
+                    }
+                    () = wait_for_failure, if requirements.on_lag == OnLag::Fail => {
+                        return Err(Error::unavailable("the log node has stopped answering"));
                     }
                 }
             };
@@ -285,9 +294,11 @@ impl Drop for IndexNode {
 
 impl Purge for IndexNode {
     async fn purge_files(&self, timestamp: Timestamp, min_age: Duration) -> io::Result<()> {
+        // First, because a copy can move its rows into a quarantine meanwhile.
+        let result = self.hosting.purge_files(timestamp).await;
         let directory = self.config.data_directory.clone();
         // The log nodes hold every row of a shard.
         let remove = move || purge::remove_quarantines(&directory, min_age, true);
-        (tokio::task::spawn_blocking(remove).await?).and(self.hosting.purge_files(timestamp).await)
+        result.and(tokio::task::spawn_blocking(remove).await?)
     }
 }

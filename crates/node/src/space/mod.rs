@@ -24,10 +24,13 @@ use tokio::task::{JoinHandle, spawn_blocking};
 pub(crate) use self::disk::DiskUsage;
 pub(crate) use self::memory::{MemoryUsage, measure_memory};
 pub(crate) use self::memory_alarm::MemoryAlarm;
-use self::shard_memory::{LayoutMemory, WriteHistory, WriteLimit};
+pub(crate) use self::shard_memory::LayoutMemory;
+use self::shard_memory::{WriteHistory, WriteLimit};
 use crate::LogNode;
 
 pub(crate) const INTERVAL: Duration = Duration::from_millis(100);
+/// The shortest time between two saves of the [`LayoutMemory`].
+const SAVE_INTERVAL: Duration = Duration::from_secs(1);
 const RELEASE_INTERVAL: Duration = Duration::from_secs(1);
 /// Indexes and readers let go of deleted rows within about this time.
 const RELEASE_DURATION: Duration = Duration::from_secs(30);
@@ -139,6 +142,12 @@ impl LogNode {
         }
     }
 
+    /// Returns whether the index nodes would have memory for `row_bytes` once they have caught up.
+    pub(crate) fn may_gain_shard_memory(&self, row_bytes: usize) -> bool {
+        let limit = self.space.write_limit.load();
+        (limit.as_ref()).is_none_or(|limit| row_bytes as u64 <= limit.max_pending_bytes)
+    }
+
     /// Returns `OVERLOADED` if new versions of stored rows of `size_bytes` would exhaust the memory
     /// of a quorum. One commit adds them all, which is too sudden for the alarm.
     pub(crate) async fn check_update_memory(
@@ -173,8 +182,8 @@ struct Monitor {
     memory_alarm: MemoryAlarm,
     write_history: WriteHistory,
     layout_memory: LayoutMemory,
-    saved_layout_memory: LayoutMemory,
-    layout_memory_save: Option<JoinHandle<()>>,
+    saved_layout_memory: Arc<tokio::sync::Mutex<LayoutMemory>>,
+    save_started_at: Option<Instant>,
     released_at: Option<Instant>,
     deleted_at: Option<Instant>,
     log_purge: Option<JoinHandle<std::io::Result<()>>>,
@@ -182,11 +191,12 @@ struct Monitor {
 }
 
 /// Runs until the node is dropped.
-pub(crate) async fn run_monitor(node: Weak<LogNode>) {
-    let mut monitor = Monitor::default();
-    if let Some(node) = node.upgrade() {
-        monitor.layout_memory = LayoutMemory::load_file(&node.data_directory);
-    }
+pub(crate) async fn run_monitor(node: Weak<LogNode>, layout_memory: LayoutMemory) {
+    let mut monitor = Monitor {
+        saved_layout_memory: Arc::new(layout_memory.clone().into()),
+        layout_memory,
+        ..Monitor::default()
+    };
     while let Some(node) = node.upgrade() {
         let step = spawn_blocking(move || {
             monitor.run_step(&node);
@@ -220,6 +230,9 @@ impl Monitor {
         (node.replica.log).set_free_memory_bytes((memory.limit_bytes > 0).then_some(free_bytes));
         (node.replica.engine).set_memory_low(memory.get_used_ratio() >= MEMORY_LOW_RATIO);
 
+        if let Some(identity) = node.replica.log.get_cluster_identity() {
+            self.layout_memory.bind_cluster(identity.cluster_id, store);
+        }
         self.write_history.record_sample(store);
         let alarm_node_id =
             (self.layout_memory).record_reports(&node.sharding.topology, &self.write_history);
@@ -282,18 +295,23 @@ impl Monitor {
 
     /// Saves in the background, so that a slow disk does not delay the next measurement.
     fn save_layout_memory(&mut self, node: &LogNode) {
-        let memory =
-            (self.layout_memory).rebase_limits(node.replica.store.get_total_written_bytes());
-        if memory != self.saved_layout_memory
-            && (self.layout_memory_save.as_ref()).is_none_or(JoinHandle::is_finished)
-        {
-            self.saved_layout_memory.clone_from(&memory);
+        if (self.save_started_at).is_some_and(|time| time.elapsed() < SAVE_INTERVAL) {
+            return;
+        }
+        // The lock is held while an earlier save runs.
+        let Ok(mut saved) = Arc::clone(&self.saved_layout_memory).try_lock_owned() else {
+            return;
+        };
+        let memory = self.layout_memory.rebase_limits(&self.write_history);
+        if memory != *saved {
+            self.save_started_at = Some(Instant::now());
             let directory = node.data_directory.clone();
-            self.layout_memory_save = Some(spawn_blocking(move || {
-                if let Err(error) = memory.save_file(&directory) {
-                    tracing::debug!(%error, "cannot save the memory limits of the shards");
+            spawn_blocking(move || match memory.save_file(&directory) {
+                Ok(()) => *saved = memory,
+                Err(error) => {
+                    tracing::debug!(%error, "cannot save the memory limits of the shards")
                 }
-            }));
+            });
         }
     }
 

@@ -1,14 +1,14 @@
+use futures::FutureExt;
 use tidegate_core::command::{Operation, Upsert, Write};
 use tidegate_core::{CollectionSettings, Command, Metric};
 use tidegate_index::{ReadTarget, ViewRefusal};
 use tidegate_log::{LogConfig, Member};
 
 use super::*;
+use crate::writes::MAX_THROTTLED_WRITES;
 use crate::{NodeConfig, NodeRole};
 
-#[tokio::test]
-async fn a_log_node_that_is_low_on_memory_drops_a_retained_history() {
-    let directory = tempfile::tempdir().unwrap();
+async fn start_node(directory: &tempfile::TempDir) -> Arc<LogNode> {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let config = NodeConfig {
         role: NodeRole::Log,
@@ -26,7 +26,40 @@ async fn a_log_node_that_is_low_on_memory_drops_a_retained_history() {
         forwarding: Default::default(),
         shard_api_key: None,
     };
-    let node = LogNode::start(config).await.unwrap();
+    LogNode::start(config).await.unwrap()
+}
+
+#[tokio::test]
+async fn upserts_that_wait_for_shard_memory_leave_the_permits_that_deletes_need() {
+    let directory = tempfile::tempdir().unwrap();
+    let node = start_node(&directory).await;
+    // The test does not yield from here on, so the monitor cannot reset the limit.
+    node.space.write_limit.store(Some(Arc::new(WriteLimit {
+        max_pending_bytes: u64::MAX,
+        ..WriteLimit::default()
+    })));
+    let request = tidegate_proto::WriteRequest {
+        collection: "notes".to_owned(),
+        upserts: vec![tidegate_proto::Upsert {
+            id: "row".to_owned(),
+            vector: vec![1.0],
+            ..Default::default()
+        }],
+        ..Default::default()
+    };
+    let mut upserts =
+        Vec::from_iter((0..MAX_THROTTLED_WRITES).map(|_| Box::pin(node.commit(request.clone()))));
+    assert!((upserts.iter_mut()).all(|upsert| upsert.now_or_never().is_none()));
+    let refusal = node.commit(request).now_or_never().unwrap().unwrap_err();
+    assert_eq!(refusal.code, tidegate_core::ErrorCode::Overloaded);
+    assert_eq!(node.throttled_writes.get_count(), 0);
+    node.shutdown().await;
+}
+
+#[tokio::test]
+async fn a_log_node_that_is_low_on_memory_drops_a_retained_history() {
+    let directory = tempfile::tempdir().unwrap();
+    let node = start_node(&directory).await;
     let (log, engine) = (&node.replica.log, &node.replica.engine);
     let deadline = Instant::now() + Duration::from_secs(30);
     let commit_operation = async |operation| {

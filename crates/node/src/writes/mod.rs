@@ -9,13 +9,13 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use smallvec::SmallVec;
-use tidegate_core::command::CommandOutcome;
+use tidegate_core::command::{CommandOutcome, Operation};
 use tidegate_core::limits::DEFAULT_WRITE_TIMEOUT_MS;
 use tidegate_core::validation::{parse_request_id, parse_timeout, parse_token};
 use tidegate_core::{
     ClusterVersion, Command, Error, ErrorCode, Result, RowKey, SessionToken, Timestamp,
 };
-use tidegate_proto::{WriteOperation, WriteResponse};
+use tidegate_proto::{WriteOperation, WriteRequest, WriteResponse};
 
 pub(crate) use self::admission::WriteAdmission;
 use crate::LogNode;
@@ -59,6 +59,7 @@ pub trait LogWrite: WriteOperation {
 /// A validated and encoded write.
 struct PreparedWrite {
     command: Bytes,
+    request_id: Option<[u8; 16]>,
     sent_token: Option<SessionToken>,
     own_rows: SmallVec<[RowKey; 2]>,
     deadline: Instant,
@@ -72,11 +73,13 @@ impl PreparedWrite {
         let sent_token = parse_token(&options.token)?;
         let request_id = (!options.request_id.is_empty())
             .then(|| parse_request_id(&options.request_id))
-            .transpose()?;
+            .transpose()?
+            .map(|id| id.into_bytes());
         let timeout = parse_timeout(options.timeout_ms.unwrap_or(DEFAULT_WRITE_TIMEOUT_MS))?;
         Ok(Self {
             deadline: now + timeout,
-            command: (request.encode_command(request_id.map(|id| id.into_bytes()))?).into(),
+            command: request.encode_command(request_id)?.into(),
+            request_id,
             sent_token,
             own_rows: request.get_own_rows(),
             may_be_costly: request.may_be_costly(),
@@ -112,16 +115,52 @@ impl LogNode {
 
     /// Commits a write. It returns after a quorum has flushed it to disk.
     async fn commit_prepared(&self, write: PreparedWrite) -> Result<WriteResponse> {
-        self.check_space(&write.command)?;
-        let outcome = if write.may_be_costly {
-            // Boxed, so that the future of a single-row write stays small.
-            Box::pin(self.commit_rows(&write)).await
-        } else {
-            let _reservation = self.reserve_shard_memory(&write, 0).await?;
-            self.propose_with_backpressure(&write.command, &write, Backpressure::Indexes)
-                .await
+        let outcome = match self.admit_and_propose(&write).await {
+            // A lack of space can outlast the `request_id`, and a repeat needs none.
+            Err(error) if error.code == ErrorCode::Overloaded && self.is_repeat(&write) => {
+                Box::pin(self.fetch_first_result(&write)).await
+            }
+            outcome => outcome,
         };
         self.build_write_response(write, outcome)
+    }
+
+    async fn admit_and_propose(&self, write: &PreparedWrite) -> Result<CommandOutcome> {
+        self.check_space(&write.command)?;
+        if write.may_be_costly {
+            // Boxed, so that the future of a single-row write stays small.
+            return Box::pin(self.commit_rows(write)).await;
+        }
+        let _reservation = self.reserve_shard_memory(write, 0).await?;
+        self.propose_with_backpressure(&write.command, write, Backpressure::Indexes)
+            .await
+    }
+
+    /// Returns whether this node knows that the log has decided an earlier copy of `write`.
+    fn is_repeat(&self, write: &PreparedWrite) -> bool {
+        (write.request_id).is_some_and(|id| self.replica.log.has_result(id))
+    }
+
+    /// Returns the first result of `write` without logging its rows. If it has none,
+    /// `FAILED_PRECONDITION` becomes its first result.
+    async fn fetch_first_result(&self, write: &PreparedWrite) -> Result<CommandOutcome> {
+        let query = WriteRequest::create_outcome_query(Command::decode(&write.command)?.collection);
+        let query = query.encode_command(write.request_id)?;
+        let mut query = Command::decode(&query)?;
+        if let Operation::ChangeRows { changes, .. } = query.operation {
+            query.operation = Operation::ConditionalWrite(changes.base);
+        }
+        let query = query.encode().into();
+        let result = self.propose_with_backpressure(&query, write, Backpressure::Log);
+        result.await.map_err(|mut error| {
+            if error.code == ErrorCode::FailedPrecondition {
+                // The store's message describes the condition of the query.
+                error.message = "an earlier write with this request_id was refused, and a repeat \
+                                 returns the first result"
+                    .into();
+            }
+            error
+        })
     }
 
     fn build_write_response(
@@ -199,7 +238,7 @@ impl LogNode {
     }
 
     /// Waits until the index nodes have memory for `write`, which updates stored rows of
-    /// `updated_bytes`. An outage makes this wait long, so it precedes the permits that deletes need.
+    /// `updated_bytes`. A lagging copy makes this wait long, so it precedes the permits that deletes need.
     async fn reserve_shard_memory(
         &self,
         write: &PreparedWrite,
@@ -211,8 +250,13 @@ impl LogNode {
                 Ok(reservation) => return Ok(reservation),
                 Err(refusal) => refusal,
             };
-            permit = permit.or_else(|| self.throttled_writes.try_acquire());
-            if permit.is_none() || Instant::now() + MIN_PROPOSAL_TIMEOUT > write.deadline {
+            permit = permit.or_else(|| self.shard_memory_waiters.try_acquire());
+            // A wait that cannot succeed would only block the other requests of the write's stream.
+            if permit.is_none()
+                || !self.may_gain_shard_memory(write.command.len() + updated_bytes)
+                || Instant::now() + MIN_PROPOSAL_TIMEOUT > write.deadline
+                || self.is_repeat(write)
+            {
                 return Err(refusal);
             }
             Box::pin(tokio::time::sleep(RETRY_INTERVAL)).await;

@@ -10,14 +10,13 @@ use tidegate_core::command::{CommandOutcome, Operation, Progress, RowChanges};
 use tidegate_core::limits::MAX_ATTRIBUTES_BYTES;
 use tidegate_core::{ClusterVersion, Command, Error, ErrorCode, Result};
 use tidegate_filter::{Filter, check_delete_filters};
-use tidegate_proto::WriteRequest;
 
 use super::admission::{MAX_UNCOUNTED_COST, wait_for_admission};
 use super::{
-    Backpressure, LARGE_COMMAND_BYTES, LogWrite, MIN_PROPOSAL_TIMEOUT, PreparedWrite,
-    RETRY_INTERVAL,
+    Backpressure, LARGE_COMMAND_BYTES, MIN_PROPOSAL_TIMEOUT, PreparedWrite, RETRY_INTERVAL,
 };
 use crate::LogNode;
+use crate::space::ShardMemoryReservation;
 
 /// The pause after a step that was blocked.
 const BLOCKED_STEP_INTERVAL: Duration = Duration::from_millis(10);
@@ -64,17 +63,7 @@ impl LogNode {
                         return Err(refusal);
                     }
                     // A node of release 0.1.0 may have accepted an earlier copy.
-                    let query = WriteRequest::create_outcome_query(command.collection);
-                    let query = query.encode_command(command.request_id)?;
-                    let mut query = Command::decode(&query)?;
-                    if let Operation::ChangeRows { changes, .. } = query.operation {
-                        query.operation = Operation::ConditionalWrite(changes.base);
-                    }
-                    let query = query.encode().into();
-                    return match self
-                        .propose_with_backpressure(&query, write, Backpressure::Log)
-                        .await
-                    {
+                    return match self.fetch_first_result(write).await {
                         Err(error) if error.code == ErrorCode::FailedPrecondition => Err(refusal),
                         result => result,
                     };
@@ -102,13 +91,7 @@ impl LogNode {
                 let Some(cost) = snapshot.estimate_write_cost(command.collection, &changes) else {
                     drop(snapshot);
                     return self
-                        .commit_staged(
-                            write,
-                            version,
-                            command.request_id,
-                            command.collection,
-                            &changes,
-                        )
+                        .commit_staged(write, version, command.collection, &changes)
                         .await;
                 };
                 updated_bytes =
@@ -122,13 +105,7 @@ impl LogNode {
                 let mut changes = RowChanges::default();
                 changes.base.write = rows;
                 return self
-                    .commit_staged(
-                        write,
-                        version,
-                        command.request_id,
-                        command.collection,
-                        &changes,
-                    )
+                    .commit_staged(write, version, command.collection, &changes)
                     .await;
             }
             operation => operation,
@@ -146,14 +123,8 @@ impl LogNode {
             Operation::BoundedChangeRows { changes, .. }
                 if outcome.progress == Progress::RowsTooLarge =>
             {
-                self.commit_staged(
-                    write,
-                    version,
-                    command.request_id,
-                    command.collection,
-                    changes,
-                )
-                .await
+                self.commit_staged(write, version, command.collection, changes)
+                    .await
             }
             _ => Ok(outcome),
         }
@@ -187,29 +158,36 @@ impl LogNode {
         &self,
         write: &PreparedWrite,
         version: ClusterVersion,
-        request_id: Option<[u8; 16]>,
         collection: &str,
         changes: &RowChanges<'_>,
     ) -> Result<CommandOutcome> {
         let updated_ids = list_updated_ids(changes);
-        // Taken before the measurement, which the updates ahead in the queue would outdate.
-        let _update_guard = if updated_ids.is_empty() {
-            None
-        } else {
-            let lock = self.write_admission.staged_updates.lock(collection);
-            Some(wait_for_admission(write.deadline, lock).await?)
-        };
+        let mut update_guard = None;
         loop {
+            // Taken before the measurement, which the updates ahead in the queue would outdate.
+            if update_guard.is_none() && !updated_ids.is_empty() {
+                let lock = self.write_admission.staged_updates.lock(collection);
+                update_guard = Some(wait_for_admission(write.deadline, lock).await?);
+            }
             let updated_bytes = (self.replica.log)
                 .measure_rows(collection, &updated_ids, write.deadline)
                 .await?;
+            let reservation = match self.try_reserve_shard_memory(&write.command, updated_bytes) {
+                Ok(reservation) => reservation,
+                // Smaller updates may fit, so this one waits without the lock.
+                Err(_) if update_guard.take().is_some() => {
+                    self.reserve_shard_memory(write, updated_bytes).await?;
+                    continue;
+                }
+                Err(_) => self.reserve_shard_memory(write, updated_bytes).await?,
+            };
             let attempt = self.try_commit_staged(
                 write,
                 version,
-                request_id,
                 collection,
                 changes,
                 updated_bytes,
+                reservation,
             );
             if let Some(outcome) = attempt.await? {
                 return Ok(outcome);
@@ -229,12 +207,11 @@ impl LogNode {
         &self,
         write: &PreparedWrite,
         version: ClusterVersion,
-        request_id: Option<[u8; 16]>,
         collection: &str,
         changes: &RowChanges<'_>,
         updated_bytes: usize,
+        reservation: Option<ShardMemoryReservation<'_>>,
     ) -> Result<Option<CommandOutcome>> {
-        let reservation = self.reserve_shard_memory(write, updated_bytes).await?;
         let admission = self
             .write_admission
             .admit_staged_write(collection, write.command.len() + updated_bytes);
@@ -266,7 +243,7 @@ impl LogNode {
         let _reservation = self.reserve_shard_memory(write, updated_bytes).await?;
         let id_count = changes.count_ids() as u32;
         let commit = Command {
-            request_id,
+            request_id: write.request_id,
             ..staged.create_command(StagedAction::Commit {
                 part_count,
                 id_count,

@@ -16,6 +16,7 @@ mod relay;
 mod sources;
 mod writer;
 
+use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -29,7 +30,9 @@ use tidegate_index::{
     EngineOptions, EngineStatus, ReadTarget, ReadView, SHARDED_HISTORY_DURATION, ViewRefusal,
 };
 use tidegate_proto::{PullChangesRequest, PullChangesResponse};
+use tidegate_store::Store;
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 pub use self::checksums::CopyVerification;
 use self::reader::ShardReader;
@@ -127,6 +130,8 @@ struct Shared {
     /// Unlike `reader`, it stays set until the copy has been closed.
     is_loaded: AtomicBool,
     is_evicted: AtomicBool,
+    /// Whether the copy has no files, and stays closed for now.
+    is_directory_removed: AtomicBool,
 }
 
 impl Shared {
@@ -166,6 +171,7 @@ impl HostedShard {
             eviction_policy: Mutex::default(),
             is_loaded: AtomicBool::new(true),
             is_evicted: AtomicBool::new(false),
+            is_directory_removed: AtomicBool::new(false),
         });
         let (directive_sender, receiver) = watch::channel(Directive::Run);
         tokio::spawn(puller::run(Arc::clone(&shared), source, receiver));
@@ -288,15 +294,38 @@ impl HostedShard {
 
     /// Removes from the copy's files what was deleted through `timestamp` or the applied timestamp,
     /// whichever is later.
-    pub async fn purge_files(&self, timestamp: Timestamp) -> std::io::Result<()> {
+    pub async fn purge_files(&self, timestamp: Timestamp) -> io::Result<()> {
         const POLL_INTERVAL: Duration = Duration::from_millis(20);
-        let reader = loop {
-            match self.shared.reader.load_full() {
-                Some(reader) => break reader,
-                None if self.is_loaded() => tokio::time::sleep(POLL_INTERVAL).await,
-                None => return Err(std::io::Error::other("a discarded copy awaits its rebuild")),
+        let deadline = Instant::now() + Store::PURGE_WAIT_TIMEOUT;
+        loop {
+            if let Some(reader) = self.shared.reader.load_full() {
+                let previous = Arc::downgrade(&reader);
+                let result = Self::purge_reader(reader, timestamp).await;
+                let is_open = (self.shared.reader.load().as_ref())
+                    .is_some_and(|reader| Arc::as_ptr(reader) == previous.as_ptr());
+                // An error of a copy that was discarded meanwhile says nothing about the files.
+                if result.is_ok() || is_open {
+                    return result;
+                }
             }
-        };
+            if self.shared.is_directory_removed.load(Ordering::Acquire) {
+                return Ok(());
+            }
+            if self.directive_sender.is_closed() {
+                return Err(io::Error::other("a copy of a shard has stopped"));
+            }
+            if Instant::now() >= deadline {
+                let message = format!(
+                    "timeout after {:?}: a copy of a shard was neither loaded nor removed",
+                    Store::PURGE_WAIT_TIMEOUT
+                );
+                return Err(io::Error::new(io::ErrorKind::TimedOut, message));
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    async fn purge_reader(reader: Arc<ShardReader>, timestamp: Timestamp) -> io::Result<()> {
         let mut timestamp = timestamp.max(reader.store.get_applied_timestamp());
         let purge = move || loop {
             let result = reader.store.purge_expired_rows(timestamp);

@@ -65,21 +65,37 @@ pub(super) async fn run(
             restart_delay = rebuild_time.saturating_duration_since(Instant::now());
             rebuild_time = Instant::now() + restart_delay + MIN_REBUILD_INTERVAL;
         }
+        // Before the delay, for which a purge must not wait.
+        if result.is_err() {
+            remove_files(&shared).await;
+        }
         let is_stopping = result.is_ok()
             || tokio::time::timeout(restart_delay, wait_for_stop(&mut directives))
                 .await
                 .is_ok();
         if result.is_err() || *directives.borrow() == Directive::Remove {
-            let directory = shared.config.directory.clone();
-            if let Err(error) = run_blocking(move || remove_directory(&directory)).await {
-                tracing::error!(directory = ?shared.config.directory, %error, "could not remove a shard");
-            }
+            remove_files(&shared).await;
         }
         if is_stopping {
             return;
         }
         restart_delay = RESTART_DELAY;
         shared.verification.lock().is_divergent = false;
+        shared.is_directory_removed.store(false, Ordering::Release);
+    }
+}
+
+/// Removes the directory of a closed copy, unless that has already succeeded.
+async fn remove_files(shared: &Shared) {
+    if shared.is_directory_removed.load(Ordering::Acquire) {
+        return;
+    }
+    let directory = shared.config.directory.clone();
+    match run_blocking(move || remove_directory(&directory)).await {
+        Ok(()) => shared.is_directory_removed.store(true, Ordering::Release),
+        Err(error) => {
+            tracing::error!(directory = ?shared.config.directory, %error, "could not remove a shard");
+        }
     }
 }
 

@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
+use futures::FutureExt;
 use tidegate_core::Timestamp;
 use tidegate_core::command::{Operation, Upsert, Write};
 use tidegate_core::limits::DEFAULT_MAX_STALENESS_MS;
@@ -191,4 +192,24 @@ async fn a_purge_waits_for_a_copy_that_is_loading() {
     cluster.start_copy(key);
     let purge = cluster.copies[&key].purge_files(cluster.get_timestamp());
     purge.await.unwrap();
+}
+
+#[test]
+fn a_purge_fails_if_a_copy_does_not_finish_loading() {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    let runtime = builder.enable_all().max_blocking_threads(1).build();
+    runtime.unwrap().block_on(async {
+        let mut cluster = Cluster::new(1, PublisherOptions::default(), History::default());
+        let key = cluster.add_layout(Layout::new(1, 1))[0];
+        // It occupies the only thread that could load the copy.
+        let (_sender, receiver) = std::sync::mpsc::channel::<()>();
+        tokio::task::spawn_blocking(move || receiver.recv());
+        cluster.start_copy(key);
+        tokio::time::pause();
+        let mut purge = Box::pin(cluster.copies[&key].purge_files(Timestamp::ZERO));
+        assert!((&mut purge).now_or_never().is_none());
+        tokio::time::advance(Duration::from_secs(600)).await;
+        let error = purge.now_or_never().unwrap().unwrap_err();
+        assert_eq!(error.kind(), std::io::ErrorKind::TimedOut);
+    });
 }
