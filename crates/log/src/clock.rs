@@ -8,7 +8,7 @@
 //! request id then decides between them, for its own entry only.
 //!
 //! An entry gets the time at which a quorum last confirmed its leader, and a new leader starts after
-//! the clock readings that it has received. So a deposed leader's uncommitted entries precede its
+//! the present time on its peers' clocks. So a deposed leader's uncommitted entries precede its
 //! successor's writes, and a forced recovery of those entries validates no token of a lost write.
 
 use std::collections::BTreeMap;
@@ -82,7 +82,7 @@ impl ClusterClock {
                 *floor_ms
             }
             floor => {
-                let latest_ms = self.peers.lock().find_latest_reading(cluster_ms);
+                let latest_ms = self.peers.lock().find_latest_reading(cluster_ms, boot_ms);
                 floor.insert((term, latest_ms + 1)).1
             }
         };
@@ -136,12 +136,16 @@ impl PeerClocks {
         }
     }
 
-    /// Returns the latest reading that a leader could have used while another uses `cluster_ms`.
-    fn find_latest_reading(&self, cluster_ms: u64) -> u64 {
-        (self.0.values().map(|&(clock_ms, _)| clock_ms))
-            .filter(|&clock_ms| clock_ms <= cluster_ms + 2 * MAX_DEVIATION_MS)
-            .max()
-            .unwrap_or(0)
+    /// Returns the latest peer clock at `boot_ms` that a leader could use while another uses
+    /// `cluster_ms`. Readings arrive less often than a leader is confirmed, so they are extrapolated.
+    fn find_latest_reading(&self, cluster_ms: u64, boot_ms: u64) -> u64 {
+        (self
+            .0
+            .values()
+            .map(|&reading| extrapolate_reading(reading, boot_ms)))
+        .filter(|&clock_ms| clock_ms <= cluster_ms + 2 * MAX_DEVIATION_MS)
+        .max()
+        .unwrap_or(0)
     }
 
     fn estimate_clocks(&self, peers: impl Iterator<Item = ReplicaId>, boot_ms: u64) -> Vec<u64> {
@@ -209,7 +213,9 @@ mod tests {
         for (peer, clock_ms) in (1..).zip([70_000, 70_200, 999_000]) {
             peers.record_reading(peer, clock_ms, 0, || 70_000);
         }
-        assert_eq!(peers.find_latest_reading(70_050), 70_200);
+        assert_eq!(peers.find_latest_reading(70_050, 0), 70_200);
+        // The predecessor's clock has advanced since its last reading.
+        assert_eq!(peers.find_latest_reading(70_150, 100), 70_300);
     }
 
     #[test]

@@ -11,7 +11,7 @@ use openraft::{EntryPayload, LogIdOptionExt, RaftSnapshotBuilder, alias};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidegate_core::{ClusterVersion, CollectionId, Watermark};
-use tidegate_store::{Checksum, Store, StoreWriter};
+use tidegate_store::{Checkpoint, Checksum, Store, StoreWriter};
 
 use crate::apply_policy::ApplyPolicy;
 use crate::context::Context;
@@ -349,18 +349,27 @@ impl Applier {
         let mut may_have_copy = checksums.is_unverified();
         // The marker precedes the verification, because a start finishes an interrupted installation.
         checksums.mark_unverified(store)?;
-        let installed =
-            (inner.writer).install_verified_checkpoint(directory, |log_state, loaded| {
+        // A read of the new rows under the old epoch would return an invalid token.
+        let publish_epochs = |checkpoint: &Checkpoint| {
+            // The verification has decoded the same bytes.
+            if let Ok(state) = AppliedState::decode(&checkpoint.log_state) {
+                self.context.identity.set_epoch_starts(&state.epoch_starts);
+            }
+        };
+        let installed = (inner.writer).install_verified_checkpoint(
+            directory,
+            |log_state, loaded| {
                 ReplicatedLog::verify_checkpoint_rows(log_state, loaded)
                     .inspect(|()| may_have_copy = true)
-            });
+            },
+            publish_epochs,
+        );
         if let Err(error) = fs::remove_dir_all(directory) {
             tracing::debug!(%error, ?directory, "cannot remove the download directory");
         } else if !may_have_copy {
             checksums.clear_unverified(store);
         }
         inner.state = AppliedState::decode(&installed.map_err(io::Error::other)?.log_state)?;
-        (self.context.identity).set_epoch_starts(&inner.state.epoch_starts);
         checksums.clear_load_mismatch(store);
         Ok(())
     }
@@ -454,10 +463,11 @@ impl RaftSnapshotBuilder<Types> for StateMachine {
 #[cfg(test)]
 mod tests {
     use tidegate_core::Timestamp;
-    use tidegate_store::StoreOptions;
+    use tidegate_store::{ChangeBatch, ChangeListener, StoreOptions};
 
     use super::*;
     use crate::raft_types::make_log_id;
+    use crate::rejoin::get_first_term;
     use crate::{LogConfig, Member};
 
     fn create_applier(directory: &Path) -> Arc<Applier> {
@@ -539,6 +549,33 @@ mod tests {
                 .join("rows/checksum-load-mismatch")
                 .exists()
         );
+    }
+
+    /// Records the applied epoch when a checkpoint's rows become visible.
+    struct EpochRecorder(Arc<Context>, Mutex<Option<u32>>);
+
+    impl ChangeListener for EpochRecorder {
+        fn on_changes(&self, _: &ChangeBatch) {}
+
+        fn on_reset(&self) {
+            *self.1.lock() = Some(self.0.identity.get_applied_epoch());
+        }
+    }
+
+    #[tokio::test]
+    async fn the_epoch_of_a_checkpoint_is_known_before_its_rows_are_visible() {
+        let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let [source, applier] = (directories.each_ref()).map(|root| create_applier(root.path()));
+        let mut machine = StateMachine::new(source.clone());
+        apply_tick(&mut machine, get_first_term(7), 0)
+            .await
+            .unwrap();
+        source.write_checkpoint().unwrap();
+
+        let recorder = Arc::new(EpochRecorder(applier.context.clone(), Mutex::default()));
+        let _subscription = applier.context.store.subscribe(recorder.clone());
+        (applier.install_checkpoint(0, &directories[0].path().join("rows"))).unwrap();
+        assert_eq!(*recorder.1.lock(), Some(7));
     }
 
     #[tokio::test]

@@ -199,21 +199,24 @@ impl StoreWriter {
         &mut self,
         staging_directory: &Path,
     ) -> Result<Arc<Checkpoint>, StoreError> {
-        self.install_verified_checkpoint(staging_directory, |_, _| Ok(()))
+        self.install_verified_checkpoint(staging_directory, |_, _| Ok(()), |_| {})
     }
 
     /// Like [`install_checkpoint`](Self::install_checkpoint), but changes nothing unless
     /// `verify_rows` accepts the checkpoint's log state and the checksum of its rows.
+    /// `on_installed` runs once the installation cannot fail, before any reader sees the new rows.
     pub fn install_verified_checkpoint(
         &mut self,
         staging_directory: &Path,
         verify_rows: impl FnOnce(&[u8], crate::Checksum) -> io::Result<()>,
+        on_installed: impl FnOnce(&Checkpoint),
     ) -> Result<Arc<Checkpoint>, StoreError> {
         let checkpointer = self
             .checkpointer
             .as_mut()
             .ok_or_else(create_in_memory_error)?;
         let (checkpoint, state) = checkpointer.install(staging_directory, verify_rows)?;
+        on_installed(&checkpoint);
         self.state = state;
         for listener in self
             .store
