@@ -1,8 +1,10 @@
 """LangChain's own vector store suite, and the features that it leaves out."""
 
 import uuid
+from typing import Any
 
 import pytest
+from langchain_core.documents import Document
 from langchain_core.embeddings import DeterministicFakeEmbedding
 from langchain_tests.integration_tests import VectorStoreIntegrationTests
 
@@ -48,3 +50,16 @@ async def test_delete_never_exceeds_its_ids(session: Session) -> None:
         store.delete("abc")  # type: ignore[arg-type]
     await store.adelete(["a", "c"], filter={"tenant": "x"})
     assert [document.id for document in store.get_by_ids(ids)] == ["b", "c"]
+
+
+async def test_documents_may_be_an_iterator(session: Session) -> None:
+    def create_documents(id: str) -> Any:
+        return iter([Document("refund", id=id)])
+
+    embedding = DeterministicFakeEmbedding(size=4)
+    options = {"collection": str(uuid.uuid4()), "session": session}
+    store = TidegateVectorStore.from_documents(create_documents("a"), embedding, **options)
+    await TidegateVectorStore.afrom_documents(create_documents("b"), embedding, **options)
+    store.add_documents(create_documents("c"))
+    await store.aadd_documents(create_documents("d"))
+    assert [document.id for document in store.get_by_ids(list("abcd"))] == list("abcd")

@@ -256,3 +256,19 @@ def test_polars_struct_keeps_its_nanoseconds() -> None:
     ]
     for value, expected in cases:
         assert decode_attributes(encode_attributes("value", {"x": value})) == {"x": expected}
+
+
+@pytest.mark.parametrize("method", ["upsert", "bulk_load"])
+def test_polars_attribute_rows_keep_their_nanoseconds(session: Session, method: str) -> None:
+    text = "2026-03-01T10:00:00.123456789"
+    instants = pl.Series(np.array([text, "NaT"], "datetime64[ns]"))
+    frame = pl.DataFrame({"instant": instants, "time": instants.dt.time()})
+    frame = frame.with_columns(day=instants.dt.date(), nested=pl.concat_list(pl.struct("instant")))
+    attributes: Any = frame.to_struct().gather(pl.Series([0, 1, None] * 100))
+    first = {"instant": text, "time": text[11:], "day": text[:10], "nested": [{"instant": text}]}
+    second = dict.fromkeys(first) | {"nested": [{"instant": None}]}
+    collection, ids = f"polars-rows-{method}", range(len(attributes))
+    session.create_collection(collection, 1)
+    getattr(session, method)(collection, ids, np.ones((len(ids), 1)), attributes)
+    rows = session.get(collection, ids).rows
+    assert [row.attributes for row in rows] == [first, second, {}] * 100

@@ -12,7 +12,7 @@ from tidegate import _encoding as encoding
 from tidegate._call import Call
 from tidegate._errors import ErrorCode, TidegateError, create_argument_error
 from tidegate._fork import register_child_handler
-from tidegate._json import encode_attributes
+from tidegate._json import encode_attribute_rows
 from tidegate._task import Context, Done, Task
 from tidegate._types import Attributes, RowId, WriteResult
 from tidegate._writes import create_write_call
@@ -148,9 +148,9 @@ def bulk_load(
         while start < len(id_list):
             texts: list[bytes] = []
             byte_count = 0
-            for value in attribute_list[start : start + _MAX_BATCH_ROWS]:
-                texts.append(encode_attributes("attributes", value))
-                byte_count += vector_bytes + len(texts[-1])
+            for text in encode_attribute_rows(attribute_list[start : start + _MAX_BATCH_ROWS]):
+                texts.append(text)
+                byte_count += vector_bytes + len(text)
                 if byte_count >= _BATCH_BYTES:
                     break
             end = start + len(texts)

@@ -7,7 +7,7 @@ import enum
 import json
 import math
 import sys
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -23,6 +23,7 @@ _ORJSON_OPTIONS = orjson.OPT_PASSTHROUGH_DATETIME | orjson.OPT_PASSTHROUGH_DATAC
 """orjson changes some times and UTC offsets, and hides the infinities in a dataclass."""
 _NARROW_FLOAT_TYPES = (np.float16, np.float32)
 _DATE_UNITS = ("Y", "M", "W", "D")
+_POLARS_CHUNK_ROWS = 256
 _SET_OPERATORS = {"$eq": "$in", "$ne": "$nin"}
 
 
@@ -121,6 +122,32 @@ def _convert_polars_series(polars: Any, series: Any) -> list[object]:
         fields = {field.name: _convert_array(field) for field in values.struct.unnest()}
         elements = ({name: fields[name][index] for name in fields} for index in range(len(values)))
     return [math.nan if is_null else next(elements) for is_null in series.is_null()]
+
+
+def _has_nanoseconds(polars: Any, dtype: Any) -> bool:
+    if dtype == polars.Struct:
+        return any(_has_nanoseconds(polars, field.dtype) for field in dtype.fields)
+    if dtype.is_nested():
+        return _has_nanoseconds(polars, dtype.inner)
+    return bool(dtype == polars.Time or (dtype == polars.Datetime and dtype.time_unit == "ns"))
+
+
+def _list_polars_values(polars: Any, series: Any) -> Any:
+    """Return `series.to_list()`, except that times keep their nanoseconds."""
+    if not _has_nanoseconds(polars, series.dtype):
+        return series.to_list()
+    values = series.drop_nulls()
+    elements: Iterator[object]
+    if series.dtype == polars.Struct:
+        fields = {
+            field.name: _list_polars_values(polars, field) for field in values.struct.unnest()
+        }
+        elements = ({name: fields[name][index] for name in fields} for index in range(len(values)))
+    elif series.dtype.is_nested():
+        elements = (_list_polars_values(polars, value) for value in values)
+    else:
+        elements = iter(_convert_array(values))
+    return [None if is_null else next(elements) for is_null in series.is_null()]
 
 
 def _convert_array(value: Any) -> Any:
@@ -288,6 +315,17 @@ def _encode_object(name: str, value: Mapping[str, Any] | None, *, is_filter: boo
 def encode_attributes(name: str, attributes: Attributes | None) -> bytes:
     """Return the JSON text of `attributes`, which is empty for `None`. NaN becomes null."""
     return _encode_object(name, attributes, is_filter=False)
+
+
+def encode_attribute_rows(rows: Sequence[Attributes | None]) -> Iterator[bytes]:
+    """Yield the result of `encode_attributes` for each row. `rows` may be a Polars Series."""
+    polars = sys.modules.get("polars")
+    values: Iterable[Attributes | None] = rows
+    if polars is not None and isinstance(rows, polars.Series):
+        starts = range(0, len(rows), _POLARS_CHUNK_ROWS)
+        chunks = (rows.slice(start, _POLARS_CHUNK_ROWS) for start in starts)
+        values = (value for chunk in chunks for value in _list_polars_values(polars, chunk))
+    return (encode_attributes("attributes", value) for value in values)
 
 
 def encode_filter(name: str, filter: Filter | None) -> bytes:

@@ -9,7 +9,7 @@ from numpy.typing import ArrayLike
 from tidegate import _encoding as encoding
 from tidegate import _messages_pb2 as messages
 from tidegate._call import Call
-from tidegate._json import encode_attributes, encode_delete_filter
+from tidegate._json import encode_attribute_rows, encode_attributes, encode_delete_filter
 from tidegate._types import Attributes, Filter, IndexKind, Metric, RowId, WriteOptions, WriteResult
 
 
@@ -106,7 +106,7 @@ def write(
         options: See `WriteOptions`.
     """
     id_list, matrix, attribute_list = encoding.convert_rows(ids, vectors, attributes)
-    texts = (encode_attributes("attributes", value) for value in attribute_list)
+    texts = encode_attribute_rows(attribute_list)
     upserts = zip(id_list, encoding.encode_vectors(matrix), texts, strict=True)
     request, call = create_write_call(collection, upserts, options)
     request.deletes.extend(encoding.convert_ids("deletes", deletes))

@@ -138,6 +138,7 @@ class TidegateVectorStore(VectorStore):
         cls, documents: list[Document], embedding: Embeddings, **kwargs: Any
     ) -> Self:
         """Run `from_texts` for `documents`."""
+        documents = list(documents)
         return super().from_documents(documents, embedding, **_add_document_ids(documents, kwargs))
 
     @classmethod
@@ -149,6 +150,7 @@ class TidegateVectorStore(VectorStore):
 
     def add_documents(self, documents: list[Document], **kwargs: Any) -> list[str]:
         """Run `add_texts` for `documents`."""
+        documents = list(documents)
         return super().add_documents(documents, **_add_document_ids(documents, kwargs))
 
     def add_texts(
