@@ -1,11 +1,25 @@
-# Bug: off-topic recall is 0.82 among large groups of near-duplicates
-
-Status: open
+# Bug: off-topic recall was 0.82 among large groups of near-duplicates
 
 Found by an independent tester of queries and files (a model), on the default index under `l2`, with groups of about 720 rows that differ
-by 0.1%. Release 0.2.0 has 0.77.
+by 0.1%. Release 0.2.0 has 0.77. An independent tester of the clients (a model) found a worse case: if all rows share a large offset,
+distant queries had a recall of 0.3 under `cosine` and 0 under `l2`.
 
-**Cause.** The error of the quantized distance to a centroid exceeds the differences between such rows. A trial fix passed the
-partition tests, but has not met the script or the other tests.
+**Causes.** Each applies where the query's distance far exceeds the spread of the rows.
 
-**Test.** `tests/known_bugs/timing_dependent/near_duplicate_off_topic_recall.py`, as an expected failure.
+1. A scan added each entry's estimate to the quantized distance of its centroid. The error of that distance exceeded the
+   differences between the rows, and no margin covered it.
+2. A search retries with more candidates if it has dropped some that may be hits. That test allowed a rounding error of 0.1% of the score,
+   which also exceeded those differences.
+3. The test took its margin from one kept entry. A row's second entry can lie in another group's list, with a far wider margin.
+   Such entries displaced the precise ones, and then prevented the retry.
+
+**Fix.** A search scores the centroids of its lists of rows in float32. The rounding allowance is 1e-6 of the score.
+If a scanned list is far more compact than the kept entry and may hold a hit, its margin decides the retry.
+
+Both scripts now have 1.000. Seven other shapes, of 32 to 768 dimensions under all three metrics, have 0.999 or more on a node.
+Four of them were also run before: three had 0.73 to 0.74, and one under `dot` had 1.
+
+**Cost.** The index alone, on a loaded machine: about 10% more CPU for a search of 70,000 sentence embeddings, at the same recall.
+An off-topic search among near-duplicates may score a whole group exactly: 8 ms for a group of 30,000 × 384 at effort 4.
+
+**Test.** `off_topic_queries_reach_the_recall_among_near_duplicates`: 0.665 before, 0.899 without the third change, and 0.77 without the second.

@@ -1,5 +1,6 @@
 //! An index with its vectors and a reference reranker.
 
+use rand::prelude::*;
 use tidegate_core::Metric;
 use tidegate_dataset::Generator;
 use tidegate_kernels::ExactQuery;
@@ -236,4 +237,18 @@ pub fn generate_data(
 
 pub fn scale_vector(vector: &mut [f32], factor: f32) {
     vector.iter_mut().for_each(|value| *value *= factor);
+}
+
+/// Returns `center` plus a uniform value of at most `noise` in each dimension.
+pub fn add_noise(rng: &mut StdRng, center: &[f32], noise: f32) -> Vec<f32> {
+    Vec::from_iter(
+        center
+            .iter()
+            .map(|value| value + rng.random_range(-noise..noise)),
+    )
+}
+
+/// Returns `count` vectors with uniform values of at most 1.
+pub fn generate_centers(rng: &mut StdRng, dimension: usize, count: usize) -> Vec<Vec<f32>> {
+    Vec::from_iter((0..count).map(|_| add_noise(rng, &vec![0.0; dimension], 1.0)))
 }

@@ -8,7 +8,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use rand::prelude::*;
 use tidegate_core::Metric;
 
-use self::fixture::{Fixture, TestedIndex, generate_data, scale_vector};
+use self::fixture::{
+    Fixture, TestedIndex, add_noise, generate_centers, generate_data, scale_vector,
+};
 use crate::slot_set::SlotSet;
 use crate::vector_index::{REMOVED_SLOT, UpdateContext, VectorSource};
 
@@ -21,6 +23,7 @@ macro_rules! define_conformance_tests {
             dot_handles_norms_over_eight_orders_of_magnitude,
             l2_handles_clusters_far_from_the_origin_and_each_other,
             handles_many_tight_clusters,
+            off_topic_queries_reach_the_recall_among_near_duplicates,
             queries_between_two_topics_reach_the_recall_at_the_lowest_effort,
             identical_vectors_neither_trap_searches_nor_get_lost,
             every_row_is_found_by_its_own_vector_at_the_lowest_effort,
@@ -121,6 +124,26 @@ pub fn handles_many_tight_clusters<I: TestedIndex>() {
             .for_each(|(value, center)| *value = center + 0.01 * *value);
     });
     Fixture::<I>::build(Metric::Cosine, rows).assert_recall(&queries);
+}
+
+pub fn off_topic_queries_reach_the_recall_among_near_duplicates<I: TestedIndex>() {
+    let rng = &mut StdRng::seed_from_u64(3);
+    // In the partitioned index, a small group also has entries in the lists of other groups, and a
+    // large one has far more rows than a search keeps as candidates.
+    for (dimension, group_count, effort) in [(128, 8, 1.0), (384, 2, 2.0)] {
+        let centers = generate_centers(rng, dimension, group_count);
+        let rows =
+            Vec::from_iter((0..6000).map(|row| add_noise(rng, &centers[row % group_count], 0.001)));
+        let queries = generate_centers(rng, dimension, 50);
+        for metric in [Metric::Cosine, Metric::Dot, Metric::L2] {
+            let recall = Fixture::<I>::build(metric, rows.clone())
+                .measure_recall_at_effort(&queries, effort);
+            assert!(
+                recall >= 0.95,
+                "recall under {metric:?} at dimension {dimension} is {recall}"
+            );
+        }
+    }
 }
 
 pub fn identical_vectors_neither_trap_searches_nor_get_lost<I: TestedIndex>() {

@@ -45,6 +45,9 @@ pub(super) struct Scan<'a> {
     pub margin: f32,
     /// The margin for the scanned part of split codes, in its own standard errors.
     pub split_margin: f32,
+    /// Whether centroids are scored in float32. The margins cover only the errors of residuals, and in
+    /// a list of near-duplicates, those are far below the error of a quantized centroid.
+    pub has_exact_centroids: bool,
 }
 
 impl<'a> Scan<'a> {
@@ -57,6 +60,7 @@ impl<'a> Scan<'a> {
             may_miss: false,
             margin: 0.0,
             split_margin: 0.0,
+            has_exact_centroids: false,
         }
     }
 }
@@ -90,8 +94,19 @@ impl Scanner {
             && score < CLOSE_DISTANCE_FRACTION * self.query.get_squared_norm()
     }
 
-    /// Returns the scores of the centroids of `lists`, with errors far below those of a scan.
+    /// Returns the scores of the centroids of `lists`, which are precise enough to rank lists.
     pub fn score_centroids(&mut self, tree: &Tree, level: usize, lists: &[u32]) -> &[f32] {
+        self.compute_centroid_scores(tree, level, lists, false)
+    }
+
+    /// Does the same, without quantized arithmetic if `is_exact`.
+    pub fn compute_centroid_scores(
+        &mut self,
+        tree: &Tree,
+        level: usize,
+        lists: &[u32],
+        is_exact: bool,
+    ) -> &[f32] {
         let (layer, vector) = (&tree.layers[level], self.query.get_vector());
         let mut scores = std::mem::take(&mut self.centroid_scores);
         scores.resize(lists.len(), 0.0);
@@ -105,6 +120,10 @@ impl Scanner {
             for (index, score) in scores.iter_mut().enumerate() {
                 *score = -get_centroid(index).compute_dot(vector)
                     - band_weight * layer.get_band(lists[index]).get_norm();
+            }
+        } else if is_exact {
+            for (index, score) in scores.iter_mut().enumerate() {
+                *score = get_centroid(index).compute_squared_l2(vector);
             }
         } else {
             (layer.quantized_centroids).estimate_distances(
@@ -147,7 +166,7 @@ impl Scanner {
             Scoring::NegatedDot => (0.0, -1.0),
             Scoring::DistanceChange => (0.0, -2.0),
         };
-        self.score_centroids(tree, scan.level, scan.lists);
+        self.compute_centroid_scores(tree, scan.level, scan.lists, scan.has_exact_centroids);
         let mut lists = SmallVec::<[ScannedList; 128]>::new();
         let mut summaries = SmallVec::<[Summary; 128]>::new();
         lists.reserve(scan.lists.len());

@@ -56,6 +56,14 @@ const MAX_RERANK_BATCH_LENGTH: usize = 40;
 /// kept: either the reranker rejected them, or very many rows lie at nearly the same distance.
 const RETRY_ERROR: f32 = 0.5;
 
+/// The float32 rounding error of a score, relative to the score. A higher value would prevent the
+/// retries of a query whose distance from the rows far exceeds their spread.
+const RELATIVE_ROUNDING_ERROR: f32 = 1e-6;
+
+/// A list is *compact* if one of its first entries has a residual below this fraction of a kept entry's.
+const COMPACT_NORM_RATIO: f32 = 0.125;
+const COMPACTNESS_SAMPLE_LENGTH: usize = 4;
+
 /// The factor by which the candidates grow when there were too few.
 const RETRY_GROWTH: f32 = 4.0;
 
@@ -382,8 +390,8 @@ impl Search<'_> {
             level: 0,
             lists: descent.lists.get_items(),
             candidate_count: candidate_count.min(entry_count + 1.0) as usize,
-
             may_miss: false,
+            has_exact_centroids: true,
             margin,
             split_margin: margin
                 - if is_coarse {
@@ -399,7 +407,8 @@ impl Search<'_> {
 
         let bound = self.get_score_bound();
         let are_too_few = limit < bound
-            && limit + sample_entry.map_or(0.0, |entry| self.compute_retry_margin(Entry(entry)))
+            && limit
+                + sample_entry.map_or(0.0, |entry| self.compute_retry_margin(Entry(entry), bound))
                 < bound;
         !are_too_few || candidate_count > entry_count
     }
@@ -427,8 +436,11 @@ impl Search<'_> {
         }
     }
 
-    /// Returns [`RETRY_ERROR`] standard errors of the score of `entry`, plus its rounding error.
-    fn compute_retry_margin(&mut self, entry: Entry) -> f32 {
+    /// Returns [`RETRY_ERROR`] standard errors of the score of a dropped entry, plus its rounding error.
+    ///
+    /// The kept `entry` stands for the dropped ones, unless a compact list may hold a score below
+    /// `bound`. Entries with long residuals have wider margins, so they can displace all of that list's.
+    fn compute_retry_margin(&mut self, entry: Entry, bound: f32) -> f32 {
         let (layer, scanner) = (&self.tree.layers[0], &mut self.scratch.row_scanner);
         let holds_entry = |&&list: &&u32| {
             layer
@@ -448,10 +460,26 @@ impl Search<'_> {
             return 0.0;
         };
         let score = scanner.score_centroids(self.tree, 0, &[list])[0];
-        let standard_error = scanner.compute_error_scale(score)
-            * layer.get_residual_norm(entry).max(0.0)
-            * layer.format.get_standard_error();
-        let rounding_error = 1e-3 * score.abs()
+        let entry_norm = layer.get_residual_norm(entry).max(0.0);
+        let mut error_scale = scanner.compute_error_scale(score) * entry_norm;
+        for &list in self.scratch.descent.lists.get_items() {
+            // `min` ignores the NaN of a vacant entry.
+            let norm = (layer
+                .get_summary(list)
+                .iter_entries()
+                .take(COMPACTNESS_SAMPLE_LENGTH))
+            .map(|entry| layer.get_residual_norm(entry))
+            .fold(f32::INFINITY, f32::min);
+            if norm < COMPACT_NORM_RATIO * entry_norm {
+                let score = scanner.compute_centroid_scores(self.tree, 0, &[list], true)[0];
+                let max_deviation = scanner.compute_error_scale(score) * norm;
+                if score - max_deviation < bound {
+                    error_scale = error_scale.min(max_deviation);
+                }
+            }
+        }
+        let standard_error = error_scale * layer.format.get_standard_error();
+        let rounding_error = RELATIVE_ROUNDING_ERROR * score.abs()
             + if self.tree.metric == Metric::Cosine {
                 1e-5
             } else {
