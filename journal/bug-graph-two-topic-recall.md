@@ -1,10 +1,8 @@
-# Bug: on a graph, rare queries between two topics miss the recall
-
-Status: open
+# Bug: on a graph, rare queries between two topics missed the recall
 
 Found by an independent tester of the recall fixes (a model), on 80,000 × 64 rows in 200 topics. The common queries vary in their distance
 from a topic, and 2% are the sum of two rows. Those had a recall of 0.77 to 0.80 at `k` 10 and 20, while the metric showed 0.99. Release 0.2.0 has 0.795.
-That case is fixed, and another remains.
+Sentence embeddings under `l2` had [another cause](bug-graph-short-rows-lose-edges.md).
 
 **Cause.** The first topic that the beam entered filled it, and displaced the nodes that lead into the second.
 Such a search has the distances and the contrast of a distant on-topic query, so it took that group's low effort.
@@ -19,6 +17,3 @@ It skips those that are too distant for what its descents have gained. The scrip
 On 70,000 sentence embeddings it takes 860 µs against 55 to 160 µs.
 
 **Test.** `queries_between_two_topics_reach_the_recall_at_the_lowest_effort`: 0.776 before.
-
-**Remaining case.** In one run of mixed traffic on 70,000 unnormalized sentence embeddings under `l2`, the means of two sentences had 0.92 to 0.945
-at `k` 1 and 10, over 200 searches of each kind. The cause is unknown, and no test shows it yet.

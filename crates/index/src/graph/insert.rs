@@ -22,6 +22,13 @@ const OCCLUSION_FACTOR: f32 = 1.1;
 /// How many selected neighbors a candidate is compared with at once. The first few usually decide.
 const OCCLUSION_BATCH_LENGTH: usize = 8;
 
+/// A full node keeps this many of its shortest edges against a longer new one. Many nodes choose the
+/// same few, such as short vectors under `l2`, which would otherwise lose the edges between them.
+const PROTECTED_EDGE_COUNT: usize = MAX_DEGREE / 2;
+
+/// A new node that would have fewer edges than this also evicts protected ones.
+const MIN_INITIAL_DEGREE: usize = MIN_DEGREE / 2;
+
 /// What to do with a row that has the same vector as a node.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum DuplicatePolicy {
@@ -173,23 +180,30 @@ impl Linker<'_> {
 
     fn connect_neighbors(&mut self, layer: &Layer, selection: &[Candidate]) {
         let mut degree = layer.get_degree(self.slot);
-        for &candidate in selection {
-            let neighbor = candidate.get_slot();
-            if degree == MAX_DEGREE || layer.has_edge(self.slot, neighbor) {
-                continue;
+        for (max_degree, protected_count) in
+            [(MAX_DEGREE, PROTECTED_EDGE_COUNT), (MIN_INITIAL_DEGREE, 0)]
+        {
+            for &candidate in selection {
+                let neighbor = candidate.get_slot();
+                if degree >= max_degree || layer.has_edge(self.slot, neighbor) {
+                    continue;
+                }
+                if layer.get_degree(neighbor) == MAX_DEGREE {
+                    self.evict_edge(layer, candidate, protected_count);
+                }
+                degree += usize::from(layer.add_edge(self.slot, neighbor));
             }
-            if layer.get_degree(neighbor) == MAX_DEGREE {
-                self.evict_edge(layer, neighbor);
-            }
-            degree += usize::from(layer.add_edge(self.slot, neighbor));
         }
     }
 
-    /// Deletes the edge of the full `node` whose other end is relatively nearest to the new node.
+    /// Deletes the edge of the full `candidate` whose other end is relatively nearest to the new node.
     ///
     /// The new edge points in nearly that direction, so it is the best substitute. Deleting the
     /// longest edge instead would cut the only paths out of a dense cluster.
-    fn evict_edge(&mut self, layer: &Layer, node: u32) {
+    ///
+    /// The `protected_count` shortest edges are kept if they are shorter than the new one.
+    fn evict_edge(&mut self, layer: &Layer, candidate: Candidate, protected_count: usize) {
+        let node = candidate.get_slot();
         let neighbors = layer.get_neighbors(node);
         let from_new_node = self.target.compute_distances(&neighbors);
         let from_node = self
@@ -197,7 +211,13 @@ impl Linker<'_> {
             .codes
             .load_node(node, self.vectors, self.buffer)
             .compute_distances(&neighbors);
+        // A concurrent removal can shorten `neighbors`. The zero padding then protects fewer edges.
+        let mut lengths = from_node;
+        let (_, &mut unprotected_length, _) =
+            lengths.select_nth_unstable_by(protected_count, f32::total_cmp);
+        let min_length = unprotected_length.min(candidate.get_distance());
         let mut victims: ArrayVec<_, MAX_DEGREE> = (0..neighbors.len())
+            .filter(|&index| from_node[index] >= min_length)
             .map(|index| {
                 let ratio = from_new_node[index] / from_node[index].max(f32::MIN_POSITIVE);
                 Candidate::new(ratio, neighbors[index])

@@ -1,6 +1,10 @@
+use rand::prelude::*;
+
 use super::*;
 use crate::conformance::define_conformance_tests;
-use crate::conformance::fixture::{Fixture, TestedIndex, generate_data};
+use crate::conformance::fixture::{
+    Fixture, TestedIndex, add_noise, generate_centers, generate_data, scale_vector,
+};
 
 impl TestedIndex for GraphIndex {
     const MAX_MEMORY_GROWTH: f64 = 1.1;
@@ -41,4 +45,40 @@ fn identical_vectors_share_one_node() {
     rows[..100].fill(copy);
     let fixture = Fixture::<GraphIndex>::build(Metric::Cosine, rows);
     assert_eq!(fixture.index.node_slots.lock().count_slots(), 501);
+}
+
+#[test]
+fn means_of_two_rows_find_the_short_rows_that_most_nodes_link_to() {
+    let rng = &mut StdRng::seed_from_u64(1);
+    let topics = generate_centers(rng, 128, 1_000);
+    let mut rows =
+        Vec::from_iter((0..12_000).map(|row| add_noise(rng, &topics[row % topics.len()], 0.6)));
+    for row in rows.iter_mut().step_by(401) {
+        scale_vector(row, rng.random_range(0.3..0.6));
+    }
+    let queries = [(); 200].map(|()| {
+        let [first, second] = [(); 2].map(|()| rows.choose(rng).unwrap());
+        Vec::from_iter(first.iter().zip(second).map(|(a, b)| (a + b) / 2.0))
+    });
+    let fixture = Fixture::<GraphIndex>::build(Metric::L2, rows);
+    fixture.assert_structure();
+    fixture.assert_recall(&queries);
+}
+
+#[test]
+fn searches_work_at_every_small_size_even_if_no_row_is_visible() {
+    let (rows, queries) = generate_data(8, 100, |_, _| {});
+    let mut fixture = Fixture::<GraphIndex>::new(Metric::L2, rows);
+    for slot in 0..100 {
+        fixture.insert(&[slot]);
+        assert_eq!(
+            fixture.search(&queries[0], 0.125, None).len(),
+            (slot as usize + 1).min(10)
+        );
+    }
+    fixture.hide(&Vec::from_iter(0..100));
+    for slot in 0..100 {
+        fixture.index.remove(&[slot], fixture.get_context());
+        assert!(fixture.search(&queries[0], 0.125, None).is_empty());
+    }
 }
