@@ -46,6 +46,8 @@ pub(super) fn list_catalog_changes(
             Some(_) => {}
         }
     }
+    // A rename may take the name of a dropped collection.
+    changes.sort_by_key(|change| !matches!(change.effect, Effect::Drop));
     let define = |(id, definition)| create_change(id, Effect::Define(Box::new(definition)));
     changes.extend(definitions.into_iter().map(define));
     Ok(changes)
@@ -86,4 +88,52 @@ pub(super) fn list_deletes<'a>(
         }));
     }
     Ok(deletes)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashMap;
+
+    use tidegate_core::{CollectionSettings, Metric};
+    use tidegate_store::Store;
+
+    use super::*;
+    use crate::encoding::append_record;
+
+    #[test]
+    fn a_replaced_collection_is_dropped_before_a_rebuilt_one_takes_its_name() {
+        let create_collection = |id, name: &str| Collection {
+            id: CollectionId(Timestamp(id)),
+            name: name.to_owned(),
+            settings: CollectionSettings {
+                dimension: 1,
+                metric: Metric::L2,
+            },
+            index_kind: None,
+        };
+        let (store, mut writer) = Store::open_in_memory();
+        let restored = create_collection(3, "notes");
+        for (timestamp, collections) in [
+            (
+                10,
+                vec![
+                    create_collection(2, "notes"),
+                    create_collection(3, ".restore-0"),
+                ],
+            ),
+            (30, vec![restored.clone()]),
+        ] {
+            let mut bytes = Vec::new();
+            (collections.iter()).for_each(|collection| append_record(&mut bytes, collection));
+            let rebuilds = HashMap::from([(3, 20)]);
+            let changes = list_catalog_changes(&store.pin_latest(), &bytes, &rebuilds).unwrap();
+            (writer.apply_resolved(Timestamp(timestamp), &changes, 0)).unwrap();
+        }
+        let snapshot = store.pin_latest();
+        let tables = snapshot.list_tables();
+        assert_eq!(
+            Vec::from_iter(tables.map(|table| &**table.get_collection())),
+            [&restored]
+        );
+    }
 }
