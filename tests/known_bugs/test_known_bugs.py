@@ -53,3 +53,15 @@ def test_bug_is_absent(script: Path, tmp_path: Path) -> None:
     )
     assert result.returncode != 1, "the script saw its bug"
     result.check_returncode()
+
+
+@pytest.mark.parametrize("script", sorted(DIRECTORY.glob("*/*.py")), ids=lambda path: path.stem)
+def test_script_imports_succeed(script: Path) -> None:
+    """A failed import also exits with 1, so `test_bug_is_absent` would count it as the bug."""
+    statements = ast.parse(script.read_text()).body
+    imports = [ast.unparse(s) for s in statements if isinstance(s, ast.Import | ast.ImportFrom)]
+    subprocess.run(
+        [sys.executable, "-B", "-c", "\n".join(imports)],
+        env={**os.environ, "PYTHONPATH": str(DIRECTORY / "support")},
+        check=True,
+    )
