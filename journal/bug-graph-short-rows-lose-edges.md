@@ -14,6 +14,7 @@ The four series now have 0.968 to 0.997, and the index alone 0.98 at the lowest 
 **Not kept.** Evicting the shortest edges last, instead of never, changed nothing: they were the only ones that could be evicted.
 
 **Cost.** About 7% of the nodes of that graph have 4 to 7 edges instead of 8. Ordinary searches there take 1.1 ms of CPU instead of 4.5, in single
-runs on a loaded machine. A saved graph keeps its edges, so an existing one needs a rebuild.
+runs on a loaded machine. On 50,000 × 64 rows under `cosine` after one turnover, neither searches nor inserts are slower.
+A saved graph keeps its edges, so an existing one needs a rebuild.
 
 **Test.** `means_of_two_rows_find_the_short_rows_that_most_nodes_link_to`: 0.618 before.

@@ -19,7 +19,7 @@ If a scanned list is far more compact than the kept entry and may hold a hit, it
 Both scripts now have 1.000. Seven other shapes, of 32 to 768 dimensions under all three metrics, have 0.999 or more on a node.
 Four of them were also run before: three had 0.73 to 0.74, and one under `dot` had 1.
 
-**Cost.** The index alone, on a loaded machine: about 10% more CPU for a search of 70,000 sentence embeddings, at the same recall.
+**Cost.** `index_benchmark` on an idle machine, medians of three runs at the same recall: 54.2 → 55.2 µs a search on 1M × 64 rows, and 50.1 → 52.1 µs on 200,000 × 384.
 An off-topic search among near-duplicates may score a whole group exactly: 8 ms for a group of 30,000 × 384 at effort 4.
 
 **Test.** `off_topic_queries_reach_the_recall_among_near_duplicates`: 0.665 before, 0.899 without the third change, and 0.77 without the second.

@@ -125,6 +125,11 @@ pub trait Reranker {
         (self.compute_distance(slot)).is_some_and(|distance| distance <= self.get_distance_bound())
     }
 
+    /// Returns the vector of the worst hit so far, or `None` if it is unknown.
+    fn get_last_hit_vector(&self) -> Option<&[f32]> {
+        None
+    }
+
     /// Returns the precise distance of the tenth hit, which does not depend on `k`.
     fn find_tenth_distance(&self) -> f64 {
         self.get_precise_distance_bound()

@@ -64,6 +64,10 @@ impl Reranker for BestHits<'_> {
         self.hits.get(K - 1).map_or(f64::INFINITY, |hit| hit.0)
     }
 
+    fn get_last_hit_vector(&self) -> Option<&[f32]> {
+        Some(self.vectors.get_vector(self.hits.last()?.1))
+    }
+
     fn compute_distance(&self, slot: u32) -> Option<f32> {
         let is_visible = self.visible.contains(slot);
         is_visible.then(|| self.query.compute_distance(self.vectors.get_vector(slot)))

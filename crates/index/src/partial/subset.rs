@@ -163,6 +163,10 @@ impl Reranker for Renumbered<'_, &mut dyn Reranker> {
         self.inner.is_hit(self.subset.get_table_slot(slot))
     }
 
+    fn get_last_hit_vector(&self) -> Option<&[f32]> {
+        self.inner.get_last_hit_vector()
+    }
+
     fn find_tenth_distance(&self) -> f64 {
         self.inner.find_tenth_distance()
     }

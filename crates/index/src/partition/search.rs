@@ -36,6 +36,10 @@ const MIN_SCALED_ROUTING_DISTANCE: f32 = 0.05;
 /// `l2`, so that one effort costs about the same under both metrics.
 const L2_HIT_DISTANCE_SCALE: f32 = 0.87;
 
+/// Under `dot`, the best list sets the unit of distances only if its norm is at most this many times
+/// the last hit's. Adjacent bands differ by a factor of 1.41.
+const MAX_HIT_NORM_RATIO: f32 = 1.5;
+
 /// A row is scored exactly if its estimate is within this many standard errors of the result.
 const ERROR_MARGIN: f32 = 1.6;
 
@@ -208,13 +212,14 @@ impl Search<'_> {
             }
             (self.scratch.hit_ranks).add_lists(layer, &self.scratch.descent.lists);
             scanned_count += self.scratch.descent.lists.get_items().len();
-            match self.plan_round(rule, distances, scanned_count) {
+            match self.plan_round(rule, self.adapt_to_last_hit(distances), scanned_count) {
                 0 => break,
                 length => self.scratch.descent.take_lists(tree, 0, length),
             }
         }
         let hit_score = self.convert_distance(self.reranker.find_tenth_distance());
-        let (hit_distance, list_offset) = distances.convert_bound(hit_score);
+        let (hit_distance, list_offset) =
+            self.adapt_to_last_hit(distances).convert_bound(hit_score);
         (self.reranker).record_contrast(
             f64::from(boundary_score + list_offset)
                 / f64::from(hit_distance.max(f32::MIN_POSITIVE)),
@@ -352,21 +357,56 @@ impl Search<'_> {
         match (self.tree.metric, lists.first()) {
             _ if is_scaled => RoutingDistances::Cosine,
             (Metric::Cosine | Metric::L2, _) | (_, None) => RoutingDistances::L2,
-            (Metric::Dot, Some(&list)) => {
-                let query_norm = self.compute_query_norm();
-                let row_norm = layer.get_band(list).get_norm();
-                let (sum, count) = (layer.get_summary(list).iter_entries().take(LANE_COUNT))
-                    .map(|entry| layer.get_residual_norm(entry) / row_norm)
-                    .filter(|norm| norm.is_finite() && *norm >= 0.0)
-                    .fold((0.0, 0), |(sum, count), norm| {
-                        (sum + norm * norm, count + 1)
-                    });
-                RoutingDistances::Dot {
-                    norm_product: query_norm * row_norm,
-                    relative_variance: sum / count.max(1) as f32,
-                }
-            }
+            (Metric::Dot, Some(&list)) => RoutingDistances::Dot {
+                norm_product: self.compute_query_norm() * layer.get_band(list).get_norm(),
+                relative_variance: self.estimate_relative_variance(list),
+            },
         }
+    }
+
+    /// Returns `distances` for the band of the last hit, if that is far shorter than their own.
+    ///
+    /// A few long rows make their list the best one for most queries. In units of their norm, all
+    /// other lists would seem too distant to scan.
+    fn adapt_to_last_hit(&self, distances: RoutingDistances) -> RoutingDistances {
+        let RoutingDistances::Dot {
+            norm_product,
+            relative_variance,
+        } = distances
+        else {
+            return distances;
+        };
+        let Some(vector) = self.reranker.get_last_hit_vector() else {
+            return distances;
+        };
+        let (layer, scale) = (&self.tree.layers[0], self.tree.get_scale());
+        let scaled_vector = Vec::from_iter(vector.iter().map(|value| value * scale));
+        let band = Band::from_vector(Metric::Dot, &scaled_vector);
+        let hit_norm_product = self.compute_query_norm() * band.get_norm();
+        if hit_norm_product * MAX_HIT_NORM_RATIO >= norm_product {
+            return distances;
+        }
+        let mut lists = self.scratch.descent.lists.get_items().iter();
+        RoutingDistances::Dot {
+            norm_product: hit_norm_product,
+            relative_variance: (lists.find(|&&list| layer.get_band(list) == band))
+                .map_or(relative_variance, |&list| {
+                    self.estimate_relative_variance(list)
+                }),
+        }
+    }
+
+    /// Returns the mean squared residual of the first entries of `list`, over their squared norm.
+    fn estimate_relative_variance(&self, list: u32) -> f32 {
+        let layer = &self.tree.layers[0];
+        let row_norm = layer.get_band(list).get_norm();
+        let (sum, count) = (layer.get_summary(list).iter_entries().take(LANE_COUNT))
+            .map(|entry| layer.get_residual_norm(entry) / row_norm)
+            .filter(|norm| norm.is_finite() && *norm >= 0.0)
+            .fold((0.0, 0), |(sum, count), norm| {
+                (sum + norm * norm, count + 1)
+            });
+        sum / count.max(1) as f32
     }
 
     /// Scans the lists of a round and reranks their best rows. Returns whether it kept enough

@@ -6,7 +6,9 @@ use super::layer::{Location, MAX_LIST_LENGTH};
 use super::tree::LEVEL_COUNT;
 use super::*;
 use crate::conformance::define_conformance_tests;
-use crate::conformance::fixture::{Fixture, TestedIndex, generate_data, scale_vector};
+use crate::conformance::fixture::{
+    Fixture, TestedIndex, add_noise, generate_centers, generate_data, scale_vector,
+};
 use crate::vector_index::VectorSource;
 
 impl TestedIndex for PartitionIndex {
@@ -491,4 +493,21 @@ fn tiny_vectors_from_a_file_without_a_scale_get_one() {
     let loaded_slots = index.load(&mut &saved[..], &slots, fixture.get_context());
     index.assert_structure(&loaded_slots.unwrap());
     assert!(index.tree.load().get_scale() > 1e20);
+}
+
+#[test]
+fn one_long_row_does_not_end_a_search_early_under_dot() {
+    let rng = &mut StdRng::seed_from_u64(1);
+    // The hidden topic fills the first round, so the first hits come from the scan of their band.
+    let mut topics = generate_centers(rng, 64, 2);
+    topics[1] = add_noise(rng, &topics[0], 1.0);
+    scale_vector(&mut topics[1], 0.4);
+    let mut rows = Vec::from_iter(
+        (0..30_000).map(|row| add_noise(rng, &topics[usize::from(row >= 6_000)], 0.1)),
+    );
+    scale_vector(&mut rows[0], 100.0);
+    let queries = [(); 100].map(|()| add_noise(rng, &topics[0], 0.1));
+    let mut fixture = Fixture::<PartitionIndex>::build(Metric::Dot, rows);
+    fixture.hide(&Vec::from_iter(1..6_000));
+    fixture.assert_recall(&queries);
 }

@@ -271,6 +271,10 @@ impl Reranker for TopHits<'_> {
         self.seen_slots.contains(&slot) && self.hits.iter().any(|hit| hit.slot == slot)
     }
 
+    fn get_last_hit_vector(&self) -> Option<&[f32]> {
+        self.criteria.table.get_vector(self.hits.peek()?.slot)
+    }
+
     fn find_tenth_distance(&self) -> f64 {
         if self.hits.len() <= MIN_SAMPLED_K {
             return self.distance_bound;
