@@ -15,6 +15,9 @@ use crate::cluster::{Cluster, create_strong_read_options};
 
 /// A node without a leader holds a strong read until its timeout.
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
+/// Ends the wait for a node that is paused or cut off. HTTP/2 pings would miss a log node behind an
+/// index node, and on a slow link their answers queue behind the rows.
+const MESSAGE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Checks that the messages of a dump hold exactly the rows that its header announces.
 pub(crate) struct DumpValidator {
@@ -67,6 +70,15 @@ fn convert_status(status: Status) -> tidegate_core::Error {
         .unwrap_or_else(|| tidegate_core::Error::unavailable(status.message()))
 }
 
+/// Returns `UNAVAILABLE` if `response` is not ready within [`MESSAGE_TIMEOUT`].
+async fn wait_for_response<T>(
+    response: impl Future<Output = tonic::Result<T>>,
+) -> tidegate_core::Result<T> {
+    let result = tokio::time::timeout(MESSAGE_TIMEOUT, response).await;
+    let message = || format!("no message arrived within {MESSAGE_TIMEOUT:?}");
+    (result.map_err(|_| tidegate_core::Error::unavailable(message()))?).map_err(convert_status)
+}
+
 pub(crate) struct Dump<'a> {
     pub header: DumpHeader,
     cluster: &'a Cluster,
@@ -91,10 +103,9 @@ impl<'a> Dump<'a> {
 
     /// Returns the next rows, or `None` once all have arrived.
     pub fn receive_message(&mut self) -> Result<Option<DumpResponse>> {
-        let message = self.cluster.run_until_interrupt(self.stream.message())?;
-        let message = message.map_err(|status| {
-            anyhow!("the node stopped sending rows: {}", convert_status(status))
-        })?;
+        let message = wait_for_response(self.stream.message());
+        let message = (self.cluster.run_until_interrupt(message)?)
+            .map_err(|error| anyhow!("the node stopped sending rows: {error}"))?;
         match &message {
             Some(message) => self.validator.check_message(message)?,
             None => self.validator.check_end()?,
@@ -139,15 +150,9 @@ async fn start_stream(
     }
     let channel = connect_channel(url, &cluster.connection_options).await?;
     let mut client = TidegateClient::new(channel).max_decoding_message_size(MAX_REQUEST_BYTES);
-    let mut stream = client
-        .dump(request)
-        .await
-        .map_err(convert_status)?
-        .into_inner();
-    let header = stream
-        .message()
-        .await
-        .map_err(convert_status)?
+    let mut stream = wait_for_response(client.dump(request)).await?.into_inner();
+    let header = wait_for_response(stream.message())
+        .await?
         .and_then(|message| message.header);
     Ok((
         header.ok_or_else(|| tidegate_core::Error::unavailable("the dump has no header"))?,
@@ -174,6 +179,15 @@ mod tests {
             Ok(url.to_owned())
         };
         timeout(100 * HEDGE_DELAY, call_with_hedging(&urls, call)).await?
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn silent_node_times_out_and_slow_node_does_not() {
+        let respond_after =
+            |seconds| wait_for_response(sleep(Duration::from_secs(seconds)).map(Ok));
+        respond_after(59).await.unwrap();
+        let error = respond_after(61).await.unwrap_err();
+        assert!(error.code.is_retryable(), "{error}");
     }
 
     #[tokio::test(start_paused = true)]
