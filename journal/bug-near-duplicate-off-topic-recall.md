@@ -18,8 +18,11 @@ If a scanned list is far more compact than the kept entry and may hold a hit, it
 
 Both scripts now have 1.000. Seven other shapes, of 32 to 768 dimensions under all three metrics, have 0.999 or more on a node.
 Four of them were also run before: three had 0.73 to 0.74, and one under `dot` had 1.
+Two leads of the second tester no longer repeat either: averaged queries under `l2` with a tenth of the rows near zero (0.84 to 0.89 before),
+and negated queries under `cosine` with one dominant component (0.66 to 0.80 at `k` 1 before).
 
 **Cost.** `index_benchmark` on an idle machine, medians of three runs at the same recall: 54.2 → 55.2 µs a search on 1M × 64 rows, and 50.1 → 52.1 µs on 200,000 × 384.
 An off-topic search among near-duplicates may score a whole group exactly: 8 ms for a group of 30,000 × 384 at effort 4.
+If all rows lie in a very narrow cone, a query from outside it may score them all: about 90 ms for 150,000 × 64 on a loaded machine. `exact` is cheaper for such queries.
 
 **Test.** `off_topic_queries_reach_the_recall_among_near_duplicates`: 0.665 before, 0.899 without the third change, and 0.77 without the second.
