@@ -9,7 +9,7 @@ node with only 8 edges. That left its edges to other short rows, so it lost them
 The mean of two vectors is short, and so are its hits. Of 979 missed hits, 354 were the same three rows.
 
 **Fix.** A full node keeps its 16 shortest edges against a longer new one, unless the new node would have fewer than 4 edges.
-The four series now have 0.968 to 0.997, and the index alone 0.98 at the lowest effort.
+The four series now have 0.968 to 0.997, and the index alone 0.98 at the lowest effort. Under `dot`, where the longest rows have that role, it rose from 0.94 to 0.99.
 
 **Not kept.** Evicting the shortest edges last, instead of never, changed nothing: they were the only ones that could be evicted.
 
