@@ -18,7 +18,12 @@ import pytz
 from conftest import DIMENSION
 
 from tidegate import Session, TidegateError
-from tidegate._json import decode_attributes, encode_attributes, encode_filter
+from tidegate._json import (
+    decode_attributes,
+    encode_attribute_rows,
+    encode_attributes,
+    encode_filter,
+)
 
 VECTOR = [1.0] * DIMENSION
 NOON = datetime(2026, 3, 6, 12)
@@ -119,7 +124,7 @@ def test_float32_operand_matches_its_exact_value_and_its_shortest_decimal(
 def test_no_datetime64_unit_ends_the_process() -> None:
     script = """
 import numpy as np
-from tidegate._json import decode_attributes, encode_attributes
+from tidegate._json import decode_attributes, encode_attribute_rows, encode_attributes
 for unit in ("15m", "10s", "M", "Y"):
     value = np.datetime64("1969-12-03T10:17:15").astype(f"datetime64[{unit}]")
     print(decode_attributes(encode_attributes("attributes", {"time": value}))["time"])
@@ -272,3 +277,14 @@ def test_polars_attribute_rows_keep_their_nanoseconds(session: Session, method: 
     getattr(session, method)(collection, ids, np.ones((len(ids), 1)), attributes)
     rows = session.get(collection, ids).rows
     assert [row.attributes for row in rows] == [first, second, {}] * 100
+
+
+def test_polars_maps_keep_their_values() -> None:
+    text = "1970-01-01T00:00:00.000000001"
+    counts = pl.Series([{"b": 1, "a": None}, {}, None], dtype=pl.Map(pl.String, pl.Int64))
+    times = counts.cast(pl.Map(pl.String, pl.Datetime("ns")))
+    for series, value in ((counts, 1), (times, text)):
+        expected = [{"b": value, "a": None}, {}, None]
+        rows: Any = series.to_frame("x").to_struct()
+        assert [decode_attributes(row)["x"] for row in encode_attribute_rows(rows)] == expected
+        assert decode_attributes(encode_attributes("value", {"x": series})) == {"x": expected}

@@ -116,6 +116,8 @@ def _convert_polars_series(polars: Any, series: Any) -> list[object]:
     elements: Iterator[object]
     if series.dtype == polars.Time:
         elements = map(_format_nanosecond_time, values.to_physical())
+    elif _is_polars_map(polars, series.dtype):
+        elements = iter(_list_polars_values(polars, values))
     elif series.dtype != polars.Struct:
         elements = map(_convert_array, values)
     else:
@@ -124,10 +126,16 @@ def _convert_polars_series(polars: Any, series: Any) -> list[object]:
     return [math.nan if is_null else next(elements) for is_null in series.is_null()]
 
 
+def _is_polars_map(polars: Any, dtype: Any) -> bool:
+    return hasattr(polars, "Map") and isinstance(dtype, polars.Map)
+
+
 def _has_nanoseconds(polars: Any, dtype: Any) -> bool:
     if dtype == polars.Struct:
         return any(_has_nanoseconds(polars, field.dtype) for field in dtype.fields)
-    if dtype.is_nested():
+    if _is_polars_map(polars, dtype):
+        return _has_nanoseconds(polars, dtype.value)
+    if isinstance(dtype, polars.List | polars.Array):
         return _has_nanoseconds(polars, dtype.inner)
     return bool(dtype == polars.Time or (dtype == polars.Datetime and dtype.time_unit == "ns"))
 
@@ -143,6 +151,10 @@ def _list_polars_values(polars: Any, series: Any) -> Any:
             field.name: _list_polars_values(polars, field) for field in values.struct.unnest()
         }
         elements = ({name: fields[name][index] for name in fields} for index in range(len(values)))
+    elif _is_polars_map(polars, series.dtype):
+        map_values = _list_polars_values(polars, values.map.values())
+        entries = zip(values.map.keys().to_list(), map_values, strict=True)
+        elements = (dict(zip(*entry, strict=True)) for entry in entries)
     elif series.dtype.is_nested():
         elements = (_list_polars_values(polars, value) for value in values)
     else:
