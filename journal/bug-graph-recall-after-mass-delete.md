@@ -3,7 +3,7 @@
 Status: open
 
 Found by an independent tester of the recall fixes (a model), on 20,000 × 256 rows under `l2` whose distances from their topics vary widely.
-Half a second after the shorter half of the rows is deleted, off-topic queries have a recall of 0.77 to 0.83. Under steady traffic it is 0.95 to 0.98
+Half a second after the shorter half of the rows is deleted, off-topic queries have a recall of 0.77 to 0.88. Under steady traffic it is 0.95 to 0.98
 after 4 seconds, although one run had 0.90 after 5. Release 0.2.0 has 0.90 after 4 seconds. Deleting random rows or whole topics did not show it.
 
 **Likely cause.** The short rows are the best connected nodes, so the remaining graph needs more effort. Samples fade only when an index grows,
