@@ -20,11 +20,12 @@ rows, and [the intact replica could not win](bug-intact-replica-cannot-win-dispu
 sees the same whether it or its opponent is wrong, so no rule on silence is safe. Wrong rows are worse than an outage with
 a remedy.
 
-**Partial fix:** No dispute starts with a replica that reports a load mismatch, which covers damage to a checkpoint. That
-replica counts as failed: if the survivor is damaged too, its rows spread as they would with the other one stopped.
-Damage to a logged entry leaves no such evidence, and still causes the outage.
+**A second attempt that was undone (a2176bb):** No dispute started with a replica that reported a load mismatch. That
+[let a damaged survivor spread its rows](bug-load-mismatch-hides-dispute.md). A narrower rule would skip the dispute only
+if the opponent's saved minus loaded checksum equals the difference between the two replicas. It needs a new field in
+the report, and would not cover damage to a logged entry.
 
 **Tests:** `a_dispute_outlasts_silence_and_a_restart_and_ends_when_a_disk_is_emptied` shows both the refusal and the
-remedy. `a_dead_replica_with_a_load_mismatch_does_not_stop_the_others` shows the partial fix.
+remedy.
 
 **Expected failure.** `tests/known_bugs/timing_dependent/dispute_with_dead_replica_stops_majority.py`.

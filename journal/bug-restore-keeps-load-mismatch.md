@@ -8,6 +8,6 @@ Found by an independent tester of the store fixes (a model).
 loaded row remains then.
 
 **Cost.** None. A restart between two partial restores makes all collections suspect again. Since [such a node serves no read](bug-load-mismatch-serves-wrong-row.md), a restore into it
-finishes only after those collections are deleted.
+succeeds only after those collections are deleted.
 
 **Test.** `the_load_mismatch_of_a_sole_voter_ends_with_its_loaded_collections`.

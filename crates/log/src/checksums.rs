@@ -24,7 +24,7 @@ use crate::config::ReplicaId;
 use crate::context::Context;
 use crate::host::spawn_blocking;
 use crate::transport::{PeerError, Request, RequestError, Response};
-use crate::{ReplicatedLog, admin};
+use crate::{ReplicatedLog, admin, leadership};
 
 const COMPARISON_INTERVAL: Duration = Duration::from_secs(1);
 /// Replicas that are more seconds apart than this are not compared.
@@ -62,6 +62,8 @@ pub(crate) struct Checksums {
     /// Mirrors `markers`, for the read path.
     is_divergent: AtomicBool,
     empty_start_id: AtomicU64,
+    /// Whether the last checkpoint to be installed had other rows than it was saved with.
+    pub(crate) has_refused_checkpoint: AtomicBool,
     /// Signals that a majority without this divergent node has just reported intact data.
     replacement_confirmed: Notify,
 }
@@ -118,6 +120,11 @@ impl Checksums {
 
     pub(crate) fn has_load_mismatch(&self) -> bool {
         self.markers.lock().has_load_mismatch
+    }
+
+    /// Returns whether a file of this node's checkpoint may have other rows despite valid CRCs.
+    pub(crate) fn may_have_damaged_files(&self) -> bool {
+        self.is_divergent() || self.has_refused_checkpoint.load(Ordering::Relaxed)
     }
 
     pub(crate) fn is_unverified(&self) -> bool {
@@ -246,20 +253,25 @@ pub(crate) async fn check_remaining_voters(
         let Some(peer) = context.get_peer(replica) else {
             return Ok(());
         };
-        match peer.call_control(Request::FetchChecksums).await {
-            Err(PeerError::Refused(RequestError::Failed(error)))
-                if error.code == ErrorCode::NotReady => {}
-            Ok(Response::ChecksumsWithDetails {
-                has_load_mismatch: true,
-                ..
-            }) => {}
-            _ => return Ok(()),
+        if !is_divergence_reported(&peer.call_control(Request::FetchChecksums).await) {
+            return Ok(());
         }
     }
     Err(admin::make_precondition_error(format!(
         "the change would leave {} voters, all of them divergent: no intact rows would remain",
         voters.len()
     )))
+}
+
+/// Returns whether `result`, a peer's answer to `FetchChecksums`, shows that it is divergent.
+fn is_divergence_reported(result: &Result<Response, PeerError>) -> bool {
+    match result {
+        Err(PeerError::Refused(RequestError::Failed(error))) => error.code == ErrorCode::NotReady,
+        Ok(Response::ChecksumsWithDetails {
+            has_load_mismatch, ..
+        }) => *has_load_mismatch,
+        _ => false,
+    }
 }
 
 fn build_report(context: &Context) -> ChecksumReport {
@@ -291,21 +303,31 @@ pub(crate) async fn run_comparisons(context: Arc<Context>) {
                 call_peer(&context, replica, Request::FetchChecksums).await?,
             ))
         });
-        let responses = join_all(requests).await;
+        let results = Vec::from_iter(join_all(requests).await.into_iter().flatten());
+        let divergent_voters: BTreeSet<_> = (results.iter())
+            .filter_map(|(replica, result)| is_divergence_reported(result).then_some(*replica))
+            .collect();
+        let responses =
+            (results.into_iter()).filter_map(|(replica, result)| Some((replica, result.ok()?)));
         end_obsolete_disputes(&context, &voters).await;
         let is_admitted = context.get_recovery_cause().is_none();
         // The lock keeps samples of the rows before an installation from verifying the new ones.
         checksums.update_markers(|markers| {
             let own = build_report(&context);
             let voter_sets = membership.membership().get_joint_config();
-            let mut votes = collect_votes(voter_sets, responses.into_iter().flatten(), own.epoch);
+            let mut votes = collect_votes(voter_sets, responses, own.epoch);
             if !is_divergence_final {
                 if is_admitted {
                     let replica = context.get_replica();
                     votes.samples.insert(replica, own.samples.clone());
                     (votes.unverified).extend(markers.is_unverified.then_some(replica));
                 }
+                let had_load_mismatch = markers.has_load_mismatch;
                 is_divergence_final = record_comparison(checksums, markers, &votes, own);
+                if had_load_mismatch && !markers.has_load_mismatch {
+                    // Peers refuse the current checkpoint if it is the one that had the mismatch.
+                    context.store.request_checkpoint();
+                }
             } else if votes.has_any_majority() {
                 // These requests followed this node's own verdict. Of two nodes that counted each
                 // other toward their verdicts, at least one therefore lacks the other's answer now.
@@ -316,9 +338,9 @@ pub(crate) async fn run_comparisons(context: Arc<Context>) {
             let context = context.clone();
             spawn_blocking(move || context.checksums.try_save_markers(&context.store))
         });
-        // A leader's rows decide the results of writes. An error means that Raft is stopped.
-        let handover =
-            (checksums.is_divergent()).then(|| admin::hand_over_leadership(context.clone()));
+        // A divergent leader cannot report the results of writes.
+        let handover = (checksums.is_divergent())
+            .then(|| leadership::hand_over_to_intact_voter(&context, &divergent_voters));
         let _ = tokio::join!(OptionFuture::from(saving), OptionFuture::from(handover));
     }
 }
@@ -328,7 +350,7 @@ async fn call_peer(
     context: &Arc<Context>,
     replica: ReplicaId,
     request: Request,
-) -> Option<Response> {
+) -> Option<Result<Response, PeerError>> {
     if replica == context.get_replica() {
         return None;
     }
@@ -336,7 +358,7 @@ async fn call_peer(
     // The call runs to its own timeout, which replaces a dead connection.
     let call = tokio::spawn(async move { peer.call_control(request).await });
     let response = tokio::time::timeout(COMPARISON_INTERVAL, call).await;
-    response.ok()?.ok()?.ok()
+    response.ok()?.ok()
 }
 
 /// Ends the disputes with replicas that have been removed or emptied. An empty one may need this
@@ -359,8 +381,8 @@ async fn is_emptied(context: &Arc<Context>, replica: ReplicaId, dispute: Dispute
         None => Request::Describe,
     };
     let (node, empty_start_id) = match call_peer(context, replica, request).await {
-        Some(Response::DescriptionWithDetails(node)) => (node.0, node.1.empty_start_id),
-        Some(Response::Description(node)) => (node, 0),
+        Some(Ok(Response::DescriptionWithDetails(node))) => (node.0, node.1.empty_start_id),
+        Some(Ok(Response::Description(node))) => (node, 0),
         _ => return false,
     };
     let is_empty = !node.has_data && node.report.last_log.is_none();
@@ -374,17 +396,16 @@ fn collect_votes(
     epoch: u32,
 ) -> Votes<'_> {
     let (mut samples, mut unverified) = (BTreeMap::new(), BTreeSet::new());
-    let (mut load_mismatches, mut empty_start_ids) = (BTreeSet::new(), BTreeMap::new());
+    let mut empty_start_ids = BTreeMap::new();
     for (replica, response) in responses {
         let (report, is_unverified) = match response {
             Response::Checksums(report) => (report, false),
             Response::ChecksumsWithDetails {
                 report,
                 is_unverified,
-                has_load_mismatch,
                 empty_start_id,
+                ..
             } => {
-                load_mismatches.extend(has_load_mismatch.then_some(replica));
                 empty_start_ids.insert(replica, empty_start_id);
                 (report, is_unverified)
             }
@@ -399,7 +420,6 @@ fn collect_votes(
         voter_sets,
         samples,
         unverified,
-        load_mismatches,
         empty_start_ids,
     }
 }

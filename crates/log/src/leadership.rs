@@ -52,6 +52,23 @@ pub(crate) async fn hand_over(context: &Context, consensus: &Consensus) {
     hand_over_among(context, consensus, |_| true).await;
 }
 
+/// Like [`hand_over`], for a divergent leader. It stays unless a voter outside `divergent_voters`
+/// can follow its log, because elections would otherwise delay the writes that repair its rows.
+pub(crate) async fn hand_over_to_intact_voter(
+    context: &Context,
+    divergent_voters: &BTreeSet<ReplicaId>,
+) {
+    let Some(consensus) = context.consensus.load_full() else {
+        return;
+    };
+    let metrics = consensus.raft.metrics().borrow_watched().clone();
+    let matched = metrics.replication.unwrap_or_default();
+    let is_eligible = |peer| {
+        !divergent_voters.contains(&peer) && matched.get(&peer).copied().flatten() >= metrics.purged
+    };
+    hand_over_among(context, &consensus, is_eligible).await;
+}
+
 async fn hand_over_among(
     context: &Context,
     consensus: &Consensus,

@@ -10,11 +10,12 @@ use std::time::{Duration, Instant};
 use openraft::Instant as _;
 use openraft::async_runtime::WatchReceiver;
 use openraft::errors::{ClientWriteError, RaftError};
-use tidegate_core::Error;
+use tidegate_core::command::Operation;
+use tidegate_core::{Command, Error};
 use tokio::time::{sleep, sleep_until, timeout, timeout_at};
 
 use crate::TIMING_TARGET;
-use crate::batch::{CommandBatch, join_parts};
+use crate::batch::{BatchPart, CommandBatch, join_parts};
 use crate::config::ReplicaId;
 use crate::context::Context;
 use crate::host::read_boot_time;
@@ -119,9 +120,29 @@ async fn collect_commands(context: &Context, interval: Duration, is_leader: bool
 
 async fn send_batch(context: &Arc<Context>, leader: ReplicaId, mut items: Vec<Pending>) {
     let sent_at = read_boot_time();
+    let is_leader = leader == context.get_replica();
+    let was_divergent = context.checksums.is_divergent();
+    let is_divergent_sole_voter =
+        is_leader && was_divergent && context.view.borrow().membership.voter_ids().count() == 1;
+    if is_divergent_sole_voter {
+        items.retain_mut(refuse_unless_drop);
+    }
     let batch = join_parts(items.iter().map(|item| &item.part));
-    let outcome = if leader == context.get_replica() {
-        await_outcome(&mut items, append_batch(context, batch)).await
+    let outcome = if is_leader {
+        match await_outcome(&mut items, append_batch(context, batch)).await {
+            // The intact replicas can have other results. The batch is still appended, because an
+            // overwrite is the only repair once every voter is divergent.
+            Outcome::Applied(_)
+                if !is_divergent_sole_voter
+                    && (was_divergent || context.checksums.is_divergent()) =>
+            {
+                Outcome::Failed(Error::outcome_unknown(
+                    "the leader's checksum state is divergent, so its rows cannot decide the \
+                     write's result; the write may have been applied",
+                ))
+            }
+            outcome => outcome,
+        }
     } else if let Some(connection) = connect_to_leader(context, leader, &items).await {
         await_outcome(
             &mut items,
@@ -150,6 +171,26 @@ async fn send_batch(context: &Arc<Context>, leader: ReplicaId, mut items: Vec<Pe
         }
         Outcome::Failed(error) => items.iter_mut().for_each(|item| item.fail(error.clone())),
     }
+}
+
+/// Fails `item` unless it only drops collections, which is how a sole voter discards wrong rows.
+/// Returns whether it is still pending.
+fn refuse_unless_drop(item: &mut Pending) -> bool {
+    let is_drop = |command: &[u8]| {
+        Command::decode(command).is_ok_and(|command| command.operation == Operation::DropCollection)
+    };
+    let has_only_drops = match &item.part {
+        BatchPart::Command(command) => is_drop(command),
+        BatchPart::Batch(batch) => batch.iter().all(is_drop),
+    };
+    if !has_only_drops {
+        // A final error code would deny that an earlier copy of the write was applied.
+        item.fail(Error::unavailable(
+            "the only voter's checksum state is divergent, so it applies no write; restore a \
+             backup into an empty data directory, or accept the rows as docs/checksums.md describes",
+        ));
+    }
+    has_only_drops
 }
 
 /// Waits for `outcome`, failing each of `items` whose deadline passes meanwhile.

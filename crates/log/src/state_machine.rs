@@ -274,6 +274,8 @@ impl Applier {
         if (inner.suspect_collections.iter()).all(|&id| snapshot.get_table(id).is_none()) {
             inner.suspect_collections.clear();
             (self.context.checksums).clear_load_mismatch(&self.context.store);
+            // A restart would find the same mismatch in the current checkpoint.
+            self.context.store.request_checkpoint();
         }
     }
 
@@ -359,8 +361,9 @@ impl Applier {
         let installed = (inner.writer).install_verified_checkpoint(
             directory,
             |log_state, loaded| {
-                ReplicatedLog::verify_checkpoint_rows(log_state, loaded)
-                    .inspect(|()| may_have_copy = true)
+                let result = ReplicatedLog::verify_checkpoint_rows(log_state, loaded);
+                (checksums.has_refused_checkpoint).store(result.is_err(), Ordering::Relaxed);
+                result.inspect(|()| may_have_copy = true)
             },
             publish_epochs,
         );
@@ -537,6 +540,7 @@ mod tests {
         let result = applier.install_checkpoint(0, &directories[0].path().join("rows"));
         assert!(result.unwrap_err().to_string().contains("were saved with"));
         assert!(store.get_checkpoint().is_none());
+        assert!(checksums.has_refused_checkpoint.load(Ordering::Relaxed));
         assert!(
             !directories[1]
                 .path()

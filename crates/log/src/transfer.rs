@@ -141,12 +141,10 @@ pub(crate) async fn download_checkpoint(
     }
     let directory = context.config.directory.join(DOWNLOAD_DIRECTORY_NAME);
     let present_sizes = {
-        let (store, directory, files) = (
-            context.store.clone(),
-            directory.clone(),
-            offer.files.clone(),
-        );
-        spawn_blocking(move || prepare_directory(&store, &directory, &files)).await?
+        let (directory, files) = (directory.clone(), offer.files.clone());
+        let own_checkpoint = (context.store.get_checkpoint())
+            .filter(|_| !context.checksums.may_have_damaged_files());
+        spawn_blocking(move || prepare_directory(own_checkpoint, &directory, &files)).await?
     };
     if (present_sizes.as_ref()).is_err_and(|error| error.kind() == io::ErrorKind::StorageFull) {
         // Each attempt takes a lease, and the source can purge only between two of them.
@@ -187,7 +185,7 @@ pub(crate) async fn download_checkpoint(
 /// Leaves in `directory` only what is usable of `files`, and returns the bytes present of each.
 /// Fails with `StorageFull` if the rest does not fit.
 fn prepare_directory(
-    store: &Store,
+    own_checkpoint: Option<Arc<Checkpoint>>,
     directory: &Path,
     files: &[OfferedFile],
 ) -> io::Result<Vec<u64>> {
@@ -201,7 +199,6 @@ fn prepare_directory(
             fs::remove_file(directory_entry.path())?;
         }
     }
-    let own_checkpoint = store.get_checkpoint();
     let measure_file = |file: &OfferedFile| {
         if Path::new(&file.name).file_name() != Some(file.name.as_ref()) {
             return Err(io::Error::other(format!(
@@ -323,7 +320,9 @@ mod tests {
         let own = writer.write_checkpoint(Vec::new()).unwrap().files[0].clone();
         let (name, size) = (own.name, own.size);
         let files = [OfferedFile { name, size }];
-        let prepare = |name| prepare_directory(&store, &root.path().join(name), &files).unwrap();
+        let prepare = |name| {
+            prepare_directory(store.get_checkpoint(), &root.path().join(name), &files).unwrap()
+        };
         assert_eq!(prepare("intact"), [size]);
         let mut content = fs::read(&own.path).unwrap();
         content[size as usize / 2] ^= 1;
@@ -335,8 +334,8 @@ mod tests {
     fn a_download_that_cannot_fit_does_not_start() {
         let directory = tempfile::tempdir().unwrap();
         let (name, size) = ("large.rows".into(), u64::MAX / 2);
-        let (store, files) = (Store::open_in_memory().0, [OfferedFile { name, size }]);
-        let error = prepare_directory(&store, directory.path(), &files).unwrap_err();
+        let files = [OfferedFile { name, size }];
+        let error = prepare_directory(None, directory.path(), &files).unwrap_err();
         assert_eq!(error.kind(), io::ErrorKind::StorageFull);
     }
 

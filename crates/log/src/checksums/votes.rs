@@ -14,8 +14,6 @@ pub(super) struct Votes<'a> {
     pub(super) samples: BTreeMap<ReplicaId, Vec<ChecksumSample>>,
     /// The replicas with [`Markers::is_unverified`].
     pub(super) unverified: BTreeSet<ReplicaId>,
-    /// The peers with [`Markers::has_load_mismatch`].
-    pub(super) load_mismatches: BTreeSet<ReplicaId>,
     /// The [`Dispute::empty_start_id`] of each replica that reports one.
     pub(super) empty_start_ids: BTreeMap<ReplicaId, u64>,
 }
@@ -101,10 +99,6 @@ impl Votes<'_> {
                 None => {
                     for (replica, other) in self.iter_checksums(timestamp) {
                         let since = markers.disputes.get(&replica).map(|dispute| dispute.since);
-                        // A load mismatch explains a new difference, but not an earlier one.
-                        if since.is_none() && self.load_mismatches.contains(&replica) {
-                            continue;
-                        }
                         if other != own.checksum {
                             let dispute = Dispute {
                                 since: since.unwrap_or(timestamp),
@@ -157,7 +151,6 @@ mod tests {
         let voter_sets = Vec::from_iter(voter_sets.iter().map(|set| set.iter().copied().collect()));
         let votes = Votes {
             voter_sets: &voter_sets,
-            load_mismatches: BTreeSet::new(),
             empty_start_ids: BTreeMap::new(),
             samples: (0..).zip(replicas.iter().map(parse_samples)).collect(),
             unverified: (0..replicas.len() as ReplicaId)

@@ -1,9 +1,9 @@
 //! What replicas conclude from different rows, across restarts and state transfers.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use tidegate_core::ClusterVersion;
-use tidegate_core::command::Operation;
+use tidegate_core::command::{Condition, ConditionalWrite, Operation, Upsert, Write};
+use tidegate_core::{ClusterVersion, ErrorCode, Timestamp};
 use tidegate_log::ChecksumState::{self, *};
 use tidegate_store::{Effect, ResolvedChange, Store, StoreOptions};
 
@@ -28,13 +28,17 @@ fn delete_stored_row_and_checksum(node: &Node) {
 }
 
 fn rewrite_checkpoint_without_row(node: &Node, change_log_state: fn(&mut Vec<u8>)) {
+    rewrite_checkpoint_without_id(node, ROW_ID, change_log_state);
+}
+
+fn rewrite_checkpoint_without_id(node: &Node, id: &str, change_log_state: fn(&mut Vec<u8>)) {
     let rows_directory = node.directory.join("rows");
     let (store, mut writer) = Store::open(&rows_directory, StoreOptions::default()).unwrap();
     let snapshot = store.pin_latest();
     let change = ResolvedChange {
         timestamp: snapshot.get_timestamp().next(),
         collection: snapshot.find_table(COLLECTION).unwrap().get_collection().id,
-        effect: Effect::Delete(ROW_ID),
+        effect: Effect::Delete(id),
     };
     (writer.apply_resolved(change.timestamp, &[change], 0)).unwrap();
     let mut log_state = store.get_checkpoint().unwrap().log_state.clone();
@@ -80,17 +84,15 @@ pub async fn truncate_logs(running_nodes: [&Node; 2]) {
     }
 }
 
-/// Returns an intact and a damaged replica in a dispute, and a stopped one that needs a checkpoint.
-async fn create_dispute(cluster: &Cluster) -> [&Node; 3] {
-    let nodes = create_difference(cluster, delete_stored_row_and_checksum).await;
-    for node in &nodes[..2] {
-        wait_for_state(node, Disputed).await;
+fn get_disputing_state(node: &Node) -> ChecksumState {
+    match node.get_log().has_load_mismatch() {
+        true => Divergent,
+        false => Disputed,
     }
-    nodes
 }
 
-/// Like [`create_dispute`], but waits for no comparison.
-async fn create_difference(cluster: &Cluster, damage_rows: fn(&Node)) -> [&Node; 3] {
+/// Returns an intact and a damaged replica in a dispute, and a stopped one that needs a checkpoint.
+async fn create_dispute(cluster: &Cluster, damage_rows: fn(&Node)) -> [&Node; 3] {
     let [intact, damaged, lagging] = list_nodes(cluster).await;
     block_link(lagging, damaged);
     shut_down(damaged).await;
@@ -101,34 +103,27 @@ async fn create_difference(cluster: &Cluster, damage_rows: fn(&Node)) -> [&Node;
     truncate_logs([intact, damaged]).await;
     // After a final checkpoint it replays nothing, so it has no sample that could settle the dispute.
     shut_down(lagging).await;
+    wait_for_state(intact, Disputed).await;
+    wait_for_state(damaged, get_disputing_state(damaged)).await;
     [intact, damaged, lagging]
 }
 
 #[tokio::test]
 async fn a_dispute_outlasts_silence_and_a_restart_and_ends_when_a_disk_is_emptied() {
-    assert_dispute_lasts_until_disk_is_emptied(false).await;
+    assert_dispute_lasts_until_disk_is_emptied(delete_stored_row_and_checksum, Disputed).await;
 }
 
 #[tokio::test]
 async fn a_dispute_outlasts_silence_also_if_the_opponent_has_a_load_mismatch() {
-    assert_dispute_lasts_until_disk_is_emptied(true).await;
+    assert_dispute_lasts_until_disk_is_emptied(delete_stored_row, Divergent).await;
 }
 
-async fn assert_dispute_lasts_until_disk_is_emptied(has_load_mismatch: bool) {
+async fn assert_dispute_lasts_until_disk_is_emptied(
+    damage_rows: fn(&Node),
+    damaged_state: ChecksumState,
+) {
     let cluster = start_cluster().await;
-    let [intact, damaged, lagging] = create_dispute(&cluster).await;
-    let damaged_state = if has_load_mismatch {
-        Divergent
-    } else {
-        Disputed
-    };
-    if has_load_mismatch {
-        shut_down(damaged).await;
-        std::fs::write(damaged.directory.join("rows/checksum-load-mismatch"), []).unwrap();
-        damaged.start();
-        wait_until("a voter", || damaged.get_log().get_status().is_voter).await;
-        tokio::time::sleep(2 * OBSERVATION_PERIOD).await;
-    }
+    let [intact, damaged, lagging] = create_dispute(&cluster, damage_rows).await;
     lagging.start();
     block_link(intact, damaged);
     tokio::time::sleep(2 * OBSERVATION_PERIOD).await;
@@ -165,7 +160,7 @@ async fn a_copy_and_its_source_do_not_outvote_another_replica() {
     // Both now have what they would if the source had lost the row before the transfer.
     for node in [receiver, source] {
         shut_down(node).await;
-        delete_stored_row_and_checksum(node);
+        delete_stored_row(node);
     }
     intact.block_peers([]);
     source.start();
@@ -276,7 +271,7 @@ async fn a_removal_that_leaves_only_a_voter_with_a_load_mismatch_is_refused() {
 #[tokio::test]
 async fn a_disputed_replica_sends_no_checkpoint_while_its_opponent_is_stopped() {
     let cluster = start_cluster().await;
-    let [intact, damaged, lagging] = create_dispute(&cluster).await;
+    let [intact, damaged, lagging] = create_dispute(&cluster, delete_stored_row_and_checksum).await;
     shut_down(intact).await;
     lagging.start();
     tokio::time::sleep(8 * OBSERVATION_PERIOD).await;
@@ -324,7 +319,11 @@ async fn the_load_mismatch_of_a_sole_voter_ends_with_its_loaded_collections() {
     shut_down(node).await;
     delete_stored_row(node);
     node.start();
-    node.upsert("other").await;
+    wait_until("a leader", || node.get_log().get_leader().is_some()).await;
+    let error = node.try_upsert("other").await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::Unavailable);
+    assert!(error.message.contains("docs/checksums.md"), "{error}");
+    assert!(!node.has_row("other"));
     assert_eq!(get_state(node), Divergent);
     assert_eq!(node.get_log().get_freshness_floor(TIMEOUT), None);
 
@@ -339,7 +338,7 @@ async fn the_load_mismatch_of_a_sole_voter_ends_with_its_loaded_collections() {
 #[tokio::test]
 async fn a_dispute_ends_when_the_emptied_opponent_has_copied_entries_past_its_start() {
     let cluster = start_cluster().await;
-    let [intact, damaged, lagging] = create_dispute(&cluster).await;
+    let [intact, damaged, lagging] = create_dispute(&cluster, delete_stored_row).await;
     shut_down(intact).await;
     // Moves the start of the dispute before the last entry of `lagging`.
     let prefix = format!("checksum-disputed-{}-", damaged.config.member.replica);
@@ -370,7 +369,7 @@ async fn a_dispute_ends_when_the_emptied_opponent_has_copied_entries_past_its_st
 #[tokio::test]
 async fn a_dispute_outlasts_the_loss_of_the_opponents_last_entries() {
     let cluster = start_cluster().await;
-    let [intact, damaged, _] = create_dispute(&cluster).await;
+    let [intact, damaged, _] = create_dispute(&cluster, delete_stored_row_and_checksum).await;
     tokio::time::sleep(OBSERVATION_PERIOD).await;
     shut_down(intact).await;
     intact.save_directory();
@@ -394,7 +393,7 @@ async fn a_dispute_outlasts_a_rollback_of_the_opponent_to_before_its_start() {
         node.start();
         cluster.wait_until_converged().await;
     }
-    let [intact, damaged, _] = create_dispute(&cluster).await;
+    let [intact, damaged, _] = create_dispute(&cluster, delete_stored_row_and_checksum).await;
     intact.stop();
     intact.roll_back_directory();
     intact.start();
@@ -407,18 +406,125 @@ async fn a_dispute_outlasts_a_rollback_of_the_opponent_to_before_its_start() {
     assert_eq!(get_state(damaged), Disputed);
 }
 
-#[tokio::test]
-async fn a_dead_replica_with_a_load_mismatch_does_not_stop_the_others() {
-    let cluster = start_cluster().await;
-    let [intact, damaged, lagging] = create_difference(&cluster, delete_stored_row).await;
-    tokio::time::sleep(2 * OBSERVATION_PERIOD).await;
-    assert_eq!([intact, damaged].map(get_state), [Consistent, Divergent]);
+/// Returns two voters with a load mismatch, of which the first lacks [`ROW_ID`].
+async fn start_mismatched_pair() -> Cluster {
+    let cluster = Cluster::start(2, |_| {}).await;
+    cluster.nodes[0].upsert(ROW_ID).await;
+    cluster.wait_until_converged().await;
+    for node in &cluster.nodes {
+        shut_down(node).await;
+    }
+    delete_stored_row(&cluster.nodes[0]);
+    let marker_path = (cluster.nodes[1].directory).join("rows/checksum-load-mismatch");
+    std::fs::write(marker_path, []).unwrap();
+    cluster.nodes.iter().for_each(Node::start);
+    cluster.order_by_leadership().await;
+    cluster
+}
 
+#[tokio::test]
+async fn a_leader_with_a_load_mismatch_reports_no_result() {
+    let cluster = start_mismatched_pair().await;
+    let insert_if_absent = encode_command(Operation::ConditionalWrite(ConditionalWrite {
+        write: Write {
+            upserts: [Upsert::new(ROW_ID, &[2.0; DIMENSION], "{}")].into(),
+            deletes: Default::default(),
+        },
+        conditions: vec![Condition {
+            id: ROW_ID,
+            commit_timestamp: Timestamp::ZERO,
+        }],
+        ..ConditionalWrite::default()
+    }));
+    for node in &cluster.nodes {
+        let log = node.get_log();
+        let result = log.submit(insert_if_absent.clone(), Instant::now() + TIMEOUT);
+        assert_eq!(result.await.unwrap_err().code, ErrorCode::OutcomeUnknown);
+    }
+    cluster.nodes[0].upsert(ROW_ID).await;
+    for node in &cluster.nodes {
+        wait_for_state(node, Consistent).await;
+    }
+}
+
+#[tokio::test]
+async fn a_leader_with_a_load_mismatch_does_not_hand_over_to_another_such_replica() {
+    let cluster = start_mismatched_pair().await;
+    let get_leader = || cluster.nodes[0].get_log().get_leader();
+    let (leader, deadline) = (get_leader(), Instant::now() + Duration::from_secs(3));
+    while Instant::now() < deadline {
+        assert!(get_leader().is_none_or(|current| Some(current) == leader));
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}
+
+#[tokio::test]
+async fn the_end_of_a_load_mismatch_replaces_the_checkpoint() {
+    let cluster = start_mismatched_pair().await;
+    let damaged = &cluster.nodes[0];
+    let store = damaged.get_running().unwrap().store;
+    let get_log_state = || store.get_checkpoint().unwrap().log_state.clone();
+    let damaged_log_state = get_log_state();
+    damaged.upsert(ROW_ID).await;
+    wait_for_state(damaged, Consistent).await;
+    wait_until("a checkpoint", || get_log_state() != damaged_log_state).await;
+}
+
+#[tokio::test]
+async fn a_state_transfer_does_not_reuse_an_own_file_with_other_rows() {
+    /// XOR with this multiple of the generator polynomial changes no CRC-32, and keeps text ASCII.
+    const MASK: &str = "100000100110000010001110110110111";
+    let cluster = start_cluster().await;
+    let [source, damaged, other] = list_nodes(&cluster).await;
     damaged.stop();
-    lagging.start();
-    wait_until("the state transfer", || lagging.has_row("other")).await;
-    intact.upsert("later").await;
-    assert!(lagging.has_row(ROW_ID));
+    // Each checkpoint would rewrite a file with under 1 MiB of live rows.
+    let ids = Vec::from_iter((0..500).map(|index| format!("{index:z>40}")));
+    let attributes = format!(r#"{{"text":"{}"}}"#, "x".repeat(4000));
+    let upserts = (ids.iter()).map(|id| Upsert::new(id, &[1.0; DIMENSION], &attributes));
+    let write = Write {
+        upserts: upserts.collect(),
+        deletes: Default::default(),
+    };
+    source.commit(encode_command(Operation::Write(write))).await;
+    truncate_logs([source, other]).await;
+    block_link(other, damaged);
     damaged.start();
-    wait_until_replaceable(damaged).await;
+    wait_until("the state transfer", || damaged.has_row("other")).await;
+    shut_down(damaged).await;
+
+    let checkpoint = source.get_running().unwrap().store.get_checkpoint();
+    let files = checkpoint.iter().flat_map(|checkpoint| &checkpoint.files);
+    let file_name = &files.max_by_key(|file| file.size).unwrap().name;
+    let path = damaged.directory.join("rows").join(file_name);
+    let mut content = std::fs::read(&path).unwrap();
+    let id = ids[0].as_bytes();
+    let offset = content.windows(id.len()).position(|bytes| bytes == id);
+    for (byte, digit) in content[offset.unwrap()..].iter_mut().zip(MASK.bytes()) {
+        *byte ^= digit - b'0';
+    }
+    std::fs::write(path, content).unwrap();
+    source.upsert("later").await;
+    truncate_logs([source, other]).await;
+    damaged.start();
+    assert_eq!(get_state(damaged), Divergent);
+    wait_until("the second state transfer", || damaged.has_row("later")).await;
+    assert!(damaged.has_row(&ids[0]));
+}
+
+#[tokio::test]
+async fn a_load_mismatch_of_the_opponent_does_not_let_a_damaged_replica_send_its_rows() {
+    let cluster = start_cluster().await;
+    let [source, mismatched, lagging] = list_nodes(&cluster).await;
+    shut_down(lagging).await;
+    truncate_logs([source, mismatched]).await;
+    shut_down(mismatched).await;
+    shut_down(source).await;
+    delete_stored_row_and_checksum(source);
+    rewrite_checkpoint_without_id(mismatched, "other", |_| {});
+    source.start();
+    mismatched.start();
+    wait_for_state(source, Disputed).await;
+    lagging.start();
+    tokio::time::sleep(2 * OBSERVATION_PERIOD).await;
+    assert!(lagging.has_row(ROW_ID) && !lagging.has_row("other"));
 }

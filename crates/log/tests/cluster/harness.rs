@@ -20,7 +20,7 @@ pub const TIMEOUT: Duration = Duration::from_secs(40);
 /// Several election timeouts, for showing that something does not happen.
 pub const OBSERVATION_PERIOD: Duration = Duration::from_millis(2000);
 pub const COLLECTION: &str = "notes";
-const DIMENSION: usize = 64;
+pub const DIMENSION: usize = 64;
 
 #[derive(Clone)]
 pub struct Running {
