@@ -44,7 +44,8 @@ pub(crate) async fn proxy_request(node: &IndexNode, request: Request) -> Result<
             passed.headers_mut().insert(name, value.clone());
         }
     }
-    let response = channel.oneshot(passed).await;
+    // A connection without a channel counts as idle, and no ping would detect a silent log node.
+    let response = channel.clone().oneshot(passed).await;
     let response = response.map_err(|error| {
         Error::new(
             error_code,

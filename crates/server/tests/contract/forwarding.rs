@@ -16,7 +16,7 @@ use tidegate_proto::{
     ReadOptions, SearchRequest, WriteRequest,
 };
 
-use self::relay::Relay;
+use self::relay::{Relay, SILENCE_MARKER};
 use crate::harness::*;
 
 const SHARDS: &str = "/v1/cluster/shards";
@@ -100,6 +100,15 @@ async fn another_cluster_at_a_log_nodes_address_gets_no_request() {
 
     relay.set_target(&log_node);
     wait_until(async || node.post(WRITE, create_upsert(5000)).await.status == 200).await;
+}
+
+#[tokio::test]
+async fn admin_request_ends_when_its_log_node_falls_silent() {
+    let (relay, _log_node) = Relay::start_with_node().await;
+    let node = start_index_node(&relay.url).await;
+    let reply = node.send(Method::PUT, SHARDS, json!({"placement": SILENCE_MARKER}));
+    let reply = tokio::time::timeout(Duration::from_secs(40), reply).await;
+    (reply.unwrap()).expect_error(504, "OUTCOME_UNKNOWN", &["did not answer"]);
 }
 
 #[tokio::test]

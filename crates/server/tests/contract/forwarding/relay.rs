@@ -3,10 +3,14 @@
 use std::sync::Arc;
 
 use tidegate_server::ServerConfig;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 
 use crate::harness::TestNode;
+
+/// A connection passes no more bytes to the node once its client has sent this text.
+pub const SILENCE_MARKER: &str = "silence-marker";
 
 pub struct Relay {
     pub url: String,
@@ -66,7 +70,24 @@ async fn accept_connections(listener: TcpListener, target_address: Arc<watch::Se
             let mut outbound = TcpStream::connect(address).await?;
             inbound.set_nodelay(true)?;
             outbound.set_nodelay(true)?;
-            tokio::io::copy_bidirectional(&mut inbound, &mut outbound).await
+            let ((mut requests, mut client), (mut responses, mut node)) =
+                (inbound.split(), outbound.split());
+            let upload = async {
+                let mut bytes = Vec::with_capacity(8 << 10);
+                while requests.read_buf(&mut bytes).await? > 0 {
+                    if String::from_utf8_lossy(&bytes).contains(SILENCE_MARKER) {
+                        std::future::pending::<()>().await;
+                    }
+                    node.write_all(&bytes).await?;
+                    bytes.clear();
+                }
+                node.shutdown().await
+            };
+            let download = async {
+                tokio::io::copy(&mut responses, &mut client).await?;
+                client.shutdown().await
+            };
+            tokio::try_join!(upload, download)
         };
         tokio::spawn(async move {
             tokio::select! {
