@@ -9,5 +9,8 @@ Found by an independent tester of the import fixes (a model).
 **Test.** `line_of_text_is_no_row_beside_an_integer_id` failed before the fix. The tester's script passes.
 
 **Later.** A reviewer (a model) saw that even a file with every cell quoted was refused if its ids were text, so no way of writing it helped.
-A quoted name in the header, or a doubled quote in the first line of a cell, now shows that the writer quotes, and the message advises
-quoting everything. `quoted_header_or_doubled_quote_shows_that_a_file_uses_quoting` failed before.
+A quoted name in the header now shows that the writer quotes, and the message advises
+quoting everything. `quoted_header_shows_that_a_file_uses_quoting` failed before.
+
+An independent tester of the import fixes (a model) saw that a file with semicolons and integer ids is refused if every multiline note has a line
+like `2024-01-01; started`. That stays: the line is also a row with a text id, the refusal changes nothing, and quoting the header ends it.

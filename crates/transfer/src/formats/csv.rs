@@ -258,7 +258,7 @@ impl CsvSource {
             }
         }
         uses_quoting |=
-            self.reader.get_ref().has_writer_quotes || (hides_only_words && !has_text_id);
+            self.reader.get_ref().has_quoted_header || (hides_only_words && !has_text_id);
         if let Some(row_index) = ambiguous_index.filter(|_| !uses_quoting) {
             bail!(
                 "row index {row_index}: a cell starts with a quote and spans a line that is a complete row; write the file with all cells and names quoted, or use JSON Lines"

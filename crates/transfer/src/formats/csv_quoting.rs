@@ -38,8 +38,8 @@ pub(super) struct QuotingValidator {
     quote_line_number: u64,
     /// Whether an unquoted cell has started with spaces and a quote.
     pub has_padded_quote: bool,
-    /// Whether a name in the header is quoted, or a quote in the first line of a cell is doubled.
-    pub has_writer_quotes: bool,
+    /// Whether a name in the header is quoted.
+    pub has_quoted_header: bool,
     quoted_bytes: usize,
 }
 
@@ -54,7 +54,7 @@ impl QuotingValidator {
             line_number: 1,
             quote_line_number: 0,
             has_padded_quote: false,
-            has_writer_quotes: false,
+            has_quoted_header: false,
             quoted_bytes: 0,
         }
     }
@@ -70,8 +70,6 @@ impl QuotingValidator {
         self.state = match (self.state, byte) {
             (State::Quoted, b'"') => State::AfterQuote,
             (State::Quoted, _) | (State::AfterQuote, b'"') => {
-                self.has_writer_quotes |=
-                    byte == b'"' && self.line_number == self.quote_line_number;
                 self.quoted_bytes += 1;
                 if self.quoted_bytes > MAX_LINE_BYTES {
                     let cause = format!("has no closing quote within {MAX_LINE_BYTES} bytes");
@@ -81,7 +79,7 @@ impl QuotingValidator {
             }
             (State::RecordStart | State::CellStart, b'"') => {
                 (self.quote_line_number, self.quoted_bytes) = (self.line_number, 0);
-                self.has_writer_quotes |= self.line_number == 1;
+                self.has_quoted_header |= self.line_number == 1;
                 State::Quoted
             }
             (_, b'\r' | b'\n') => State::RecordStart,

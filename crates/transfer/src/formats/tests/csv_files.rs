@@ -314,12 +314,15 @@ fn text_id_that_stray_quotes_merge_with_an_integer_id_is_refused() {
 }
 
 #[test]
-fn quoted_header_or_doubled_quote_shows_that_a_file_uses_quoting() {
-    for text in [
-        "\"id\"\t\"note\"\t\"vector\"\n\"a\"\t\"x\ny\tz\"\t\"[1,2]\"",
-        "id\tnote\tvector\na\t\"x\ny\tz\"\t[1,2]\nb\t\"27\"\" wide\"\t[1,3]",
-    ] {
-        let rows = read_bytes("rows.tsv", text, &[]);
-        assert_eq!(describe_rows(rows)[0], r#"a {"note":"x\ny\tz"}"#);
-    }
+fn quoted_header_shows_that_a_file_uses_quoting() {
+    let text = "\"id\"\t\"note\"\t\"vector\"\n\"a\"\t\"x\ny\tz\"\t\"[1,2]\"";
+    let rows = read_bytes("rows.tsv", text, &[]);
+    assert_eq!(describe_rows(rows), [r#"a {"note":"x\ny\tz"}"#]);
+}
+
+#[test]
+fn doubled_quote_in_another_row_does_not_allow_a_merge() {
+    let text = "id\tnote\tvector\n1\t\"\"\"Doc.\"\"\"\t[1,1]\n2\t\"open\n3\tmonitor 27\"\t[1,3]";
+    let error = read_bytes("rows.tsv", text, &[]).unwrap_err();
+    assert!(error.to_string().contains("complete row"), "{error}");
 }
