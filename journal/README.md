@@ -105,18 +105,18 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Design review, and what the code assumes of its libraries](design-review.md)
 - [Review of the interfaces: commands, transfers, credentials and clients](interface-review.md)
 - [Memberships, reboots and vacuous passes in the fault runner](fault-runner-memberships.md)
+- [Leads on clients and files](client-and-file-leads.md)
 
 ## Open bugs
 
 - [31: with one member of three down, a reboot of another stops the cluster](bug-reboot-with-member-down-stops-majority.md)
 - [A bad block that holds no entry keeps the cluster down after a reboot](bug-unused-bad-block-stops-cluster.md)
-- [A damaged replica ends its dispute when the opponent loses the end of its log](bug-shortened-log-ends-dispute.md)
 - [A dispute with a dead replica stops the intact majority](bug-dispute-with-dead-replica-stops-majority.md)
-- [A drained index node that restarts within 5 s stays leaving](bug-drained-node-stays-leaving-after-restart.md)
 - [A duplicate that arrives after `purge` puts a deleted row back into the log](bug-duplicate-after-purge-logs-deleted-row.md)
 - [A later epoch on a node of 0.2.0 counts as another branch](bug-mixed-cluster-reports-false-branch.md)
+- [A merged token hides a write that a forced recovery lost](bug-merged-token-hides-lost-write.md)
 - [A repeat in another process reports a refused key for a write that applied](bug-repeat-in-other-process-reports-not-applied.md)
-- [A replica with a load mismatch keeps serving its wrong row](bug-load-mismatch-serves-wrong-row.md)
+- [A replica forgets its dispute when it is upgraded from 0.2.0](bug-upgraded-replica-forgets-dispute.md)
 - [A restarted index node does not join a new cluster while a seed is silent](bug-index-node-never-joins-restored-cluster.md)
 - [A returning member is stopped for a write that was never acknowledged](bug-unacknowledged-write-stops-returning-member.md)
 - [A slow link to all nodes fails large writes](bug-slow-uplink-fails-large-writes.md)
@@ -124,8 +124,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Another busy process starves a node's costly requests](bug-busy-machine-starves-costly-requests.md)
 - [From 90% of a node's memory, its alarm outlasts scattered deletes](bug-exhausted-node-ignores-deletes.md)
 - [Large batches and bulk writes of long rows make other searches on shards fail](bug-costly-requests-fail-sharded-searches.md)
-- [Off-topic recall is 0.82 among large groups of near-duplicates](bug-near-duplicate-off-topic-recall.md)
-- [On a graph, rare queries between two topics miss the recall](bug-graph-two-topic-recall.md)
+- [On a graph, off-topic recall is 0.8 for some seconds after a large delete](bug-graph-recall-after-mass-delete.md)
 - [Round trips of 1 s stop writes](bug-one-second-round-trips-stop-writes.md)
 - [Stray quotes merge a comma-separated row that has too few cells](bug-csv-stray-quote-merges-short-row.md)
 - [Two revisions of one data frame are refused in one command](bug-parquet-revisions-refused.md)
@@ -272,14 +271,31 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [137: tiny vectors all landed in one shard, and the map never settled](bug-tiny-vectors-one-shard.md)
 - [138: stopped members' wrong clocks still counted](bug-stopped-member-clock-still-counts.md)
 - [139: HTTP refuses one attribute key that gRPC accepts](bug-http-refuses-raw-value-key.md)
-- [A CSV column got a different type in each file of one import](bug-csv-parts-get-different-types.md)
-- [A LangChain delete that had partly applied raised a "did not apply" code](bug-langchain-partial-delete-reports-not-applied.md)
-- [A NumPy date operand missed stored midnights](bug-numpy-date-operand-misses-midnight.md)
-- [A NumPy date was sent as a midnight time](bug-numpy-date-becomes-midnight.md)
-- [A Parquet JSON column was stored as its text](bug-parquet-json-column-stays-text.md)
-- [A Parquet `VARIANT` was stored as its binary encoding](bug-parquet-variant-imports-encoding.md)
-- [A Polars Series lost its nanoseconds](bug-polars-nanoseconds-truncated.md)
-- [A Python write waited on three paused nodes](bug-write-stalls-on-three-paused-nodes.md)
+- [`--overwrite` kept a file's mode, but not its owner or group](bug-overwrite-changes-file-group.md)
+- [`--skip-invalid` skipped 889 valid rows between two stray quotes as one](bug-csv-stray-quotes-skip-valid-rows.md)
+- [`..` in a path dropped partition columns](bug-parquet-parent-path-drops-partition.md)
+- [`attributes=frame.to_struct()` cut Polars times to microseconds](bug-polars-attribute-rows-lose-nanoseconds.md)
+- [`backup --overwrite` during a restore put rows into other collections](bug-restore-reads-replaced-backup.md)
+- [`backup` and `export` never ended if their node fell silent](bug-backup-hangs-on-silent-node.md)
+- [`backup` and `export` wait 20 s if the first URL is a removed node that still runs](bug-backup-waits-for-removed-node.md)
+- [`cluster up --replicas 1` could not grow](bug-cluster-up-cannot-grow.md)
+- [`cluster up` keeps waiting after a voter's exit has left no quorum](bug-cluster-up-waits-without-quorum.md)
+- [`cluster up` stopped a serving majority when one node died during a restart](bug-cluster-up-stops-after-early-death.md)
+- [`cluster up` waited forever for a member that does not vote](bug-cluster-up-counts-learners.md)
+- [`cluster up` waits for a seed without naming it](bug-cluster-up-hides-awaited-seed.md)
+- [`import notes/*` gave all partitions the same ids](bug-parquet-glob-repeats-range-index.md)
+- [`NOT_FOUND` from `Dump` had no token](bug-dump-not-found-lacks-token.md)
+- [`proceed-without` marked an intact participant as diverged](bug-proceed-without-diverges-survivor.md)
+- [`purge` failed if a copy of a shard was removed meanwhile](bug-purge-fails-for-removed-copy.md)
+- [`purge` failed while a discarded copy awaited its rebuild, or waited without end](bug-purge-fails-for-discarded-copy.md)
+- [`purge` failed while an index node loaded a copy or had no active layout](bug-purge-fails-while-copy-loads.md)
+- [`purge` left a late duplicate of a write in the logs](bug-purge-leaves-late-duplicate.md)
+- [`restore --replace` accepted URLs of two clusters](bug-restore-accepts-two-clusters.md)
+- [`shards --wait` hung if its node died](bug-shards-wait-hangs-on-dead-node.md)
+- [`status` did not name a full disk](bug-status-hides-full-disk.md)
+- [`status` showed a restarted node as ready too early](bug-status-shows-restarted-index-node-ready.md)
+- [`TidegateQuorumAtRisk` counted members without a vote](bug-quorum-alert-counts-learners.md)
+- [`TidegateRequestFailures` counted requests between nodes](bug-failure-alert-counts-internal-requests.md)
 - [A `.npy` export under `flock DIRECTORY` never ended](bug-npy-export-deadlocks-under-flock.md)
 - [A checkpoint from a 0.2.0 source replaced the last copy of lost writes](bug-old-source-overwrites-last-copy.md)
 - [A checkpoint with wrong rows still affects its receiver](bug-refused-checkpoint-affects-receiver.md)
@@ -288,19 +304,28 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A copy from between a shrink and a regrowth leads alone while its peers are down](bug-regrown-copy-acknowledges-lost-write.md)
 - [A copy from between a shrink and a regrowth led alone beside running peers](bug-regrown-copy-ignores-running-peers.md)
 - [A copy skipped a rebuild if one snapshot also renamed the collection](bug-snapshot-rename-hides-rebuild.md)
+- [A copy that missed `restore --replace` and a rebuild was discarded](bug-snapshot-rename-discards-copy.md)
+- [A CSV column got a different type in each file of one import](bug-csv-parts-get-different-types.md)
+- [A damaged replica ends its dispute when the opponent loses the end of its log](bug-shortened-log-ends-dispute.md)
 - [A dispute can outlast the emptying of the wrong replica](bug-dispute-outlasts-emptied-opponent.md)
 - [A diverged node's report stopped a healthy majority](bug-diverged-report-fences-majority.md)
+- [A doubled quote in one row let stray quotes merge two others](bug-doubled-quote-allows-merged-rows.md)
+- [A drained index node that restarts within 5 s stays leaving](bug-drained-node-stays-leaving-after-restart.md)
 - [A first layout on index nodes above their memory alarm stopped all upserts](bug-first-layout-stops-writes.md)
 - [A float32 array operand got extra elements](bug-float32-array-operand-changes.md)
 - [A follower that reaches only the leader delays or refuses large updates](bug-partial-partition-refuses-updates.md)
 - [A follower with older versions of rows skips the memory check of an update](bug-stale-follower-skips-update-admission.md)
 - [A forwarded search keeps running after its caller has left](bug-forwarded-search-survives-disconnect.md)
 - [A founder that returns to its machine from before a growth leads alone](bug-sole-voter-record-survives-growth.md)
+- [A joining node refused a restore for the cluster version](bug-joining-node-refuses-restore.md)
 - [A killed index node skipped a `rebuild` that it had missed](bug-killed-copy-skips-rebuild.md)
 - [A lagging follower admitted an update that aborted the majority](bug-lagging-replica-admits-wide-update.md)
+- [A LangChain delete that had partly applied raised a "did not apply" code](bug-langchain-partial-delete-reports-not-applied.md)
 - [A leader that only a minority can connect to keeps leading](bug-unreachable-zone-keeps-leader.md)
 - [A leader whose port was unreachable kept leading](bug-unreachable-leader-keeps-leading.md)
+- [A leader with a load mismatch acknowledges writes that are then lost](bug-mismatched-leader-loses-write.md)
 - [A leader without a quorum blocked `proceed-without`](bug-quorumless-leader-blocks-proceed-without.md)
+- [A load mismatch hides a dispute, and a wrong row replaces the intact copies](bug-load-mismatch-hides-dispute.md)
 - [A long batch search filled the memory of a log node](bug-long-batch-pins-log-node.md)
 - [A long batch search kept overwritten rows until writes were refused](bug-long-batch-pins-overwrites.md)
 - [A member refused to start if its member history was damaged with its log](bug-damaged-history-blocks-refill.md)
@@ -310,22 +335,35 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A new member took all index nodes of its zone, and three copies of a shard became one](bug-new-member-collapses-shard-copies.md)
 - [A new single node occasionally never finished its start](bug-single-founder-never-votes.md)
 - [A node's own reserve raised a disk alarm that stayed](bug-reserve-raises-lasting-disk-alarm.md)
+- [A NumPy date operand missed stored midnights](bug-numpy-date-operand-misses-midnight.md)
+- [A NumPy date was sent as a midnight time](bug-numpy-date-becomes-midnight.md)
+- [A Parquet `VARIANT` was stored as its binary encoding](bug-parquet-variant-imports-encoding.md)
+- [A Parquet JSON column was stored as its text](bug-parquet-json-column-stays-text.md)
+- [A Polars Series lost its nanoseconds](bug-polars-nanoseconds-truncated.md)
 - [A purge during a rebuild deleted the saved index](bug-purge-during-rebuild-drops-index.md)
 - [A purge missed entries that a follower had not flushed](bug-purge-misses-unflushed-entries.md)
 - [A purge succeeded in the middle of a shard copy's snapshot](bug-purge-during-shard-snapshot.md)
 - [A purge through a lagging replica omitted a new member](bug-purge-omits-new-nodes.md)
+- [A Python write waited on three paused nodes](bug-write-stalls-on-three-paused-nodes.md)
+- [A read during a state transfer returned an invalid token](bug-state-transfer-issues-invalid-token.md)
 - [A reflection call without a key still held 115 MiB](bug-keyless-reflection-holds-memory.md)
 - [A refused `Multiplex` stream kept its connection window](bug-refused-stream-keeps-window.md)
 - [A refused write left the session before the state that refused it](bug-refused-write-leaves-token-behind.md)
 - [A removed index node took copies again after a pause](bug-removed-node-rejoins-after-pause.md)
 - [A removed leader kept committing writes](bug-removed-leader-counts-acknowledgements.md)
 - [A removed node counted as a seed for growth](bug-removed-seed-admits-old-disk.md)
+- [A removed node reported "catching up"](bug-removed-node-reports-catching-up.md)
 - [A repair takes a surviving index node past its memory limit](bug-repair-overfills-survivor.md)
+- [A repaired replica offers a checkpoint that no peer can install](bug-repaired-replica-offers-damaged-checkpoint.md)
+- [A repeat of an applied write got `OVERLOADED` while space was low](bug-repeat-refused-for-space.md)
 - [A replica that caught up by a state transfer skipped a `rebuild`](bug-state-transfer-skips-rebuild.md)
 - [A replica that loaded changed rows sends them as a checkpoint](bug-load-mismatch-source-spreads-rows.md)
+- [A replica with a load mismatch keeps serving its wrong row](bug-load-mismatch-serves-wrong-row.md)
+- [A replica with a load mismatch never finishes a state transfer](bug-damaged-file-blocks-state-transfer.md)
 - [A replica without a quorum keeps deleted rows in its log past the retention](bug-uncommitted-tail-blocks-retention.md)
 - [A restart during a rebuild to another kind built the new index twice](bug-restart-builds-new-kind-twice.md)
 - [A restarted divergent replica was never rebuilt](bug-divergent-replica-never-rebuilt.md)
+- [A restarted log node could load a wrong write limit](bug-saved-write-limit-is-wrong.md)
 - [A restore fails `/readyz` on all index nodes at once](bug-restore-fails-index-node-readiness.md)
 - [A restore made `/readyz` fail on every replica at once](bug-restore-fails-readiness-everywhere.md)
 - [A restore that did not fit the index nodes stopped all searches](bug-oversized-restore-stops-searches.md)
@@ -362,10 +400,11 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [After an upgrade from 0.2.0, off-topic recall in a graph was 0.75](bug-upgraded-graph-lacks-strata.md)
 - [After an upgrade, one stale seed keeps all rebooted members down](bug-upgrade-waits-for-removed-seed.md)
 - [After the loss of the oldest zone, every member command is refused](bug-lost-zone-blocks-member-commands.md)
-- [An Arrow `date64` operand missed stored midnights](bug-arrow-date64-operand-misses-midnight.md)
 - [An `.npz` with ids lost the attributes of its metadata file](bug-npz-with-ids-ignores-metadata.md)
 - [An abandoned epoch from a fast clock stopped the healthy majority](bug-clock-reset-reverses-recovery-epochs.md)
+- [An administrative request through an index node never ended if its log node fell silent](bug-admin-request-hangs-on-index-node.md)
 - [An aligned CSV file keeps its padding](bug-csv-aligned-quoted-vectors.md)
+- [An Arrow `date64` operand missed stored midnights](bug-arrow-date64-operand-misses-midnight.md)
 - [An expired certificate on the leader alone failed `/readyz` on every node](bug-leader-certificate-stops-shards.md)
 - [An import from a named pipe hung](bug-import-named-pipe-hangs.md)
 - [An import of one topic passes the write limit, and the shard's copy is discarded](bug-one-topic-import-discards-shard.md)
@@ -373,6 +412,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [An index node ended a running `count` after 1.1 s although it had no `timeout_ms`](bug-index-node-ends-reads-without-timeout.md)
 - [An index node stayed in an abandoned epoch with a higher number](bug-index-node-stays-in-abandoned-epoch.md)
 - [An index node that missed a member's replacement joined another cluster](bug-stale-member-list-joins-other-cluster.md)
+- [An index node's `get` with `on_lag: fail` waited for a silent log node](bug-index-node-get-waits-on-lag-fail.md)
 - [An index saved during a `rebuild` request counted as its result](bug-concurrent-save-cancels-rebuild.md)
 - [An intact replica that is down during a dispute cannot win it](bug-intact-replica-cannot-win-dispute.md)
 - [An old member list left a client without a usable node](bug-old-member-list-strands-client.md)
@@ -384,12 +424,12 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Arrow and masked arrays lost time zones and nulls](bug-arrow-array-values-change.md)
 - [Beside many small rows, the history of large rows raised the memory alarm](bug-small-rows-hide-large-history.md)
 - [Bulk writes to many collections made searches fail](bug-bulk-writes-to-many-collections-add-up.md)
-- [CSV rows with the missing id `NA` overwrote each other](bug-csv-missing-ids-merge-rows.md)
 - [Cancelled reads counted as server failures](bug-cancelled-reads-fire-failure-alert.md)
 - [Chunks of a pandas frame get each other's range index](bug-parquet-range-attribute-wrong-without-hive.md)
 - [Commands stayed with a first URL that had no leader](bug-commands-stay-with-leaderless-node.md)
 - [Concurrent updates that add attributes to the same rows time out](bug-concurrent-growing-updates-time-out.md)
 - [Copies on dead index nodes suppressed the memory alarm](bug-dead-copies-suppress-memory-alarm.md)
+- [CSV rows with the missing id `NA` overwrote each other](bug-csv-missing-ids-merge-rows.md)
 - [Deleting the long rows of a collection freed no disk space](bug-deleted-long-rows-keep-disk.md)
 - [During an upgrade, `proceed-without` marked an intact participant as diverged](bug-mixed-recovery-diverges-survivor.md)
 - [Equality with a float32 array counts as two conditions](bug-array-operands-exceed-condition-limit.md)
@@ -399,10 +439,14 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [From 85% of a node's memory, its alarm outlasts scattered deletes](bug-high-memory-alarm-ignores-deletes.md)
 - [If no seed names a replacement, one old disk revives the old membership](bug-unnamed-replacement-loses-writes.md)
 - [In uWSGI workers, every request of an inherited Python client timed out](bug-uwsgi-worker-inherits-dead-connections.md)
+- [LangChain's `add_documents` stored nothing from an iterator](bug-langchain-drops-document-iterator.md)
 - [LangChain's time-weighted retriever could not add documents](bug-langchain-add-refuses-retriever-arguments.md)
 - [Members that reboot just after a removal wait for the removed node](bug-reboot-after-remove-awaits-removed-voter.md)
 - [NaN in `DataFrame.attrs` dropped a named range index](bug-parquet-nan-attrs-drop-index.md)
 - [Off-topic filtered searches on a graph had a recall of 0.8](bug-graph-off-topic-filtered-recall.md)
+- [Off-topic recall was 0.82 among large groups of near-duplicates](bug-near-duplicate-off-topic-recall.md)
+- [On a graph under `l2`, searches missed the shortest rows](bug-graph-short-rows-lose-edges.md)
+- [On a graph, rare queries between two topics missed the recall](bug-graph-two-topic-recall.md)
 - [On a slow link, hedges made every large read time out](bug-slow-link-hedges-fail-reads.md)
 - [On shards, rare queries between two topics had a recall of 0.85](bug-two-topic-queries-skip-shards.md)
 - [On slow links a strong read spends half of its timeout on a forward](bug-slow-link-strong-read-wastes-timeout.md)
@@ -420,6 +464,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Only the first array of a `.npy` file saved in batches was imported](bug-npy-appended-arrays-dropped.md)
 - [Padded CSV kept quotes in values and spaces in ids](bug-csv-padded-cells-change-values.md)
 - [Parquet import dropped the keys of a map's null values](bug-parquet-drops-nested-nulls.md)
+- [Parquet maps with integer keys were refused, and three errors named no column](bug-parquet-map-keys-refused.md)
 - [Parquet names that sort by time as text were reordered](bug-parquet-sortable-names-misordered.md)
 - [Partitions got each other's values of a range index](bug-parquet-repeated-range-attribute-wrong.md)
 - [Partitions of equal size all got the same ids](bug-parquet-repeated-range-index-loses-rows.md)
@@ -438,12 +483,14 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Stray quotes merge an invalid row with a valid one](bug-csv-stray-quote-merges-invalid-row.md)
 - [Stray quotes merged the rows `099` and `100` of a TSV file](bug-stray-quotes-merge-rows-with-mixed-ids.md)
 - [Temporary read errors at the log's end lost acknowledged writes](bug-unreadable-tail-loses-acknowledged-writes.md)
-- [The Rust client left a write on three paused nodes](bug-write-stays-on-three-paused-nodes.md)
 - [The advice for replacing a failed node beside a reused URL stops the cluster](bug-readded-member-blocks-replacement.md)
+- [The check for a cut-off node miscounted the quorum](bug-cut-off-check-miscounts-quorum.md)
+- [The documented benchmark of the interfaces panicked](bug-replay-example-panics.md)
 - [The documented nginx configuration deleted a collection twice](bug-nginx-repeats-collection-delete.md)
 - [The history of copies raised the memory alarm](bug-history-raises-memory-alarm.md)
 - [The history of log nodes raised the memory alarm](bug-log-node-history-raises-alarm.md)
 - [The last instant of 9999 was imported as `+10000-01-01…`](bug-parquet-max-time-gets-year-10000.md)
+- [The log of a leader with a fast clock made the tokens of lost writes valid](bug-fast-leader-validates-lost-tokens.md)
 - [The map never forgot the dead index nodes of a removed replica](bug-removed-replica-keeps-dead-index-nodes.md)
 - [The numeric order of a directory let an older row win](bug-parquet-numeric-order-picks-older-row.md)
 - [The planner refused a repair that fitted](bug-fitting-repair-is-refused.md)
@@ -451,37 +498,20 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [The recall metric did not fall with the real recall](bug-sampled-recall-never-falls.md)
 - [The recovered log of a deposed leader made the tokens of lost writes valid](bug-deposed-leader-log-validates-lost-tokens.md)
 - [The repeat of a large LangChain delete raised a "did not apply" code](bug-langchain-repeated-delete-reports-not-applied.md)
+- [The Rust client left a write on three paused nodes](bug-write-stays-on-three-paused-nodes.md)
 - [The staging collections of a restore counted toward the limit of collections](bug-staging-collections-count-toward-limit.md)
 - [The witness check trusts seeds that a stopped voter no longer awaits](bug-stale-seed-report-revives-membership.md)
+- [The write limit of a shard could exceed its nodes' free memory](bug-write-limit-exceeds-free-memory.md)
 - [Three smaller faults of the Python client](bug-python-client-leads.md)
 - [Three steps of erasure and installation lacked a sync or an eviction](bug-missing-syncs-in-checkpoint-files.md)
 - [Through an index node, a long write gets `REQUEST_EXPIRED` after an outage](bug-index-node-write-expires-in-outage.md)
 - [Times in a Polars struct lose their nanoseconds](bug-polars-struct-loses-nanoseconds.md)
 - [Two `--format npy` exports shared one metadata file](bug-npy-exports-share-metadata-file.md)
+- [Under `dot`, a few long rows lowered the recall of filtered searches](bug-dot-long-rows-end-search-early.md)
 - [Updates whose rows grow while they wait skip the memory check](bug-queued-updates-abort-replicas.md)
 - [Whether a CSV cell was trimmed depended on the length of its row's id](bug-csv-trimming-depends-on-id-length.md)
 - [Whole numbers in a decimal column lost digits](bug-parquet-decimal-integer-rounded.md)
 - [With a `score_threshold`, recall stayed at 0.88](bug-score-threshold-recall.md)
 - [With an `AsyncSession`, the LangChain store reported writes that it never sent](bug-langchain-async-session-drops-writes.md)
 - [With one member down, one slow clock refused every write](bug-one-slow-clock-refuses-writes.md)
-- [`--overwrite` kept a file's mode, but not its owner or group](bug-overwrite-changes-file-group.md)
-- [`--skip-invalid` skipped 889 valid rows between two stray quotes as one](bug-csv-stray-quotes-skip-valid-rows.md)
-- [`..` in a path dropped partition columns](bug-parquet-parent-path-drops-partition.md)
-- [`TidegateQuorumAtRisk` counted members without a vote](bug-quorum-alert-counts-learners.md)
-- [`TidegateRequestFailures` counted requests between nodes](bug-failure-alert-counts-internal-requests.md)
-- [`backup --overwrite` during a restore put rows into other collections](bug-restore-reads-replaced-backup.md)
-- [`backup` and `export` wait 20 s if the first URL is a removed node that still runs](bug-backup-waits-for-removed-node.md)
-- [`cluster up --replicas 1` could not grow](bug-cluster-up-cannot-grow.md)
-- [`cluster up` keeps waiting after a voter's exit has left no quorum](bug-cluster-up-waits-without-quorum.md)
-- [`cluster up` stopped a serving majority when one node died during a restart](bug-cluster-up-stops-after-early-death.md)
-- [`cluster up` waited forever for a member that does not vote](bug-cluster-up-counts-learners.md)
-- [`cluster up` waits for a seed without naming it](bug-cluster-up-hides-awaited-seed.md)
-- [`import notes/*` gave all partitions the same ids](bug-parquet-glob-repeats-range-index.md)
-- [`proceed-without` marked an intact participant as diverged](bug-proceed-without-diverges-survivor.md)
-- [`purge` failed if a copy of a shard was removed meanwhile](bug-purge-fails-for-removed-copy.md)
-- [`purge` failed while an index node loaded a copy or had no active layout](bug-purge-fails-while-copy-loads.md)
-- [`purge` left a late duplicate of a write in the logs](bug-purge-leaves-late-duplicate.md)
-- [`restore --replace` accepted URLs of two clusters](bug-restore-accepts-two-clusters.md)
-- [`shards --wait` hung if its node died](bug-shards-wait-hangs-on-dead-node.md)
-- [`status` did not name a full disk](bug-status-hides-full-disk.md)
-- [`status` showed a restarted node as ready too early](bug-status-shows-restarted-index-node-ready.md)
+- [Writes that waited for a shard's memory blocked other requests](bug-waiting-upserts-block-other-requests.md)
