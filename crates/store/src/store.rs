@@ -102,7 +102,8 @@ impl Store {
         self.registry.get_applied_timestamp()
     }
 
-    /// Returns the size of all row versions that were committed since the store was opened.
+    /// Returns the size of all row versions that were committed since the store was opened, plus a
+    /// fixed size for the creation of each collection and for its first row.
     pub fn get_total_written_bytes(&self) -> u64 {
         self.total_written_bytes.load(Ordering::Acquire)
     }

@@ -1,7 +1,7 @@
 //! An index node whose log nodes are unhealthy.
 
 use anyhow::{Result, ensure};
-use serde_json::json;
+use serde_json::{Value, json};
 use tidegate_check::cluster::ClusterOptions;
 use tidegate_check::transport::Method;
 use tidegate_check::wait::wait_until;
@@ -76,8 +76,37 @@ async fn a_get_with_on_lag_fail_does_not_wait_for_a_silent_log_node() -> Result<
         json!({"ids": format_ids([0]), "token": token, "on_lag": "fail", "timeout_ms": 600_000});
     (client.call_until_success(Method::POST, "/get", get.clone())).await?;
     (fixture.cluster.nodes[..=LOG_NODE].iter_mut()).for_each(|node| node.pause());
-    let reply = client.call(Method::POST, "/get", get);
-    let reply = tokio::time::timeout(std::time::Duration::from_secs(4), reply).await??;
-    assert_eq!(reply.get_error_code(), Some("NOT_READY"));
-    Ok(())
+    check_prompt_refusal(client, "/get", get).await
+}
+
+#[tokio::test]
+async fn a_strong_search_with_on_lag_fail_ends_once_the_node_is_cut_off() -> Result<()> {
+    let mut fixture = start_fixture().await?;
+    let client = &fixture.clients[INDEX_NODE];
+    let mut search = build_search(0, 1);
+    search["consistency"] = "strong".into();
+    search["on_lag"] = "fail".into();
+    search["timeout_ms"] = 600_000.into();
+    (client.call_until_success(Method::POST, "/search", search.clone())).await?;
+    (fixture.cluster.nodes[..=LOG_NODE].iter_mut()).for_each(|node| node.pause());
+    check_prompt_refusal(client, "/search", search).await
+}
+
+/// Checks that a read gets `NOT_READY` within 4 s. SIGSTOP takes effect asynchronously, so a read
+/// that a log node still answered is repeated.
+async fn check_prompt_refusal(client: &Client, path: &str, body: Value) -> Result<()> {
+    let timeout = std::time::Duration::from_secs(4);
+    let started_at = std::time::Instant::now();
+    loop {
+        let reply = client.call(Method::POST, path, body.clone());
+        let reply = tokio::time::timeout(timeout, reply).await??;
+        if let Some(code) = reply.get_error_code() {
+            assert_eq!(code, "NOT_READY");
+            return Ok(());
+        }
+        ensure!(
+            started_at.elapsed() < timeout,
+            "{path} still succeeds after {timeout:?}"
+        );
+    }
 }

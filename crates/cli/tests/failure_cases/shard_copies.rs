@@ -443,15 +443,18 @@ async fn the_saved_write_limit_of_another_cluster_is_ignored() -> Result<()> {
 }
 
 #[tokio::test]
-async fn a_drained_node_that_restarts_at_once_joins_as_a_new_node() -> Result<()> {
+async fn a_removal_that_precedes_the_first_map_of_a_restarted_node_stands() -> Result<()> {
     let mut fixture = start_fixture(1, 2).await?;
-    for _ in 0..2 {
-        fixture.cluster.remove_index_node(INDEX_NODE).await?;
-        wait_for_copy_count(&fixture, 0).await?;
-        fixture.cluster.kill_nodes(&[INDEX_NODE]).await?;
-        fixture.recover().await?;
-        wait_for_copy_count(&fixture, 1).await?;
-    }
+    fixture.cluster.remove_index_node(INDEX_NODE).await?;
+    wait_for_copy_count(&fixture, 0).await?;
+    fixture.cluster.kill_nodes(&[INDEX_NODE]).await?;
+    fixture.cluster.nodes[INDEX_NODE].restart()?;
+    fixture.cluster.nodes[INDEX_NODE].pause();
+    fixture.cluster.remove_index_node(INDEX_NODE).await?;
+    fixture.cluster.nodes[INDEX_NODE].resume();
+    fixture.recover().await?;
+    let status = fixture.cluster.wait_until_settled().await?;
+    assert_eq!(status["nodes"][0]["copies"], json!([]), "{status}");
     Ok(())
 }
 

@@ -5,10 +5,10 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use tidegate_core::{
-    ClusterIdentity, ClusterVersion, Error, Result, SessionToken, Timestamp, Watermark,
+    ClusterIdentity, ClusterVersion, Error, ErrorCode, Result, SessionToken, Timestamp, Watermark,
 };
 use tidegate_log::host::read_boot_time;
 use tidegate_log::{EpochStart, Freshness, Identity, RequiredVersion};
@@ -23,6 +23,7 @@ use uuid::Uuid;
 use super::cutoff::CutoffDetector;
 use super::hosting::Hosting;
 use super::memory::MemoryMonitor;
+use super::{CUTOFF_MESSAGE, heartbeat};
 use crate::gate::GateSource;
 use crate::sharded::{CoordinatorSource, LinkSettings, RemoteLink};
 
@@ -337,7 +338,27 @@ impl GateSource for SearchSource {
     }
 
     async fn confirm_commit_timestamp(&self, deadline: Instant) -> Result<Timestamp> {
-        self.cluster.freshness.confirm(deadline.into_std()).await
+        let wait_for_cutoff = async {
+            loop {
+                tokio::time::sleep(heartbeat::INTERVAL).await;
+                if self.cluster.is_cut_off() {
+                    break;
+                }
+            }
+        };
+        // Detecting a cutoff takes one heartbeat timeout for each silent log node.
+        let wait_for_silence = async {
+            // Most confirmations arrive before this delay, and so cause no ping.
+            tokio::time::sleep(heartbeat::INTERVAL).await;
+            let log_nodes = self.cluster.log_nodes.load_full();
+            join_all(log_nodes.iter().map(|link| link.wait_for_silence())).await;
+        };
+        tokio::select! {
+            biased;
+            result = self.cluster.freshness.confirm(deadline.into_std()) => result,
+            () = wait_for_cutoff => Err(Error::new(ErrorCode::NotReady, CUTOFF_MESSAGE)),
+            () = wait_for_silence => Err(Error::new(ErrorCode::NotReady, "no log node answers")),
+        }
     }
 
     fn is_cut_off(&self) -> bool {

@@ -1,7 +1,7 @@
 //! Hosts the shards that the map assigns to this node, and keeps the coordinator's routes current.
 
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 use std::{fs, io};
@@ -9,7 +9,7 @@ use std::{fs, io};
 use arc_swap::ArcSwap;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tidegate_core::{ClusterIdentity, ClusterVersion, Error, Result, Timestamp, Watermark};
+use tidegate_core::{ClusterIdentity, Error, Result, Timestamp, Watermark};
 use tidegate_index::{EngineOptions, ReadTarget, ReadView, ViewRefusal};
 use tidegate_proto::GetLayoutRequest;
 use tidegate_shard::{
@@ -81,8 +81,6 @@ pub(super) struct Hosting {
     pub assignments: ArcSwap<Vec<Assignment>>,
     /// Whether the node was leaving in the last map that listed it.
     pub is_leaving: AtomicBool,
-    /// See `IndexNodeReport::rejoin_map_version`.
-    pub rejoin_map_version: AtomicU64,
     /// Whether `assignments` come from a map of the cluster.
     has_map: AtomicBool,
     directory: PathBuf,
@@ -121,7 +119,6 @@ impl Hosting {
         Ok(Self {
             assignments: ArcSwap::default(),
             is_leaving: AtomicBool::new(false),
-            rejoin_map_version: AtomicU64::new(0),
             has_map: AtomicBool::new(false),
             directory,
             engine_options: EngineOptions {
@@ -185,11 +182,6 @@ impl Hosting {
         }
     }
 
-    /// Returns whether the node waits for the map to drop the removal of its previous process.
-    pub fn is_rejoining(&self) -> bool {
-        self.rejoin_map_version.load(Ordering::Relaxed) != 0
-    }
-
     /// Returns whether a copy is loading its rows or indexing them.
     pub fn is_building(&self) -> bool {
         let assignments = self.assignments.load();
@@ -233,17 +225,11 @@ impl Hosting {
     }
 
     /// Starts the copies that `map` assigns to this node, and deletes all others.
-    async fn apply_map(&self, map: &ShardMap, map_version: u64) {
+    async fn apply_map(&self, map: &ShardMap) {
         let node_id = &self.cluster.links.location.node_id;
         let own_node = map.find_node(node_id);
-        // A removal that is complete in the first map applied to the node's previous process.
-        let is_rejoining = own_node.is_some_and(|node| node.is_leaving && node.copies.is_empty())
-            && (self.is_rejoining() || !self.has_map.load(Ordering::Acquire))
-            && self.cluster.required_version.get() >= ClusterVersion::V3;
-        let rejoin_map_version = if is_rejoining { map_version } else { 0 };
-        (self.rejoin_map_version).store(rejoin_map_version, Ordering::Relaxed);
         if let Some(node) = own_node {
-            (self.is_leaving).store(node.is_leaving && !is_rejoining, Ordering::Relaxed);
+            self.is_leaving.store(node.is_leaving, Ordering::Relaxed);
         }
         let active_layout = map.active.as_ref().map(|layout| layout.id);
         let previous = {
@@ -322,9 +308,7 @@ pub(super) async fn follow_map(node: Weak<IndexNode>, cluster: Arc<ClusterView>)
     let mut layout: Option<Arc<Layout>> = None;
     while let Some(node) = node.upgrade() {
         let membership = memberships.borrow_and_update().clone();
-        node.hosting
-            .apply_map(&membership.map, membership.version.1)
-            .await;
+        node.hosting.apply_map(&membership.map).await;
         let active_id = membership.map.active.as_ref().map(|active| active.id);
         layout.take_if(|layout| Some(layout.get_id()) != active_id);
         if let (Some(id), None) = (active_id, &layout) {

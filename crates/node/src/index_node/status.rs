@@ -41,8 +41,6 @@ impl IndexNode {
                     && copy.shard.get_applied_timestamp() >= floor
         };
         self.reader.coordinator.has_routes()
-            // Until then, the rejoin would undo a new removal.
-            && !self.hosting.is_rejoining()
             && copies.all(|copy| copy.shard.is_ready() && is_fresh(copy))
     }
 
@@ -154,7 +152,6 @@ impl IndexNode {
             memory_other_bytes: memory.other_bytes,
             can_reuse_memory: self.cluster.memory.can_reuse_memory(row_count),
             is_leaving: self.hosting.is_leaving.load(Ordering::Relaxed),
-            rejoin_map_version: self.hosting.rejoin_map_version.load(Ordering::Relaxed),
             core_count: self.config.thread_count as u32,
             build: Some(BuildVersion::get_current()),
         }

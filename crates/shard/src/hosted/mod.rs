@@ -298,13 +298,17 @@ impl HostedShard {
         const POLL_INTERVAL: Duration = Duration::from_millis(20);
         let deadline = Instant::now() + Store::PURGE_WAIT_TIMEOUT;
         loop {
-            if let Some(reader) = self.shared.reader.load_full() {
+            // The engine refuses a purge while it loads or rebuilds its indexes.
+            let reader = (self.shared.reader.load_full()).filter(|reader| reader.engine.is_ready());
+            if let Some(reader) = reader {
                 let previous = Arc::downgrade(&reader);
                 let result = Self::purge_reader(reader, timestamp).await;
-                let is_open = (self.shared.reader.load().as_ref())
-                    .is_some_and(|reader| Arc::as_ptr(reader) == previous.as_ptr());
-                // An error of a copy that was discarded meanwhile says nothing about the files.
-                if result.is_ok() || is_open {
+                let is_still_ready = (self.shared.reader.load().as_ref()).is_some_and(|reader| {
+                    Arc::as_ptr(reader) == previous.as_ptr() && reader.engine.is_ready()
+                });
+                // An error of a copy that was discarded or began a rebuild meanwhile says nothing
+                // about the files.
+                if result.is_ok() || is_still_ready {
                     return result;
                 }
             }
@@ -316,7 +320,7 @@ impl HostedShard {
             }
             if Instant::now() >= deadline {
                 let message = format!(
-                    "timeout after {:?}: a copy of a shard was neither loaded nor removed",
+                    "timeout after {:?}: a copy of a shard was neither indexed nor removed",
                     Store::PURGE_WAIT_TIMEOUT
                 );
                 return Err(io::Error::new(io::ErrorKind::TimedOut, message));

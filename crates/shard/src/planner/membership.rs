@@ -81,12 +81,6 @@ impl Round<'_> {
             index
         });
         let node = &mut self.map.nodes[index];
-        // A report about an earlier map could undo a later removal.
-        if report.rejoin_map_version != 0
-            && report.rejoin_map_version == self.observation.map_version
-        {
-            node.is_leaving = false;
-        }
         node.url.clone_from(&report.url);
         node.zone.clone_from(&report.zone);
         node.replica = replica;

@@ -77,8 +77,6 @@ pub struct ShardUsage {
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Observation {
-    /// The version of the map that the planner changes.
-    pub map_version: u64,
     pub log_nodes: Vec<Member>,
     /// By node id. It includes nodes that the map does not list yet.
     pub nodes: BTreeMap<String, NodeObservation>,

@@ -129,7 +129,6 @@ impl Term {
         };
         let snapshot = shared.store.pin_latest();
         Observation {
-            map_version: state.version,
             log_nodes: shared.log.list_members(),
             collections: snapshot.list_tables().map(observe_collection).collect(),
             ..shared.observe_nodes()

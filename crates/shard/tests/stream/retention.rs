@@ -194,6 +194,23 @@ async fn a_purge_waits_for_a_copy_that_is_loading() {
     purge.await.unwrap();
 }
 
+#[tokio::test]
+async fn a_purge_waits_for_the_indexes_of_a_loaded_copy() {
+    let (mut cluster, key) = start_cluster(PublisherOptions::default()).await;
+    // Indexing these rows takes much longer than the purge's poll interval.
+    for start in (0..20_000).step_by(1000) {
+        cluster.commit(encode_upserts(start..start + 1000, DIMENSION, 1));
+    }
+    let timestamp = cluster.get_timestamp();
+    wait_until("the copy has the rows", || {
+        (cluster.copies[&key].get_applied_timestamp() >= timestamp).then_some(())
+    })
+    .await;
+    cluster.stop_copy(key).await;
+    cluster.start_copy(key);
+    cluster.copies[&key].purge_files(timestamp).await.unwrap();
+}
+
 #[test]
 fn a_purge_fails_if_a_copy_does_not_finish_loading() {
     let mut builder = tokio::runtime::Builder::new_current_thread();

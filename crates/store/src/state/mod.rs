@@ -23,7 +23,10 @@ use crate::deduplication::{DeduplicationWindow, Outcome, RequestId};
 use crate::metadata::check_update;
 use crate::pins::PinRegistry;
 use crate::schedule::TableSchedule;
-use crate::table::{PREFETCH_GROUP_SIZE, TableWriter, has_external_vectors, prefetch_rows};
+use crate::table::{
+    COLLECTION_OVERHEAD_BYTES, PREFETCH_GROUP_SIZE, TableWriter, has_external_vectors,
+    prefetch_rows,
+};
 use crate::write::{Preparation, WritePlan, iterate_ids, measure_updated_rows};
 use crate::{CatalogChange, CatalogEvent, ChangeBatch, Collection, Metadata};
 
@@ -52,7 +55,7 @@ pub(crate) struct BatchEffects {
     pub derived_bytes: usize,
     /// The size of the new vectors that stay on the heap until a checkpoint has written them.
     pub external_vector_bytes: usize,
-    /// The size of the new row versions.
+    /// The size of the new row versions, plus the overhead of new collections.
     pub inserted_bytes: usize,
     pub has_metadata_update: bool,
 }
@@ -323,6 +326,7 @@ impl State {
         let table = TableWriter::new(collection);
         let collection = Arc::clone(&table.collection);
         self.effects.changes.created.push(Arc::clone(&collection));
+        self.effects.inserted_bytes += COLLECTION_OVERHEAD_BYTES;
         self.insert_table(table);
         self.record_event(collection, CatalogChange::Defined);
     }

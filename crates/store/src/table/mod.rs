@@ -22,7 +22,9 @@ pub(crate) use slots::{MappedFile, MappedVector, SlotLoader, Slots, StagedSlot};
 use smallvec::SmallVec;
 pub use stored_vector::StoredVector;
 use tidegate_core::{RowKey, Timestamp};
-pub(crate) use writer::{FilterScan, PREFETCH_GROUP_SIZE, TableWriter, prefetch_rows};
+pub(crate) use writer::{
+    COLLECTION_OVERHEAD_BYTES, FilterScan, PREFETCH_GROUP_SIZE, TableWriter, prefetch_rows,
+};
 
 use crate::pins::Pin;
 

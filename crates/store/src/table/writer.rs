@@ -30,6 +30,10 @@ const MIN_DISCARDED_SLOT_COUNT: usize = 16_384;
 /// The memory of a row version besides its id, vector and attributes.
 const VERSION_OVERHEAD_BYTES: usize = 40;
 
+/// What the creation of a collection adds to the written bytes, and its first row again. The indexes
+/// allocate about 20 KB at the first event and 24 KB at the second, and a written byte stands for five.
+pub(crate) const COLLECTION_OVERHEAD_BYTES: usize = 6 << 10;
+
 /// Loads what finding each of `rows` reads: bucket, version and id. Each stage runs for all rows
 /// before the next one starts, so the group waits for memory three times instead of once a row.
 #[inline]
@@ -114,7 +118,11 @@ impl TableWriter {
             held_versions: Vec::new(),
             discarded_slots: Vec::new(),
             inserted_slots: Vec::new(),
-            inserted_bytes: 0,
+            inserted_bytes: if row_count == 0 {
+                COLLECTION_OVERHEAD_BYTES
+            } else {
+                0
+            },
             expired_slots: Vec::new(),
         }
     }
@@ -243,7 +251,8 @@ impl TableWriter {
         slot
     }
 
-    /// Returns the size of the versions that were committed since the last call.
+    /// Returns the size of the versions that were committed since the last call. The first call
+    /// for a table that started empty adds [`COLLECTION_OVERHEAD_BYTES`].
     pub fn take_inserted_bytes(&mut self) -> usize {
         std::mem::take(&mut self.inserted_bytes)
     }

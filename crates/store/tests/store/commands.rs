@@ -273,3 +273,22 @@ fn metadata_is_compared_before_it_is_set_and_survives_a_restart() {
         [("map", &expected)]
     );
 }
+
+#[test]
+fn written_bytes_include_the_overhead_of_a_collection_and_of_its_first_row() {
+    let (store, mut writer) = Store::open_in_memory();
+    let commands = [
+        encode_creation(2),
+        encode_upsert("a", 1, 2),
+        encode_upsert("b", 1, 2),
+    ];
+    let sizes = commands.map(|command| {
+        let previous_bytes = store.get_total_written_bytes();
+        apply(&mut writer, &command).unwrap();
+        store.get_total_written_bytes() - previous_bytes
+    });
+    assert!(
+        sizes[0] >= 5000 && sizes[1] >= 5000 && sizes[2] < 100,
+        "{sizes:?}"
+    );
+}
