@@ -8,7 +8,7 @@ its successor's first writes, and the recovery committed them.
 
 **Fix.** An entry's timestamp is the time at which a quorum last confirmed its leader, which precedes any successor's election. A new leader
 also starts above the clock readings that it has received, if they are within 500 ms of its own. That covers a predecessor with a fast clock.
-A successor that has restarted has no such reading, and relies on the restart taking longer than the clocks differ.
+A successor that has restarted has no such reading, which is [a separate bug](bug-slow-clock-validates-lost-tokens.md).
 
 Accepting only tokens up to the last entry known to be committed was rejected: it refuses tokens of recovered writes, and needs a new log entry.
 The first version of the fix froze the timestamps of a sole voter, and kept a leader's starting time after all clocks were set back. Existing tests found both.

@@ -10,6 +10,7 @@
 //! An entry gets the time at which a quorum last confirmed its leader, and a new leader starts after
 //! the present time on its peers' clocks. So a deposed leader's uncommitted entries precede its
 //! successor's writes, and a forced recovery of those entries validates no token of a lost write.
+//! Where the clocks do not show that, the leader starts its term with an empty entry at a later time.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
@@ -22,6 +23,7 @@ use tokio::sync::watch;
 
 use crate::batch::CommandBatch;
 use crate::config::ReplicaId;
+use crate::consensus::LEADER_LEASE;
 use crate::faults::LogFaults;
 use crate::host::read_boot_time;
 
@@ -29,6 +31,11 @@ use crate::host::read_boot_time;
 const MAX_DEVIATION_MS: u64 = 250;
 /// A peer that has been silent for longer may have stopped.
 const MAX_SILENCE_MS: u64 = 3000;
+/// How far a predecessor's unreplicated entries are assumed to lead its replicated ones: twice the
+/// interval of its ticks.
+const MAX_UNREPLICATED_MS: u64 = 2000;
+/// The furthest that the first entries of a term move the window of request ids.
+const MAX_START_LEAD_MS: u64 = 10_000;
 
 /// The local wall clock and estimates of the peers' clocks.
 pub(crate) struct ClusterClock {
@@ -36,6 +43,8 @@ pub(crate) struct ClusterClock {
     peers: Mutex<PeerClocks>,
     /// The term of the last proposal, and the lowest time for that term in milliseconds.
     term_floor: Mutex<Option<(u64, u64)>>,
+    /// The last term that this node has started as the leader. Batches wait for the lock in order.
+    pub(crate) started_term: tokio::sync::Mutex<Option<u64>>,
 }
 
 impl ClusterClock {
@@ -44,6 +53,7 @@ impl ClusterClock {
             faults,
             peers: Mutex::default(),
             term_floor: Mutex::default(),
+            started_term: tokio::sync::Mutex::default(),
         }
     }
 
@@ -57,6 +67,42 @@ impl ClusterClock {
     pub(crate) fn record_peer(&self, peer: ReplicaId, clock_ms: u64) {
         let boot_ms = read_boot_time().as_millis() as u64;
         (self.peers.lock()).record_reading(peer, clock_ms, boot_ms, || self.read_local_ms());
+    }
+
+    /// Returns the cluster's clock and the latest possible median of the clocks of `voters`, in
+    /// milliseconds, if that is later. A predecessor may have used the later one.
+    pub(crate) fn find_later_median(&self, voters: &[ReplicaId]) -> Option<(u64, u64)> {
+        let (boot_ms, local_ms) = (read_boot_time().as_millis() as u64, self.read_local_ms());
+        let clocks_ms = (self.peers.lock()).estimate_clocks(voters.iter().copied(), boot_ms);
+        let cluster_ms = choose_clock(local_ms, clocks_ms.clone());
+        let median_ms = list_possible_medians(local_ms, clocks_ms, voters.len()).pop()?;
+        (median_ms > cluster_ms + MAX_DEVIATION_MS).then_some((cluster_ms, median_ms))
+    }
+
+    /// Returns the proposal that passes the entries of a predecessor on a later clock, unless the
+    /// cluster's clock does. `applied` is the timestamp of an entry of this term.
+    pub(crate) fn propose_term_start(
+        &self,
+        voters: &[ReplicaId],
+        applied: Timestamp,
+    ) -> Option<Timestamp> {
+        let (cluster_ms, median_ms) = self.find_later_median(voters)?;
+        choose_term_start(cluster_ms, median_ms, applied.to_unix_millis())
+            .map(Timestamp::from_unix_millis)
+    }
+
+    /// Returns the time by which the lease of any predecessor has ended on its own clock.
+    pub(crate) fn propose_lease_end(&self, voters: &[ReplicaId]) -> Timestamp {
+        let (boot_ms, local_ms) = (read_boot_time().as_millis() as u64, self.read_local_ms());
+        let peers = self.peers.lock();
+        let cluster_ms = choose_clock(
+            local_ms,
+            peers.estimate_clocks(voters.iter().copied(), boot_ms),
+        );
+        let latest_ms = peers
+            .find_latest_reading(cluster_ms, boot_ms)
+            .max(cluster_ms);
+        Timestamp::from_unix_millis(latest_ms + LEADER_LEASE.as_millis() as u64)
     }
 
     /// Returns the timestamp for the entry of `batch` in `term`. A quorum of `voters` has
@@ -172,6 +218,17 @@ fn choose_clock(local_ms: u64, mut clocks_ms: Vec<u64>) -> u64 {
     }
 }
 
+/// See [`ClusterClock::propose_term_start`]. `median_ms` may be a wrong clock, so the result
+/// advances the timestamps by at most [`MAX_UNREPLICATED_MS`] beyond `applied_ms`.
+fn choose_term_start(cluster_ms: u64, median_ms: u64, applied_ms: u64) -> Option<u64> {
+    let start_ms = median_ms.min(applied_ms + MAX_UNREPLICATED_MS);
+    if start_ms > cluster_ms + MAX_START_LEAD_MS {
+        // The store adds a step of the clock to timestamps that lead it.
+        return Some(cluster_ms + MAX_UNREPLICATED_MS);
+    }
+    (start_ms > cluster_ms).then_some(start_ms)
+}
+
 /// Returns in ascending order the clocks that can be a middle one among `voter_count` clocks, of
 /// which only `local_ms` and `clocks_ms` are known.
 fn list_possible_medians(local_ms: u64, mut clocks_ms: Vec<u64>, voter_count: usize) -> Vec<u64> {
@@ -216,6 +273,14 @@ mod tests {
         assert_eq!(peers.find_latest_reading(70_050, 0), 70_200);
         // The predecessor's clock has advanced since its last reading.
         assert_eq!(peers.find_latest_reading(70_150, 100), 70_300);
+    }
+
+    #[test]
+    fn a_term_starts_at_a_later_median_only_within_a_bounded_step() {
+        assert_eq!(choose_term_start(70_000, 71_000, 70_500), Some(71_000));
+        assert_eq!(choose_term_start(70_000, 999_000, 70_500), Some(72_500));
+        assert_eq!(choose_term_start(70_000, 999_000, 998_000), Some(72_000));
+        assert_eq!(choose_term_start(70_000, 999_000, 60_000), None);
     }
 
     #[test]

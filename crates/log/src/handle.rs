@@ -205,12 +205,15 @@ impl ReplicatedLog {
     }
 
     /// Returns [`Self::get_cluster_version`] once that is [`ClusterVersion::CURRENT`] or the node
-    /// knows a leader, or `UNAVAILABLE` at `deadline`.
+    /// knows a leader. Returns `UNAVAILABLE` at `deadline`, or as soon as the node is cut off.
     pub async fn resolve_cluster_version(&self, deadline: Instant) -> Result<ClusterVersion> {
         if self.get_cluster_version() < ClusterVersion::CURRENT {
             // Boxed, so that the future of a write stays small.
-            let leader = tokio::time::timeout_at(deadline.into(), self.context.wait_for_leader());
-            (Box::pin(leader).await).map_err(|_| Error::unavailable("the node knows no leader"))?;
+            Box::pin(crate::proposer::wait_for_leader_until(
+                &self.context,
+                deadline,
+            ))
+            .await?;
         }
         Ok(self.get_cluster_version())
     }

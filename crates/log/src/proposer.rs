@@ -11,7 +11,7 @@ use openraft::Instant as _;
 use openraft::async_runtime::WatchReceiver;
 use openraft::errors::{ClientWriteError, RaftError};
 use tidegate_core::command::Operation;
-use tidegate_core::{Command, Error};
+use tidegate_core::{ClusterVersion, Command, Error, Timestamp};
 use tokio::time::{sleep, sleep_until, timeout, timeout_at};
 
 use crate::TIMING_TARGET;
@@ -65,8 +65,7 @@ pub(crate) async fn run_proposer(context: Arc<Context>) {
             is_leader = false;
             queue.expire(Instant::now());
             if crate::health::is_cut_off(&context) {
-                let error = Error::unavailable("the node reaches neither a leader nor a quorum");
-                queue.fail_all(&error.with_retry_after_ms(RETRY_AFTER_MS));
+                queue.fail_all(&make_cut_off_error());
             }
             continue;
         };
@@ -84,6 +83,30 @@ pub(crate) async fn run_proposer(context: Arc<Context>) {
             collect_commands(&context, interval, is_leader).await;
         }
     }
+}
+
+/// Waits until the node knows a leader. Fails at `deadline`, or as soon as the node is cut off.
+pub(crate) async fn wait_for_leader_until(
+    context: &Context,
+    deadline: Instant,
+) -> Result<(), Error> {
+    while timeout(RETRY_INTERVAL, context.wait_for_leader())
+        .await
+        .is_err()
+    {
+        if crate::health::is_cut_off(context) {
+            return Err(make_cut_off_error());
+        }
+        if Instant::now() >= deadline {
+            return Err(Error::unavailable("the node knows no leader"));
+        }
+    }
+    Ok(())
+}
+
+fn make_cut_off_error() -> Error {
+    Error::unavailable("the node reaches neither a leader nor a quorum")
+        .with_retry_after_ms(RETRY_AFTER_MS)
 }
 
 /// Refuses queued and future commands, and waits briefly for the results of those already sent.
@@ -217,18 +240,65 @@ fn find_earliest_deadline(items: &[Pending]) -> Option<Instant> {
 
 /// Appends `batch` after the log has recorded the cluster version for which it may be encoded.
 async fn append_batch(context: &Context, batch: CommandBatch) -> Outcome {
+    if !start_term(context).await {
+        return Outcome::Refused;
+    }
     while let Some(version_batch) = build_version_batch(context) {
         if !matches!(
-            append_entry(context, version_batch).await,
+            append_entry(context, version_batch, None).await,
             Outcome::Applied(_)
         ) {
             return Outcome::Refused;
         }
     }
-    append_entry(context, batch).await
+    append_entry(context, batch, None).await
 }
 
-async fn append_entry(context: &Context, batch: CommandBatch) -> Outcome {
+/// Once per term, and before its first command, moves the timestamps past the entries that a
+/// predecessor may hold beyond this leader's clock. Returns false if an append fails.
+async fn start_term(context: &Context) -> bool {
+    let mut started_term = context.clock.started_term.lock().await;
+    let Some(consensus) = context.consensus.load_full() else {
+        return false;
+    };
+    let term = consensus.raft.metrics().borrow_watched().current_term;
+    if *started_term == Some(term) {
+        return true;
+    }
+    let append_tick = async |timestamp| {
+        let outcome = append_entry(context, CommandBatch::default(), timestamp).await;
+        matches!(outcome, Outcome::Applied(_))
+    };
+    let voters = Vec::from_iter(context.view.borrow().membership.voter_ids());
+    if context.clock.find_later_median(&voters).is_some() {
+        // The applied timestamp covers the whole log only after an entry of this term.
+        if !append_tick(None).await {
+            return false;
+        }
+        let applied = context.store.get_applied_timestamp();
+        if let Some(start) = context.clock.propose_term_start(&voters, applied)
+            && !append_tick(Some(start)).await
+        {
+            return false;
+        }
+    }
+    // Releases before 0.3.0 append at their present clock until their lease ends.
+    let has_earlier_release = context.peer_builds.lock().iter().any(|(peer, build)| {
+        voters.contains(peer) && build.max_cluster_version < ClusterVersion::V3.to_number()
+    });
+    if has_earlier_release && !append_tick(Some(context.clock.propose_lease_end(&voters))).await {
+        return false;
+    }
+    *started_term = Some(term);
+    true
+}
+
+/// Appends `batch` at `timestamp`, or by default at the cluster's clock.
+async fn append_entry(
+    context: &Context,
+    batch: CommandBatch,
+    timestamp: Option<Timestamp>,
+) -> Outcome {
     let Some(consensus) = context.consensus.load_full() else {
         return Outcome::Refused;
     };
@@ -241,13 +311,15 @@ async fn append_entry(context: &Context, batch: CommandBatch) -> Outcome {
     // Raft does not renew that time for a sole voter.
     let confirmed_at =
         confirmed_at.filter(|_| !is_quorum(&membership, &[context.get_replica()].into()));
-    let timestamp = context.clock.propose_timestamp(
-        term,
-        confirmed_at.map_or(Duration::ZERO, |time| time.elapsed()),
-        membership.voter_ids(),
-        &batch,
-        &context.store,
-    );
+    let timestamp = timestamp.unwrap_or_else(|| {
+        context.clock.propose_timestamp(
+            term,
+            confirmed_at.map_or(Duration::ZERO, |time| time.elapsed()),
+            membership.voter_ids(),
+            &batch,
+            &context.store,
+        )
+    });
     let write = (consensus.raft).client_write(Proposal::Commands { timestamp, batch });
     tokio::select! {
         biased;

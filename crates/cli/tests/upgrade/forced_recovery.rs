@@ -1,7 +1,7 @@
 //! `proceed-without` in a cluster of mixed releases.
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
 use serde_json::{Value, json};
@@ -10,6 +10,7 @@ use tidegate_check::cluster::{ClusterOptions, LocalCluster, Node};
 use tidegate_check::faults::disk::{copy_directory, empty_directory};
 use tidegate_check::transport::{Method, Reply};
 use tidegate_check::wait::{PROGRESS_TIMEOUT, wait_until};
+use tidegate_core::Timestamp;
 
 use crate::{expect_success, get_current_binary, get_released_binary};
 
@@ -367,4 +368,50 @@ async fn a_released_leader_without_a_quorum_does_not_prevent_a_forced_recovery()
     .await?;
     request_recovery(&cluster, follower, missing).await?;
     assert_only_kept_row(&cluster.nodes[follower]).await
+}
+
+/// A forced recovery of the released leader's log would otherwise validate the successor's tokens.
+#[tokio::test]
+#[ignore = "needs the released binary"]
+async fn the_successor_of_a_released_leader_writes_after_its_lease() -> Result<()> {
+    let (_directory, mut cluster) = start_mixed_cluster(&[]).await?;
+    let released = cluster.wait_for_leader().await?;
+    let followers = [1, 2].map(|offset| (released + offset) % 3);
+    let mut restarted = Vec::from(followers);
+    while let Some(index) = restarted.pop() {
+        (cluster.restart_with_binary(index, get_current_binary())).await?;
+        cluster.wait_until_healthy().await?;
+        let leader = cluster.wait_for_leader().await?;
+        if restarted.is_empty() && leader != released {
+            restarted.push(leader);
+        }
+    }
+    let lease_end = SystemTime::UNIX_EPOCH.elapsed()? + Duration::from_secs(1);
+    cluster.kill_nodes(&[released]).await?;
+    let node = &cluster.nodes[followers[0]];
+    let response = expect_success(node, Method::POST, "notes/write", build_upsert("a")).await?;
+    let timestamp = Timestamp(
+        response["commit_timestamp"]
+            .to_string()
+            .trim_matches('"')
+            .parse()?,
+    );
+    assert!(u128::from(timestamp.to_unix_millis()) >= lease_end.as_millis());
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs the released binary"]
+async fn a_cut_off_node_of_a_mixed_cluster_refuses_writes_before_their_timeout() -> Result<()> {
+    let (_directory, mut cluster) = start_mixed_cluster(&[0]).await?;
+    cluster.kill_nodes(&[1, 2]).await?;
+    // A write that a leader has appended would wait for its outcome instead.
+    tokio::time::sleep(OBSERVATION_TIME).await;
+    let body = json!({"delete_filter": {"state": 1}, "timeout_ms": 60_000});
+    let (path, timeout) = ("/v1/collections/notes/write", Duration::from_secs(20));
+    let reply = (cluster.nodes[0].endpoint).send_json(Method::POST, path, body, timeout);
+    let reply = reply.await;
+    let is_refused = matches!(&reply, Ok(Reply::Error(error)) if error["code"] == "UNAVAILABLE");
+    ensure!(is_refused, "{reply:?}");
+    Ok(())
 }

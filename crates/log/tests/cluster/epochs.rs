@@ -323,6 +323,38 @@ async fn a_recovered_log_of_a_deposed_leader_does_not_validate_lost_tokens() {
 }
 
 #[tokio::test]
+async fn a_slow_clock_after_a_restart_does_not_validate_lost_tokens() {
+    for clock_offset_ms in [-8_000, -3_600_000] {
+        let cluster = Cluster::start(3, |_| {}).await;
+        let order = cluster.order_by_leadership().await;
+        let [deposed, emptied, missing] = [0, 1, 2].map(|index| &cluster.nodes[order[index]]);
+        let identity = deposed.get_log().get_cluster_identity().unwrap();
+        let kept = deposed.upsert("kept").await;
+        // The uncommitted entry is this much later than the last replicated one.
+        tokio::time::sleep(Duration::from_millis(700)).await;
+        [emptied, missing].into_iter().for_each(Node::stop);
+        let deadline = Instant::now() + Duration::from_millis(100);
+        let command = encode_write(&["uncommitted"], &[]);
+        (deposed.get_log().propose(command, deadline).await).unwrap_err();
+        deposed.stop();
+
+        missing.start();
+        missing.get_log().set_faults(LogFaults {
+            clock_offset_ms,
+            ..LogFaults::default()
+        });
+        emptied.start();
+        let lost = missing.upsert("lost").await;
+        cluster.nodes.iter().for_each(Node::stop);
+        recover_and_write([deposed, emptied, missing], 0, "last").await;
+        assert!(!deposed.has_row("lost"));
+        deposed.get_log().check_token(identity, kept).unwrap();
+        let error = deposed.get_log().check_token(identity, lost).unwrap_err();
+        assert_eq!(error.code, ErrorCode::InvalidToken);
+    }
+}
+
+#[tokio::test]
 async fn a_member_that_returns_with_lost_writes_serves_no_read() {
     let cluster = Cluster::start(3, |_| {}).await;
     let [missing, emptied, intact] = [0, 1, 2].map(|index| &cluster.nodes[index]);
