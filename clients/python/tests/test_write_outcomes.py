@@ -156,3 +156,17 @@ def test_expired_retry_of_an_uncertain_write_has_an_unknown_outcome(network: Net
         client.create_session().delete("notes", ["a"], timeout_ms=TIMEOUT_MS)
     assert caught.value.code == ErrorCode.OUTCOME_UNKNOWN
     assert "REQUEST_EXPIRED" in caught.value.message
+
+
+def test_timeout_quotes_the_earlier_refusal(network: Network) -> None:
+    [node] = start_nodes(network, 7, URLS[:1])
+
+    def refuse_then_pause(_request: messages.Request, response: messages.Response) -> None:
+        response.error.CopyFrom(messages.Error(code="OVERLOADED", message="send 2 MiB at most"))
+        node.is_paused = len(node.writes) > 1
+
+    node.on_request = refuse_then_pause
+    with Client(URLS[0]) as client, pytest.raises(TidegateError) as caught:
+        client.create_session().delete("notes", ["a"], timeout_ms=2000)
+    assert caught.value.code == ErrorCode.OUTCOME_UNKNOWN
+    assert "send 2 MiB at most" in caught.value.message

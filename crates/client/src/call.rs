@@ -512,10 +512,13 @@ impl<'a, O: Operation> Call<'a, O> {
         let error = match (self.attempts.iter_targets().next(), self.last_error.take()) {
             (None, Some(error)) => error,
             (Some(_), Some(error)) if is_read && error.code == ErrorCode::NotReady => error,
-            (attempt, _) => Error::outcome_unknown(format!(
-                "no response from {} within timeout_ms {}",
+            (attempt, last_error) => Error::outcome_unknown(format!(
+                "no response from {} within timeout_ms {}{}",
                 attempt.map_or("any node", |target| target.connection.get_url()),
-                self.settings.timeout_ms
+                self.settings.timeout_ms,
+                last_error.map_or_else(String::new, |error| {
+                    format!("; an earlier attempt got {error}")
+                })
             )),
         };
         match error.code {

@@ -1,5 +1,6 @@
 //! Receives collections from one node at one watermark.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -74,9 +75,15 @@ fn convert_status(status: Status) -> tidegate_core::Error {
 async fn wait_for_response<T>(
     response: impl Future<Output = tonic::Result<T>>,
 ) -> tidegate_core::Result<T> {
-    let result = tokio::time::timeout(MESSAGE_TIMEOUT, response).await;
-    let message = || format!("no message arrived within {MESSAGE_TIMEOUT:?}");
-    (result.map_err(|_| tidegate_core::Error::unavailable(message()))?).map_err(convert_status)
+    let mut response = pin!(response);
+    // With steps of one second, a suspension of this process counts as only one of them.
+    for _ in 0..MESSAGE_TIMEOUT.as_secs() {
+        if let Ok(result) = tokio::time::timeout(Duration::from_secs(1), &mut response).await {
+            return result.map_err(convert_status);
+        }
+    }
+    let message = format!("no message arrived within {MESSAGE_TIMEOUT:?}");
+    Err(tidegate_core::Error::unavailable(message))
 }
 
 pub(crate) struct Dump<'a> {
@@ -188,6 +195,17 @@ mod tests {
         respond_after(59).await.unwrap();
         let error = respond_after(61).await.unwrap_err();
         assert!(error.code.is_retryable(), "{error}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn suspension_of_the_process_is_no_timeout() {
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        let mut response = pin!(wait_for_response(receiver.map(Result::unwrap)));
+        assert!(futures::poll!(&mut response).is_pending());
+        tokio::time::advance(2 * MESSAGE_TIMEOUT).await;
+        assert!(futures::poll!(&mut response).is_pending());
+        sender.send(Ok(())).unwrap();
+        response.await.unwrap();
     }
 
     #[tokio::test(start_paused = true)]

@@ -310,6 +310,8 @@ class Call(Generic[T]):
             return TidegateError(ErrorCode.UNAVAILABLE, f"no member has node_id {self._node_id!r}")
         urls = ", ".join(member.connection.url for member in self._attempts.values())
         message = f"no response from {urls} within timeout_ms {self._timeout_ms}"
+        if last_error:
+            message += f"; an earlier attempt got {last_error}"
         return TidegateError(ErrorCode.OUTCOME_UNKNOWN, message)
 
     def _convert_final_error(

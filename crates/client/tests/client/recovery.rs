@@ -36,6 +36,18 @@ async fn refusal_of_a_repeat_leaves_the_earlier_call_open() {
 }
 
 #[tokio::test]
+async fn timeout_quotes_the_earlier_refusal() {
+    let cluster = MockCluster::start(1).await;
+    let client = cluster.connect().await;
+    cluster.set_behavior(&Behavior::PauseUpTo(1));
+    let refusal = Error::overloaded("send 2 MiB at most", 1);
+    cluster.nodes[0].lock().next_behaviors = vec![Behavior::Fail(refusal)];
+    let error = (client.write(create_write(2000), &Route::Any).await).unwrap_err();
+    assert_eq!(error.code, ErrorCode::OutcomeUnknown, "{error}");
+    assert!(error.message.contains("send 2 MiB at most"), "{error}");
+}
+
+#[tokio::test]
 async fn retry_that_reaches_the_first_release_leaves_the_outcome_open() {
     let cluster = MockCluster::start(1).await;
     cluster.nodes[0].lock().state.max_cluster_version = 3;
