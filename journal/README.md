@@ -112,9 +112,11 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [31: with one member of three down, a reboot of another stops the cluster](bug-reboot-with-member-down-stops-majority.md)
 - [A bad block that holds no entry keeps the cluster down after a reboot](bug-unused-bad-block-stops-cluster.md)
 - [A dispute with a dead replica stops the intact majority](bug-dispute-with-dead-replica-stops-majority.md)
+- [A drained index node that restarts within 5 s stays leaving](bug-drained-node-stays-leaving-after-restart.md)
 - [A duplicate that arrives after `purge` puts a deleted row back into the log](bug-duplicate-after-purge-logs-deleted-row.md)
 - [A later epoch on a node of 0.2.0 counts as another branch](bug-mixed-cluster-reports-false-branch.md)
 - [A merged token hides a write that a forced recovery lost](bug-merged-token-hides-lost-write.md)
+- [A repaired replica repeats a write's result from its damaged rows](bug-repaired-replica-repeats-wrong-result.md)
 - [A repeat in another process reports a refused key for a write that applied](bug-repeat-in-other-process-reports-not-applied.md)
 - [A replica forgets its dispute when it is upgraded from 0.2.0](bug-upgraded-replica-forgets-dispute.md)
 - [A restarted index node does not join a new cluster while a seed is silent](bug-index-node-never-joins-restored-cluster.md)
@@ -127,6 +129,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [On a graph, off-topic recall is 0.8 for some seconds after a large delete](bug-graph-recall-after-mass-delete.md)
 - [Round trips of 1 s stop writes](bug-one-second-round-trips-stop-writes.md)
 - [Stray quotes merge a comma-separated row that has too few cells](bug-csv-stray-quote-merges-short-row.md)
+- [The log of a leader whose replication stalled can make the tokens of lost writes valid](bug-stalled-leader-validates-lost-tokens.md)
 - [Two revisions of one data frame are refused in one command](bug-parquet-revisions-refused.md)
 - [Under uWSGI's default fork, a worker with an inherited Python client can hang](bug-native-fork-hangs-python-worker.md)
 
@@ -288,6 +291,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [`proceed-without` marked an intact participant as diverged](bug-proceed-without-diverges-survivor.md)
 - [`purge` failed if a copy of a shard was removed meanwhile](bug-purge-fails-for-removed-copy.md)
 - [`purge` failed while a discarded copy awaited its rebuild, or waited without end](bug-purge-fails-for-discarded-copy.md)
+- [`purge` failed while a restarted index node loaded its indexes](bug-purge-fails-while-indexes-load.md)
 - [`purge` failed while an index node loaded a copy or had no active layout](bug-purge-fails-while-copy-loads.md)
 - [`purge` left a late duplicate of a write in the logs](bug-purge-leaves-late-duplicate.md)
 - [`restore --replace` accepted URLs of two clusters](bug-restore-accepts-two-clusters.md)
@@ -310,7 +314,6 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A dispute can outlast the emptying of the wrong replica](bug-dispute-outlasts-emptied-opponent.md)
 - [A diverged node's report stopped a healthy majority](bug-diverged-report-fences-majority.md)
 - [A doubled quote in one row let stray quotes merge two others](bug-doubled-quote-allows-merged-rows.md)
-- [A drained index node that restarts within 5 s stays leaving](bug-drained-node-stays-leaving-after-restart.md)
 - [A first layout on index nodes above their memory alarm stopped all upserts](bug-first-layout-stops-writes.md)
 - [A float32 array operand got extra elements](bug-float32-array-operand-changes.md)
 - [A follower that reaches only the leader delays or refuses large updates](bug-partial-partition-refuses-updates.md)
@@ -349,6 +352,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A reflection call without a key still held 115 MiB](bug-keyless-reflection-holds-memory.md)
 - [A refused `Multiplex` stream kept its connection window](bug-refused-stream-keeps-window.md)
 - [A refused write left the session before the state that refused it](bug-refused-write-leaves-token-behind.md)
+- [A removal just after a restart succeeded, and the node then took a shard's only copy](bug-restart-undoes-node-removal.md)
 - [A removed index node took copies again after a pause](bug-removed-node-rejoins-after-pause.md)
 - [A removed leader kept committing writes](bug-removed-leader-counts-acknowledgements.md)
 - [A removed node counted as a seed for growth](bug-removed-seed-admits-old-disk.md)
@@ -389,6 +393,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A small replica blocked a change of layout](bug-small-replica-blocks-relayout.md)
 - [A sole voter from an earlier release set its damaged rows aside](bug-upgraded-sole-voter-drops-rows.md)
 - [A valid CSV file was refused for citations in its text](bug-csv-citations-refused.md)
+- [A write that is too large for the index nodes timed out without naming the accepted size](bug-oversized-write-reports-unknown-outcome.md)
 - [A write that waited during `proceed-without` accepted the token of a lost write](bug-write-accepts-lost-token.md)
 - [A write with a caller's `request_id` never reported `INVALID_TOKEN`](bug-own-request-id-hides-invalid-token.md)
 - [A wrong replica served indefinitely against two intact ones](bug-unverified-replica-keeps-wrong-rows-serving.md)
@@ -406,6 +411,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [An aligned CSV file keeps its padding](bug-csv-aligned-quoted-vectors.md)
 - [An Arrow `date64` operand missed stored midnights](bug-arrow-date64-operand-misses-midnight.md)
 - [An expired certificate on the leader alone failed `/readyz` on every node](bug-leader-certificate-stops-shards.md)
+- [An export that was suspended for over 60 s failed](bug-suspended-export-fails.md)
 - [An import from a named pipe hung](bug-import-named-pipe-hangs.md)
 - [An import of one topic passes the write limit, and the shard's copy is discarded](bug-one-topic-import-discards-shard.md)
 - [An incomplete layout filled the spare, and a lost shard was never rebuilt](bug-partial-layout-blocks-spare.md)
@@ -413,6 +419,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [An index node stayed in an abandoned epoch with a higher number](bug-index-node-stays-in-abandoned-epoch.md)
 - [An index node that missed a member's replacement joined another cluster](bug-stale-member-list-joins-other-cluster.md)
 - [An index node's `get` with `on_lag: fail` waited for a silent log node](bug-index-node-get-waits-on-lag-fail.md)
+- [An index node's strong search with `on_lag: fail` outwaited the node's cutoff](bug-strong-search-waits-after-cutoff.md)
 - [An index saved during a `rebuild` request counted as its result](bug-concurrent-save-cancels-rebuild.md)
 - [An intact replica that is down during a dispute cannot win it](bug-intact-replica-cannot-win-dispute.md)
 - [An old member list left a client without a usable node](bug-old-member-list-strands-client.md)
@@ -432,6 +439,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [CSV rows with the missing id `NA` overwrote each other](bug-csv-missing-ids-merge-rows.md)
 - [Deleting the long rows of a collection freed no disk space](bug-deleted-long-rows-keep-disk.md)
 - [During an upgrade, `proceed-without` marked an intact participant as diverged](bug-mixed-recovery-diverges-survivor.md)
+- [During an upgrade, a cut-off node held writes until their timeout](bug-mixed-cluster-cut-off-write-waits.md)
 - [Equality with a float32 array counts as two conditions](bug-array-operands-exceed-condition-limit.md)
 - [Every purge failed after an index node's disk had been full](bug-purge-fails-after-full-index-disk.md)
 - [Forced recoveries by two releases marked the healthy majority as diverged](bug-mixed-recoveries-stop-majority.md)
@@ -459,6 +467,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [One follower with a memory alarm refused large updates](bug-minority-alarm-refuses-updates.md)
 - [One name with a long suffix put all counters in text order](bug-suffixed-name-reverses-counters.md)
 - [One old disk made the node with the newest epoch stop as diverged](bug-old-disk-diverges-newest-epoch.md)
+- [One slow clock and a restart made the tokens of lost writes valid](bug-slow-clock-validates-lost-tokens.md)
 - [One temporary read error cut a replica's log for good](bug-transient-read-error-cuts-log.md)
 - [One write larger than the index nodes' free memory makes them discard their copies](bug-large-write-discards-index-copies.md)
 - [Only the first array of a `.npy` file saved in batches was imported](bug-npy-appended-arrays-dropped.md)
@@ -490,6 +499,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [The history of copies raised the memory alarm](bug-history-raises-memory-alarm.md)
 - [The history of log nodes raised the memory alarm](bug-log-node-history-raises-alarm.md)
 - [The last instant of 9999 was imported as `+10000-01-01…`](bug-parquet-max-time-gets-year-10000.md)
+- [The log of a deposed leader of 0.2.0 made the tokens of lost writes valid](bug-released-leader-validates-lost-tokens.md)
 - [The log of a leader with a fast clock made the tokens of lost writes valid](bug-fast-leader-validates-lost-tokens.md)
 - [The map never forgot the dead index nodes of a removed replica](bug-removed-replica-keeps-dead-index-nodes.md)
 - [The numeric order of a directory let an older row win](bug-parquet-numeric-order-picks-older-row.md)
@@ -502,6 +512,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [The staging collections of a restore counted toward the limit of collections](bug-staging-collections-count-toward-limit.md)
 - [The witness check trusts seeds that a stopped voter no longer awaits](bug-stale-seed-report-revives-membership.md)
 - [The write limit of a shard could exceed its nodes' free memory](bug-write-limit-exceeds-free-memory.md)
+- [The write limit of a shard counted no memory for collections](bug-small-collections-exceed-write-limit.md)
 - [Three smaller faults of the Python client](bug-python-client-leads.md)
 - [Three steps of erasure and installation lacked a sync or an eviction](bug-missing-syncs-in-checkpoint-files.md)
 - [Through an index node, a long write gets `REQUEST_EXPIRED` after an outage](bug-index-node-write-expires-in-outage.md)

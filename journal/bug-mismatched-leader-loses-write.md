@@ -14,8 +14,7 @@ would deny that an earlier copy of the write was applied.
 
 **Cost.** Writes have unknown outcomes until the handover. A single node takes none until its operator acts.
 
-**Limit.** The checksum does not cover the stored results of `request_id`s. A replica that an overwrite has repaired keeps
-the results that it computed earlier, until they expire.
+**Limit.** A replica that an overwrite has repaired [keeps the results that it computed earlier](bug-repaired-replica-repeats-wrong-result.md).
 
 **Tests.** `a_leader_with_a_load_mismatch_reports_no_result`,
 `a_leader_with_a_load_mismatch_does_not_hand_over_to_another_such_replica`,

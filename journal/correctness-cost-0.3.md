@@ -9,8 +9,9 @@ three times with 43d0a14. Every run passed, with no failed request and no violat
 | 40433f3 | 3.00, 3.23, 2.85 | 1.84, 1.75, 1.74 | 0.978 to 0.980 | 20 to 21 ms | 20 ms |
 | 9767a3a | 3.01, 3.57, 3.21 | 1.65, 1.63, 1.72 | 0.977 to 0.981 | 20 to 24 ms | 20 to 21 ms |
 | 7952430 | 3.96, 3.81, 4.03 | 1.57, 1.73, 1.58 | 0.975 to 0.979 | 24 to 25 ms | 21 to 22 ms |
+| 2bd526b | 4.28, 4.38, 4.33 | 2.06, 2.07, 2.01 | 0.976 to 0.980 | 25 ms | 20 to 21 ms |
 
-43d0a14 had a recall of 0.959 to 0.970, a search p99 of 11 to 12 ms and a write p99 of 15 to 16 ms. A row takes 15 to 20 more bytes.
+43d0a14 had a recall of 0.959 to 0.970, a search p99 of 10 to 12 ms and a write p99 of 15 to 16 ms. A row takes 15 to 20 more bytes.
 The time of the bulk load is within the spread of the runs.
 
 The fixes were not timed one by one. The likeliest cause is [the effort for hard queries](bug-rare-unfiltered-query-recall.md), since
