@@ -303,6 +303,8 @@ impl Applier {
                 let commands: Vec<&[u8]> = batch.iter().collect();
                 let started_at = read_boot_time();
                 (self.context.pacer).record_applied(started_at, &batch);
+                // Stored results outlast a repair of the rows, and no checksum covers them.
+                writer.set_divergent(self.context.checksums.is_divergent());
                 let mut results = writer.apply_commands(timestamp, &commands);
                 self.attach_refusal_watermarks(&mut results);
                 let finished_at = read_boot_time();

@@ -48,6 +48,12 @@ impl StoreWriter {
         RequestId::parse(request_id).is_ok_and(|id| self.state.requests.find(id).is_some())
     }
 
+    /// Sets whether the rows are known to be wrong. While `is_divergent`, commands apply as usual,
+    /// but the stored result of each new `request_id` is `OUTCOME_UNKNOWN`.
+    pub fn set_divergent(&mut self, is_divergent: bool) {
+        self.state.is_divergent = is_divergent;
+    }
+
     /// Applies encoded [`Command`](tidegate_core::Command)s in order and returns their results.
     ///
     /// Each command, refused or not, takes the timestamp max(previous + 1, `proposed`). A repeated

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use tidegate_core::command::{Condition, ConditionalWrite, Operation, Upsert, Write};
-use tidegate_core::{ClusterVersion, ErrorCode, Timestamp};
+use tidegate_core::{ClusterVersion, Command, ErrorCode, Timestamp};
 use tidegate_log::ChecksumState::{self, *};
 use tidegate_store::{Effect, ResolvedChange, Store, StoreOptions};
 
@@ -444,6 +444,51 @@ async fn a_leader_with_a_load_mismatch_reports_no_result() {
     cluster.nodes[0].upsert(ROW_ID).await;
     for node in &cluster.nodes {
         wait_for_state(node, Consistent).await;
+    }
+}
+
+#[tokio::test]
+async fn a_repaired_replica_repeats_no_result_from_its_divergent_rows() {
+    let cluster = start_mismatched_pair().await;
+    let encode_delete = || {
+        let command = Command {
+            request_id: Some(uuid::Uuid::now_v7().into_bytes()),
+            collection: COLLECTION,
+            operation: Operation::Write(Write {
+                upserts: Default::default(),
+                deletes: [ROW_ID].into(),
+            }),
+        };
+        bytes::Bytes::from(command.encode())
+    };
+    let submit_command = async |command: &bytes::Bytes| {
+        let log = cluster.nodes[0].get_log();
+        log.submit(command.clone(), Instant::now() + TIMEOUT).await
+    };
+    // Its `deleted_count` differs between the replicas, and it makes their rows equal.
+    let divergent_delete = encode_delete();
+    let error = submit_command(&divergent_delete).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::OutcomeUnknown);
+    for node in &cluster.nodes {
+        wait_for_state(node, Consistent).await;
+    }
+    for should_restart in [false, true] {
+        if should_restart {
+            for node in &cluster.nodes {
+                shut_down(node).await;
+            }
+            cluster.nodes.iter().for_each(Node::start);
+        }
+        cluster.nodes[0].upsert(ROW_ID).await;
+        let error = submit_command(&divergent_delete).await.unwrap_err();
+        assert_eq!(error.code, ErrorCode::OutcomeUnknown);
+        assert!(error.message.contains("divergent rows"), "{error}");
+        // The repeat has not deleted the row, and a new `request_id` stores its result.
+        let later_delete = encode_delete();
+        for _ in 0..2 {
+            let outcome = submit_command(&later_delete).await.unwrap();
+            assert_eq!(outcome.deleted_count, Some(1));
+        }
     }
 }
 

@@ -65,6 +65,8 @@ pub(crate) struct State {
     pub timestamp: Timestamp,
     pub catalog: Catalog,
     pub requests: DeduplicationWindow,
+    /// See [`crate::StoreWriter::set_divergent`].
+    pub is_divergent: bool,
     tables: Slab<TableWriter>,
     table_keys: BTreeMap<String, usize>,
     /// The keys of the tables that the current batch wrote, with repetitions.
@@ -170,16 +172,17 @@ impl State {
         let is_undecided =
             matches!(&result, Ok(outcome) if outcome.progress == Progress::RowsTooLarge);
         if is_remembered && !is_undecided {
-            let error_code = result.as_ref().err().map(|error| error.code);
+            let (error_code, deleted_count) = match &result {
+                _ if self.is_divergent => (Some(ErrorCode::OutcomeUnknown), None),
+                Ok(outcome) => (None, outcome.deleted_count),
+                Err(error) => (Some(error.code), None),
+            };
             self.requests.insert(
                 id,
                 Outcome {
                     timestamp,
                     error_code,
-                    deleted_count: result
-                        .as_ref()
-                        .ok()
-                        .and_then(|outcome| outcome.deleted_count),
+                    deleted_count,
                 },
             );
         }
@@ -200,6 +203,13 @@ impl State {
                 outcome.deleted_count,
             ));
         };
+        if code == ErrorCode::OutcomeUnknown {
+            return Err(Error::outcome_unknown(format!(
+                "the result of request_id {} at timestamp {} was computed from divergent rows; \
+                 the write may have been applied",
+                id.uuid, outcome.timestamp
+            )));
+        }
         let current_error = (self.requests.check_window(id, outcome.timestamp))
             .and_then(|()| self.plan(command))
             .err();
