@@ -116,7 +116,6 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A duplicate that arrives after `purge` puts a deleted row back into the log](bug-duplicate-after-purge-logs-deleted-row.md)
 - [A later epoch on a node of 0.2.0 counts as another branch](bug-mixed-cluster-reports-false-branch.md)
 - [A merged token hides a write that a forced recovery lost](bug-merged-token-hides-lost-write.md)
-- [A repaired replica repeats a write's result from its damaged rows](bug-repaired-replica-repeats-wrong-result.md)
 - [A repeat in another process reports a refused key for a write that applied](bug-repeat-in-other-process-reports-not-applied.md)
 - [A replica forgets its dispute when it is upgraded from 0.2.0](bug-upgraded-replica-forgets-dispute.md)
 - [A restarted index node does not join a new cluster while a seed is silent](bug-index-node-never-joins-restored-cluster.md)
@@ -277,29 +276,6 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [`--overwrite` kept a file's mode, but not its owner or group](bug-overwrite-changes-file-group.md)
 - [`--skip-invalid` skipped 889 valid rows between two stray quotes as one](bug-csv-stray-quotes-skip-valid-rows.md)
 - [`..` in a path dropped partition columns](bug-parquet-parent-path-drops-partition.md)
-- [`attributes=frame.to_struct()` cut Polars times to microseconds](bug-polars-attribute-rows-lose-nanoseconds.md)
-- [`backup --overwrite` during a restore put rows into other collections](bug-restore-reads-replaced-backup.md)
-- [`backup` and `export` never ended if their node fell silent](bug-backup-hangs-on-silent-node.md)
-- [`backup` and `export` wait 20 s if the first URL is a removed node that still runs](bug-backup-waits-for-removed-node.md)
-- [`cluster up --replicas 1` could not grow](bug-cluster-up-cannot-grow.md)
-- [`cluster up` keeps waiting after a voter's exit has left no quorum](bug-cluster-up-waits-without-quorum.md)
-- [`cluster up` stopped a serving majority when one node died during a restart](bug-cluster-up-stops-after-early-death.md)
-- [`cluster up` waited forever for a member that does not vote](bug-cluster-up-counts-learners.md)
-- [`cluster up` waits for a seed without naming it](bug-cluster-up-hides-awaited-seed.md)
-- [`import notes/*` gave all partitions the same ids](bug-parquet-glob-repeats-range-index.md)
-- [`NOT_FOUND` from `Dump` had no token](bug-dump-not-found-lacks-token.md)
-- [`proceed-without` marked an intact participant as diverged](bug-proceed-without-diverges-survivor.md)
-- [`purge` failed if a copy of a shard was removed meanwhile](bug-purge-fails-for-removed-copy.md)
-- [`purge` failed while a discarded copy awaited its rebuild, or waited without end](bug-purge-fails-for-discarded-copy.md)
-- [`purge` failed while a restarted index node loaded its indexes](bug-purge-fails-while-indexes-load.md)
-- [`purge` failed while an index node loaded a copy or had no active layout](bug-purge-fails-while-copy-loads.md)
-- [`purge` left a late duplicate of a write in the logs](bug-purge-leaves-late-duplicate.md)
-- [`restore --replace` accepted URLs of two clusters](bug-restore-accepts-two-clusters.md)
-- [`shards --wait` hung if its node died](bug-shards-wait-hangs-on-dead-node.md)
-- [`status` did not name a full disk](bug-status-hides-full-disk.md)
-- [`status` showed a restarted node as ready too early](bug-status-shows-restarted-index-node-ready.md)
-- [`TidegateQuorumAtRisk` counted members without a vote](bug-quorum-alert-counts-learners.md)
-- [`TidegateRequestFailures` counted requests between nodes](bug-failure-alert-counts-internal-requests.md)
 - [A `.npy` export under `flock DIRECTORY` never ended](bug-npy-export-deadlocks-under-flock.md)
 - [A checkpoint from a 0.2.0 source replaced the last copy of lost writes](bug-old-source-overwrites-last-copy.md)
 - [A checkpoint with wrong rows still affects its receiver](bug-refused-checkpoint-affects-receiver.md)
@@ -320,6 +296,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A follower with older versions of rows skips the memory check of an update](bug-stale-follower-skips-update-admission.md)
 - [A forwarded search keeps running after its caller has left](bug-forwarded-search-survives-disconnect.md)
 - [A founder that returns to its machine from before a growth leads alone](bug-sole-voter-record-survives-growth.md)
+- [A fully quoted file was refused if an empty line preceded its header](bug-empty-line-hides-quoted-header.md)
 - [A joining node refused a restore for the cluster version](bug-joining-node-refuses-restore.md)
 - [A killed index node skipped a `rebuild` that it had missed](bug-killed-copy-skips-rebuild.md)
 - [A lagging follower admitted an update that aborted the majority](bug-lagging-replica-admits-wide-update.md)
@@ -340,8 +317,8 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A node's own reserve raised a disk alarm that stayed](bug-reserve-raises-lasting-disk-alarm.md)
 - [A NumPy date operand missed stored midnights](bug-numpy-date-operand-misses-midnight.md)
 - [A NumPy date was sent as a midnight time](bug-numpy-date-becomes-midnight.md)
-- [A Parquet `VARIANT` was stored as its binary encoding](bug-parquet-variant-imports-encoding.md)
 - [A Parquet JSON column was stored as its text](bug-parquet-json-column-stays-text.md)
+- [A Parquet `VARIANT` was stored as its binary encoding](bug-parquet-variant-imports-encoding.md)
 - [A Polars Series lost its nanoseconds](bug-polars-nanoseconds-truncated.md)
 - [A purge during a rebuild deleted the saved index](bug-purge-during-rebuild-drops-index.md)
 - [A purge missed entries that a follower had not flushed](bug-purge-misses-unflushed-entries.md)
@@ -359,6 +336,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A removed node reported "catching up"](bug-removed-node-reports-catching-up.md)
 - [A repair takes a surviving index node past its memory limit](bug-repair-overfills-survivor.md)
 - [A repaired replica offers a checkpoint that no peer can install](bug-repaired-replica-offers-damaged-checkpoint.md)
+- [A repaired replica repeats a write's result from its damaged rows](bug-repaired-replica-repeats-wrong-result.md)
 - [A repeat of an applied write got `OVERLOADED` while space was low](bug-repeat-refused-for-space.md)
 - [A replica that caught up by a state transfer skipped a `rebuild`](bug-state-transfer-skips-rebuild.md)
 - [A replica that loaded changed rows sends them as a checkpoint](bug-load-mismatch-source-spreads-rows.md)
@@ -397,13 +375,13 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A write that waited during `proceed-without` accepted the token of a lost write](bug-write-accepts-lost-token.md)
 - [A write with a caller's `request_id` never reported `INVALID_TOKEN`](bug-own-request-id-hides-invalid-token.md)
 - [A wrong replica served indefinitely against two intact ones](bug-unverified-replica-keeps-wrong-rows-serving.md)
-- [After `member remove` and `member add`, one zone could hold all copies of a shard](bug-readded-replica-has-no-index-nodes.md)
-- [After `member remove`, rebooted members waited for the removed seed](bug-reboot-after-remove-waits-for-seed.md)
-- [After `member replace`, one old disk revived the old membership for good](bug-replace-revives-old-members.md)
 - [After a power loss, a single node misses the loss of its log's end](bug-power-loss-hides-lost-log-tail.md)
 - [After a recovery under a fast clock, two branches shared an epoch](bug-future-epoch-makes-recoveries-collide.md)
 - [After an upgrade from 0.2.0, off-topic recall in a graph was 0.75](bug-upgraded-graph-lacks-strata.md)
 - [After an upgrade, one stale seed keeps all rebooted members down](bug-upgrade-waits-for-removed-seed.md)
+- [After `member remove` and `member add`, one zone could hold all copies of a shard](bug-readded-replica-has-no-index-nodes.md)
+- [After `member remove`, rebooted members waited for the removed seed](bug-reboot-after-remove-waits-for-seed.md)
+- [After `member replace`, one old disk revived the old membership for good](bug-replace-revives-old-members.md)
 - [After the loss of the oldest zone, every member command is refused](bug-lost-zone-blocks-member-commands.md)
 - [An `.npz` with ids lost the attributes of its metadata file](bug-npz-with-ids-ignores-metadata.md)
 - [An abandoned epoch from a fast clock stopped the healthy majority](bug-clock-reset-reverses-recovery-epochs.md)
@@ -429,28 +407,39 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [An unacknowledged write made a second `proceed-without` fail](bug-superseded-write-blocks-second-recovery.md)
 - [Another secured cluster at one seed failed requests with `UNAUTHENTICATED`](bug-foreign-seed-with-keys-fails-requests.md)
 - [Arrow and masked arrays lost time zones and nulls](bug-arrow-array-values-change.md)
+- [`attributes=frame.to_struct()` cut Polars times to microseconds](bug-polars-attribute-rows-lose-nanoseconds.md)
+- [`backup --overwrite` during a restore put rows into other collections](bug-restore-reads-replaced-backup.md)
+- [`backup` and `export` never ended if their node fell silent](bug-backup-hangs-on-silent-node.md)
+- [`backup` and `export` wait 20 s if the first URL is a removed node that still runs](bug-backup-waits-for-removed-node.md)
 - [Beside many small rows, the history of large rows raised the memory alarm](bug-small-rows-hide-large-history.md)
 - [Bulk writes to many collections made searches fail](bug-bulk-writes-to-many-collections-add-up.md)
 - [Cancelled reads counted as server failures](bug-cancelled-reads-fire-failure-alert.md)
 - [Chunks of a pandas frame get each other's range index](bug-parquet-range-attribute-wrong-without-hive.md)
+- [`cluster up --replicas 1` could not grow](bug-cluster-up-cannot-grow.md)
+- [`cluster up` keeps waiting after a voter's exit has left no quorum](bug-cluster-up-waits-without-quorum.md)
+- [`cluster up` stopped a serving majority when one node died during a restart](bug-cluster-up-stops-after-early-death.md)
+- [`cluster up` waited forever for a member that does not vote](bug-cluster-up-counts-learners.md)
+- [`cluster up` waits for a seed without naming it](bug-cluster-up-hides-awaited-seed.md)
 - [Commands stayed with a first URL that had no leader](bug-commands-stay-with-leaderless-node.md)
 - [Concurrent updates that add attributes to the same rows time out](bug-concurrent-growing-updates-time-out.md)
 - [Copies on dead index nodes suppressed the memory alarm](bug-dead-copies-suppress-memory-alarm.md)
 - [CSV rows with the missing id `NA` overwrote each other](bug-csv-missing-ids-merge-rows.md)
 - [Deleting the long rows of a collection freed no disk space](bug-deleted-long-rows-keep-disk.md)
-- [During an upgrade, `proceed-without` marked an intact participant as diverged](bug-mixed-recovery-diverges-survivor.md)
 - [During an upgrade, a cut-off node held writes until their timeout](bug-mixed-cluster-cut-off-write-waits.md)
+- [During an upgrade, `proceed-without` marked an intact participant as diverged](bug-mixed-recovery-diverges-survivor.md)
 - [Equality with a float32 array counts as two conditions](bug-array-operands-exceed-condition-limit.md)
 - [Every purge failed after an index node's disk had been full](bug-purge-fails-after-full-index-disk.md)
 - [Forced recoveries by two releases marked the healthy majority as diverged](bug-mixed-recoveries-stop-majority.md)
 - [Founding a cluster from restored rows could fail a debug assertion of Raft](bug-founding-from-rows-fails-assertion.md)
 - [From 85% of a node's memory, its alarm outlasts scattered deletes](bug-high-memory-alarm-ignores-deletes.md)
 - [If no seed names a replacement, one old disk revives the old membership](bug-unnamed-replacement-loses-writes.md)
+- [`import notes/*` gave all partitions the same ids](bug-parquet-glob-repeats-range-index.md)
 - [In uWSGI workers, every request of an inherited Python client timed out](bug-uwsgi-worker-inherits-dead-connections.md)
 - [LangChain's `add_documents` stored nothing from an iterator](bug-langchain-drops-document-iterator.md)
 - [LangChain's time-weighted retriever could not add documents](bug-langchain-add-refuses-retriever-arguments.md)
 - [Members that reboot just after a removal wait for the removed node](bug-reboot-after-remove-awaits-removed-voter.md)
 - [NaN in `DataFrame.attrs` dropped a named range index](bug-parquet-nan-attrs-drop-index.md)
+- [`NOT_FOUND` from `Dump` had no token](bug-dump-not-found-lacks-token.md)
 - [Off-topic filtered searches on a graph had a recall of 0.8](bug-graph-off-topic-filtered-recall.md)
 - [Off-topic recall was 0.82 among large groups of near-duplicates](bug-near-duplicate-off-topic-recall.md)
 - [On a graph under `l2`, searches missed the shortest rows](bug-graph-short-rows-lose-edges.md)
@@ -479,16 +468,26 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Partitions of equal size all got the same ids](bug-parquet-repeated-range-index-loses-rows.md)
 - [Plain searches with `k` 5 overloaded a graph](bug-graph-small-k-overloads.md)
 - [Polars series and tables were refused as values](bug-array-protocol-values-refused.md)
+- [`proceed-without` marked an intact participant as diverged](bug-proceed-without-diverges-survivor.md)
+- [`purge` failed if a copy of a shard was removed meanwhile](bug-purge-fails-for-removed-copy.md)
+- [`purge` failed while a discarded copy awaited its rebuild, or waited without end](bug-purge-fails-for-discarded-copy.md)
+- [`purge` failed while a restarted index node loaded its indexes](bug-purge-fails-while-indexes-load.md)
+- [`purge` failed while an index node loaded a copy or had no active layout](bug-purge-fails-while-copy-loads.md)
+- [`purge` left a late duplicate of a write in the logs](bug-purge-leaves-late-duplicate.md)
 - [Recall at `k` 1 was 0.87 for 2,000 searches after other traffic](bug-best-hit-recall-after-other-traffic.md)
 - [Recall at `k` 2 stayed at 0.93](bug-second-hit-recall.md)
 - [Recovered entries replaced the last copy of an acknowledged write](bug-recovered-tail-overwrites-last-copy.md)
 - [Removing the only voter with current seeds lets one old disk revive a membership](bug-removed-seed-owner-revives-membership.md)
 - [Replacing the leader stops writes for as long as one follower lags](bug-leader-replacement-stalls-writes.md)
+- [`restore --replace` accepted URLs of two clusters](bug-restore-accepts-two-clusters.md)
+- [`shards --wait` hung if its node died](bug-shards-wait-hangs-on-dead-node.md)
 - [Small collections of tiny vectors keep the shard map from settling](bug-small-tiny-collections-never-settle.md)
 - [Small updates of wide rows aborted a node in the attribute compactor](bug-small-updates-abort-compactor.md)
 - [Some Parquet file names are read in neither text nor numeric order](bug-parquet-partial-padding-misorders.md)
 - [Spaces in two column names trimmed all text](bug-csv-header-spaces-trim-text.md)
 - [Staged writes that changed no row stayed in memory](bug-noop-staged-writes-leak-memory.md)
+- [`status` did not name a full disk](bug-status-hides-full-disk.md)
+- [`status` showed a restarted node as ready too early](bug-status-shows-restarted-index-node-ready.md)
 - [Stray quotes merge an invalid row with a valid one](bug-csv-stray-quote-merges-invalid-row.md)
 - [Stray quotes merged the rows `099` and `100` of a TSV file](bug-stray-quotes-merge-rows-with-mixed-ids.md)
 - [Temporary read errors at the log's end lost acknowledged writes](bug-unreadable-tail-loses-acknowledged-writes.md)
@@ -516,6 +515,8 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Three smaller faults of the Python client](bug-python-client-leads.md)
 - [Three steps of erasure and installation lacked a sync or an eviction](bug-missing-syncs-in-checkpoint-files.md)
 - [Through an index node, a long write gets `REQUEST_EXPIRED` after an outage](bug-index-node-write-expires-in-outage.md)
+- [`TidegateQuorumAtRisk` counted members without a vote](bug-quorum-alert-counts-learners.md)
+- [`TidegateRequestFailures` counted requests between nodes](bug-failure-alert-counts-internal-requests.md)
 - [Times in a Polars struct lose their nanoseconds](bug-polars-struct-loses-nanoseconds.md)
 - [Two `--format npy` exports shared one metadata file](bug-npy-exports-share-metadata-file.md)
 - [Under `dot`, a few long rows lowered the recall of filtered searches](bug-dot-long-rows-end-search-early.md)

@@ -34,6 +34,8 @@ pub(super) struct QuotingValidator {
     state: State,
     previous_byte: u8,
     line_number: u64,
+    /// The first line that is not empty.
+    header_line_number: Option<u64>,
     /// The line in which the latest quoted cell starts.
     quote_line_number: u64,
     /// Whether an unquoted cell has started with spaces and a quote.
@@ -52,6 +54,7 @@ impl QuotingValidator {
             state: State::RecordStart,
             previous_byte: 0,
             line_number: 1,
+            header_line_number: None,
             quote_line_number: 0,
             has_padded_quote: false,
             has_quoted_header: false,
@@ -67,6 +70,9 @@ impl QuotingValidator {
     }
 
     fn check_byte(&mut self, byte: u8) -> io::Result<()> {
+        if !matches!(byte, b'\r' | b'\n') {
+            self.header_line_number.get_or_insert(self.line_number);
+        }
         self.state = match (self.state, byte) {
             (State::Quoted, b'"') => State::AfterQuote,
             (State::Quoted, _) | (State::AfterQuote, b'"') => {
@@ -79,7 +85,7 @@ impl QuotingValidator {
             }
             (State::RecordStart | State::CellStart, b'"') => {
                 (self.quote_line_number, self.quoted_bytes) = (self.line_number, 0);
-                self.has_quoted_header |= self.line_number == 1;
+                self.has_quoted_header |= self.header_line_number == Some(self.line_number);
                 State::Quoted
             }
             (_, b'\r' | b'\n') => State::RecordStart,

@@ -316,8 +316,10 @@ fn text_id_that_stray_quotes_merge_with_an_integer_id_is_refused() {
 #[test]
 fn quoted_header_shows_that_a_file_uses_quoting() {
     let text = "\"id\"\t\"note\"\t\"vector\"\n\"a\"\t\"x\ny\tz\"\t\"[1,2]\"";
-    let rows = read_bytes("rows.tsv", text, &[]);
-    assert_eq!(describe_rows(rows), [r#"a {"note":"x\ny\tz"}"#]);
+    for prefix in ["", "\n", "\u{feff}\r\n\r\n"] {
+        let rows = read_bytes("rows.tsv", format!("{prefix}{text}"), &[]);
+        assert_eq!(describe_rows(rows), [r#"a {"note":"x\ny\tz"}"#]);
+    }
 }
 
 #[test]
