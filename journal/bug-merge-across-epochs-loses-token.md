@@ -10,8 +10,7 @@ from before the recovery.
 the recovery, it covers the other one; if not, nodes refuse it. The suggested fix, to serve nothing below the recovered timestamp,
 would have cost availability and would not help against older nodes.
 
-**Limit.** A token holds one timestamp. If a lost write's token is merged with a later one of the new epoch, the result is valid,
-and does not report the loss that the operator accepted.
+**Limit.** With one timestamp, [a merged token could hide a lost write](bug-merged-token-hides-lost-write.md).
 
 **Test.** `merge_across_epochs_keeps_the_later_timestamp_with_its_epoch_and_all_rows` in `crates/core/src/token.rs` and
 `clients/python/tests/test_token.py`.

@@ -1,6 +1,15 @@
 """Merging session tokens."""
 
-from tidegate._token import COUNTER_BITS, _decode_token, _encode_token, _Token, merge_tokens
+import zlib
+
+from tidegate._token import (
+    COUNTER_BITS,
+    TokenCell,
+    _decode_token,
+    _encode_token,
+    _Token,
+    merge_tokens,
+)
 
 
 def merge_writes(seconds: list[int]) -> list[int]:
@@ -19,5 +28,33 @@ def test_merge_across_epochs_keeps_the_later_timestamp_with_its_epoch_and_all_ro
     old = _encode_token(_Token(1, 0, 10, [(2, 100)]))
     for new_timestamp, epoch, timestamp in [(5, 0, 10), (10, 1, 10), (15, 1, 15)]:
         new = _encode_token(_Token(1, 1, new_timestamp, [(1, 101)]))
-        expected = _encode_token(_Token(1, epoch, timestamp, [(2, 100), (1, 101)]))
-        assert merge_tokens(old, new) == merge_tokens(new, old) == expected
+        assert merge_tokens(old, new) == merge_tokens(new, old)
+        merged = _decode_token(merge_tokens(old, new))
+        assert (merged.cluster_id, merged.epoch, merged.timestamp) == (1, epoch, timestamp)
+        assert [key for _, key in merged.own_rows] == [100, 101]
+        assert sorted(merged.list_positions()) == [(0, 10), (1, new_timestamp)]
+
+
+def test_merge_of_two_epochs_has_the_same_encoding_as_in_rust() -> None:
+    timestamp = 1 << 60 | 77
+    old = _encode_token(_Token(7, 3, timestamp, [(timestamp, key) for key in range(5)]))
+    merged = merge_tokens(old, _encode_token(_Token(7, 4, 1 << 61, [])))
+    assert zlib.crc32(merged.encode()) == 834_089_352
+    assert merge_tokens(merged) == merge_tokens(merged, old) == merged
+
+
+def test_response_removes_only_a_position_that_its_request_covered() -> None:
+    older, old, new, newer = (
+        _encode_token(_Token(1, epoch, timestamp, []))
+        for epoch, timestamp in [(0, 9), (0, 10), (1, 20), (1, 21)]
+    )
+    merged = merge_tokens(old, new)
+    for sent, response, expected in [
+        (merged, new, [(1, 21)]),
+        (older, new, [(1, 21), (0, 10)]),
+        (merged, merged, [(1, 21), (0, 10)]),  # A released node does not validate the position.
+    ]:
+        cell = TokenCell()
+        cell.merge_token(merge_tokens(old, newer))
+        cell.merge_token(response, covered_token=sent)
+        assert _decode_token(cell.token).list_positions() == expected

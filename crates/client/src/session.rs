@@ -33,12 +33,17 @@ impl TokenCell {
     ///
     /// `INVALID_TOKEN` if `token` is corrupt or belongs to another cluster.
     pub fn merge(&self, token: &str) -> Result<()> {
+        self.merge_response(token, None)
+    }
+
+    /// Like [`Self::merge`], for the `token` that a node returned after it validated `sent`.
+    fn merge_response(&self, token: &str, sent: Option<&SessionToken>) -> Result<()> {
         if token.is_empty() {
             return Ok(());
         }
         let token: SessionToken = token.parse()?;
         match &mut *self.0.lock() {
-            Some(current) => current.merge(&token)?,
+            Some(current) => current.merge_response(&token, sent)?,
             empty => *empty = Some(token),
         }
         Ok(())
@@ -85,31 +90,35 @@ impl Session {
 
     /// Sends any read. A token in its options is merged into the session first.
     pub async fn read<O: ReadOperation>(&self, mut request: O) -> Result<O::Response> {
-        self.attach_token(&mut request.get_options_mut().token)?;
+        let sent = self.attach_token(&mut request.get_options_mut().token)?;
         let result = self.client.read(request, &self.route).await;
-        let mut response = result.map_err(|error| self.merge_error_token(error))?;
-        self.token.merge(&O::get_receipt_mut(&mut response).token)?;
+        let mut response = result.map_err(|error| self.merge_error_token(error, sent.as_ref()))?;
+        let token = &O::get_receipt_mut(&mut response).token;
+        self.token.merge_response(token, sent.as_ref())?;
         Ok(response)
     }
 
     /// Sends any write. [`Client::write`] describes the errors.
     pub async fn write<O: WriteOperation>(&self, mut request: O) -> Result<WriteResponse> {
-        self.attach_token(&mut request.get_options_mut().token)?;
+        let sent = self.attach_token(&mut request.get_options_mut().token)?;
         let result = self.client.write(request, &self.route).await;
-        let response = result.map_err(|error| self.merge_error_token(error))?;
-        self.token.merge(&response.token)?;
+        let response = result.map_err(|error| self.merge_error_token(error, sent.as_ref()))?;
+        self.token.merge_response(&response.token, sent.as_ref())?;
         Ok(response)
     }
 
-    fn attach_token(&self, token: &mut String) -> Result<()> {
+    /// Merges `token` into the session, replaces it with the session's token and returns that.
+    fn attach_token(&self, token: &mut String) -> Result<Option<SessionToken>> {
         self.token.merge(token)?;
-        *token = self.token.get();
-        Ok(())
+        let sent = self.token.0.lock().clone();
+        *token = sent.as_ref().map_or_else(String::new, SessionToken::encode);
+        Ok(sent)
     }
 
     /// An error such as `NOT_FOUND` is an answer at a watermark, which later reads must cover.
-    fn merge_error_token(&self, error: Error) -> Error {
-        let merged = self.token.merge(error.token.as_deref().unwrap_or_default());
+    fn merge_error_token(&self, error: Error, sent: Option<&SessionToken>) -> Error {
+        let token = error.token.as_deref().unwrap_or_default();
+        let merged = self.token.merge_response(token, sent);
         merged.err().unwrap_or(error)
     }
 

@@ -10,6 +10,10 @@
 //! | 8 | timestamp |
 //! | 16 each | up to 16 own rows, newest first: commit timestamp (8), row key (8) |
 //! | 4 | CRC-32 of the preceding bytes |
+//!
+//! A merge of two epochs has a second epoch and timestamp. Released programs accept no further
+//! field or row, so these 96 bits replace the low 6 bits of the 16 commit timestamps, which only
+//! order the rows. Such a token is padded to 16 rows, and is marked by listing them oldest first.
 
 use std::cmp::Reverse;
 use std::fmt;
@@ -31,6 +35,15 @@ const OWN_ROW_BYTES: usize = 16;
 const CHECKSUM_BYTES: usize = 4;
 const MAX_BINARY_BYTES: usize = HEADER_BYTES + MAX_OWN_ROWS * OWN_ROW_BYTES + CHECKSUM_BYTES;
 const _: () = assert!(MAX_BINARY_BYTES.div_ceil(3) * 4 <= MAX_TOKEN_BYTES);
+
+/// The number of bits of the merged position in each row's commit timestamp.
+const POSITION_BITS_PER_ROW: usize = 6;
+const POSITION_MASK: u64 = (1 << POSITION_BITS_PER_ROW) - 1;
+const _: () = assert!(POSITION_BITS_PER_ROW * MAX_OWN_ROWS == 96);
+const PADDING_ROW: OwnRow = OwnRow {
+    commit_timestamp: Timestamp::ZERO,
+    key: RowKey(0),
+};
 
 /// Identifies the history to which a timestamp belongs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -60,6 +73,62 @@ struct OwnRow {
     key: RowKey,
 }
 
+impl OwnRow {
+    fn is_padding(&self) -> bool {
+        self.key == PADDING_ROW.key
+            && self.commit_timestamp.0 >> POSITION_BITS_PER_ROW <= MAX_OWN_ROWS as u64
+    }
+}
+
+type OwnRows = SmallVec<[OwnRow; MAX_OWN_ROWS]>;
+
+/// A timestamp in the history of one epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct EpochPosition {
+    epoch: u32,
+    timestamp: Timestamp,
+}
+
+impl EpochPosition {
+    /// Returns 16 rows, oldest first, that encode this position and `rows`.
+    ///
+    /// A commit timestamp decreases by at most 1,087 logical ticks, and the rows keep their order.
+    fn embed_in_rows(self, rows: &[OwnRow]) -> OwnRows {
+        let bits = u128::from(self.epoch) << 64 | u128::from(self.timestamp.0);
+        let mut rows = OwnRows::from_slice(rows);
+        rows.resize(MAX_OWN_ROWS, PADDING_ROW);
+        rows.reverse();
+        let mut high_bits = u64::MAX;
+        for (index, row) in rows.iter_mut().enumerate().rev() {
+            let limit = high_bits.min(row.commit_timestamp.0 >> POSITION_BITS_PER_ROW);
+            high_bits = limit.saturating_sub(1).max(index as u64);
+            let low_bits = (bits >> (index * POSITION_BITS_PER_ROW)) as u64 & POSITION_MASK;
+            row.commit_timestamp.0 = high_bits << POSITION_BITS_PER_ROW | low_bits;
+        }
+        rows
+    }
+
+    /// Removes the position and the padding from `rows` if [`Self::embed_in_rows`] produced them.
+    fn extract_from_rows(rows: &mut OwnRows) -> Option<Self> {
+        if rows.get(MAX_OWN_ROWS - 1)?.commit_timestamp <= rows[0].commit_timestamp {
+            return None;
+        }
+        rows.reverse();
+        let mut bits = 0;
+        for row in rows.iter_mut() {
+            let encoded = row.commit_timestamp.0;
+            bits = bits << POSITION_BITS_PER_ROW | u128::from(encoded & POSITION_MASK);
+            // Rounding up makes the next encoding identical.
+            row.commit_timestamp.0 = (encoded | POSITION_MASK).saturating_add(1);
+        }
+        rows.retain(|row| !row.is_padding());
+        Some(Self {
+            epoch: (bits >> 64) as u32,
+            timestamp: Timestamp(bits as u64),
+        })
+    }
+}
+
 /// What a session has written and observed. Parse it with [`FromStr`]; encode it with
 /// [`SessionToken::encode`].
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -67,7 +136,9 @@ pub struct SessionToken {
     identity: ClusterIdentity,
     timestamp: Timestamp,
     /// Newest first, with distinct keys.
-    own_rows: SmallVec<[OwnRow; MAX_OWN_ROWS]>,
+    own_rows: OwnRows,
+    /// The position of a merged token of another epoch, until a node has validated it.
+    merged_position: Option<EpochPosition>,
 }
 
 impl SessionToken {
@@ -77,6 +148,7 @@ impl SessionToken {
             identity,
             timestamp,
             own_rows: SmallVec::new(),
+            merged_position: None,
         }
     }
 
@@ -102,8 +174,36 @@ impl SessionToken {
         self.own_rows.iter().map(|row| row.key)
     }
 
+    /// Calls `validate` with each identity and timestamp that a node's history must contain.
+    pub fn validate_positions(
+        &self,
+        mut validate: impl FnMut(ClusterIdentity, Timestamp) -> Result<()>,
+    ) -> Result<()> {
+        let cluster_id = self.identity.cluster_id;
+        for EpochPosition { epoch, timestamp } in self.iter_positions() {
+            validate(ClusterIdentity { cluster_id, epoch }, timestamp)?;
+        }
+        Ok(())
+    }
+
+    fn iter_positions(&self) -> impl Iterator<Item = EpochPosition> + use<> {
+        let latest = EpochPosition {
+            epoch: self.identity.epoch,
+            timestamp: self.timestamp,
+        };
+        std::iter::once(latest).chain(self.merged_position)
+    }
+
+    fn covers_position(&self, position: EpochPosition) -> bool {
+        self.iter_positions()
+            .any(|own| own.epoch == position.epoch && own.timestamp >= position.timestamp)
+    }
+
     /// Raises the token's timestamp to at least `timestamp`, and marks it as issued by `identity`.
+    ///
+    /// The token must have passed [`Self::validate_positions`] in that epoch.
     pub fn advance(&mut self, identity: ClusterIdentity, timestamp: Timestamp) {
+        self.merged_position = None;
         self.identity = identity;
         self.timestamp = self.timestamp.max(timestamp);
     }
@@ -127,15 +227,27 @@ impl SessionToken {
     ///
     /// The later timestamp keeps its epoch, by which a node decides whether a forced recovery lost
     /// it. A token of a newer epoch can have the earlier timestamp, if a lagging index issued it.
+    /// The timestamp of the lowest other epoch is kept too, so that a node validates both.
     ///
     /// # Errors
     ///
     /// `INVALID_TOKEN` if the tokens belong to different clusters.
     pub fn merge(&mut self, other: &Self) -> Result<()> {
+        self.merge_response(other, None)
+    }
+
+    /// Like [`Self::merge`], for the token `other` that a node returned after it validated `sent`.
+    pub fn merge_response(&mut self, other: &Self, sent: Option<&Self>) -> Result<()> {
         other.validate_cluster(self.identity.cluster_id)?;
+        let positions = (self.iter_positions())
+            .filter(|&position| !sent.is_some_and(|sent| sent.covers_position(position)))
+            .chain(other.iter_positions());
         if (other.timestamp, other.identity.epoch) > (self.timestamp, self.identity.epoch) {
             self.advance(other.identity, other.timestamp);
         }
+        self.merged_position = positions
+            .filter(|position| position.epoch != self.identity.epoch)
+            .min_by_key(|position| (position.epoch, Reverse(position.timestamp)));
         if self.own_rows != other.own_rows {
             self.own_rows.extend_from_slice(&other.own_rows);
             self.trim_own_rows();
@@ -165,13 +277,16 @@ impl SessionToken {
     /// Like [`Self::encode`], without an allocation.
     pub fn encode_into<'a>(&self, text: &'a mut [u8; MAX_TOKEN_BYTES]) -> &'a str {
         let mut buffer = [0; MAX_BINARY_BYTES];
-        let payload_length = HEADER_BYTES + self.own_rows.len() * OWN_ROW_BYTES;
+        let embedded =
+            (self.merged_position).map(|position| position.embed_in_rows(&self.own_rows));
+        let rows = embedded.as_ref().unwrap_or(&self.own_rows);
+        let payload_length = HEADER_BYTES + rows.len() * OWN_ROW_BYTES;
         let mut cursor = &mut buffer[..payload_length];
         cursor.put_u8(FORMAT_VERSION);
         cursor.put_u64_le(self.identity.cluster_id);
         cursor.put_u32_le(self.identity.epoch);
         cursor.put_u64_le(self.timestamp.0);
-        for row in &self.own_rows {
+        for row in rows {
             cursor.put_u64_le(row.commit_timestamp.0);
             cursor.put_u64_le(row.key.0);
         }
@@ -202,6 +317,7 @@ impl SessionToken {
                 key: RowKey(payload.get_u64_le()),
             });
         }
+        token.merged_position = EpochPosition::extract_from_rows(&mut token.own_rows);
         Some(token)
     }
 
@@ -340,6 +456,65 @@ mod tests {
             assert_eq!((merged.identity.epoch, merged.timestamp.0), expected);
             assert_eq!(merged.iter_own_rows().len(), 2);
         }
+    }
+
+    fn create_epoch_token(epoch: u32, timestamp: u64) -> SessionToken {
+        SessionToken::new(ClusterIdentity { epoch, ..IDENTITY }, Timestamp(timestamp))
+    }
+
+    fn list_positions(token: &SessionToken) -> Vec<(u32, u64)> {
+        let decoded: SessionToken = token.encode().parse().unwrap();
+        Vec::from_iter((decoded.iter_positions()).map(|own| (own.epoch, own.timestamp.0)))
+    }
+
+    #[test]
+    fn a_merge_of_two_epochs_encodes_both_positions_and_all_rows_in_order() {
+        let mut rng = StdRng::seed_from_u64(4);
+        for _ in 0..1000 {
+            let mut old = generate_token(&mut rng);
+            old.identity.epoch = rng.random();
+            let merged = merge(&old, &create_epoch_token(1, u64::MAX));
+            let expected = [(1, u64::MAX), (old.identity.epoch, old.timestamp.0)];
+            assert_eq!(list_positions(&merged), expected);
+            let decoded: SessionToken = merged.encode().parse().unwrap();
+            assert!(decoded.iter_own_rows().eq(old.iter_own_rows()));
+            assert_eq!(decoded.encode(), merged.encode());
+        }
+    }
+
+    #[test]
+    fn a_response_removes_only_a_position_that_its_request_covered() {
+        let new = create_epoch_token(1, 20);
+        let merged = merge(&create_epoch_token(0, 10), &new);
+        for (sent, response, expected) in [
+            (&merged, &new, &[(1, 20)][..]),
+            (&create_epoch_token(0, 9), &new, &[(1, 20), (0, 10)]),
+            // A released node returns the position without validating it.
+            (&merged, &merged, &[(1, 20), (0, 10)]),
+        ] {
+            let mut token = merged.clone();
+            token.merge_response(response, Some(sent)).unwrap();
+            assert_eq!(list_positions(&token), expected);
+        }
+    }
+
+    /// `clients/python/tests/test_token.py` expects the same checksum.
+    #[test]
+    fn a_merge_of_two_epochs_has_the_same_encoding_as_in_python() {
+        let mut old = create_epoch_token(3, 0);
+        old.record_write(Timestamp(1 << 60 | 77), (0..5).map(RowKey));
+        let text = merge(&old, &create_epoch_token(4, 1 << 61)).encode();
+        assert_eq!(crc32fast::hash(text.as_bytes()), 834_089_352);
+    }
+
+    /// An open bug: `journal/bug-merged-token-hides-lost-write.md`.
+    #[test]
+    #[should_panic(expected = "the merge dropped an epoch")]
+    fn a_merge_of_three_epochs_keeps_all_positions() {
+        let merged = merge(&create_epoch_token(0, 10), &create_epoch_token(1, 20));
+        let positions = list_positions(&merge(&merged, &create_epoch_token(2, 30)));
+        assert!(positions.contains(&(0, 10)));
+        assert!(positions.contains(&(1, 20)), "the merge dropped an epoch");
     }
 
     #[test]

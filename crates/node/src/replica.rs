@@ -177,8 +177,7 @@ impl GateSource for Replica {
     }
 
     fn check_token(&self, token: &SessionToken) -> Result<()> {
-        self.log
-            .check_token(token.get_identity(), token.get_timestamp())
+        token.validate_positions(|identity, timestamp| self.log.check_token(identity, timestamp))
     }
 
     fn get_freshness_floor(&self, max_staleness: Duration) -> Option<Timestamp> {

@@ -125,7 +125,7 @@ class Call(Generic[T]):
                     raise self._convert_final_error(outcome, is_node_local=True)
                 self._handle_failure(context, member, outcome, now)
             elif outcome.HasField("error"):
-                context.token.merge_token(outcome.error.token)
+                context.token.merge_token(outcome.error.token, covered_token=self._options.token)
                 self._handle_failure(context, member, convert_error(outcome.error), now)
             else:
                 if self._is_read:

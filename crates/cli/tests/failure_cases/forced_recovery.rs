@@ -6,14 +6,16 @@ use tidegate_check::cluster::ClusterOptions;
 use tidegate_check::faults::disk::empty_directory;
 use tidegate_check::transport::Method;
 use tidegate_check::wait::wait_until;
-use tidegate_client::{Connection, ConnectionOptions};
+use tidegate_client::{ClientOptions, Connection, ConnectionOptions, Route};
 use tidegate_core::{ClusterVersion, ErrorCode, SessionToken};
-use tidegate_proto::PullChangesRequest;
+use tidegate_proto::{ListCollectionsRequest, PullChangesRequest};
 
 use crate::fixture::*;
 
 struct LostWrite {
     commit: Commit,
+    /// The last write that survives, of the rows before 20.
+    kept: Commit,
     /// The index of the paused node that has the write.
     paused_index: usize,
     /// The index of a node of the new epoch.
@@ -38,6 +40,7 @@ async fn lose_write(fixture: &mut Fixture) -> Result<LostWrite> {
     fixture.proceed_without(leader, lagging).await?;
     Ok(LostWrite {
         commit,
+        kept,
         paused_index: leader,
         serving_index: lagging,
     })
@@ -79,25 +82,50 @@ async fn a_node_whose_log_has_diverged_answers_no_pull() -> Result<()> {
     Ok(())
 }
 
-/// An open bug: `journal/bug-merged-token-hides-lost-write.md`.
 #[tokio::test]
-#[should_panic(expected = "the merged token was accepted without the lost row")]
-async fn a_merged_token_reports_a_lost_write() {
-    let mut fixture = Fixture::start(3).await.unwrap();
-    let lost = lose_write(&mut fixture).await.unwrap();
-    let client = &fixture.clients[lost.serving_index];
-    let get_lost_row = async |token: &str| {
-        let get = json!({"ids": format_ids([20]), "token": token});
-        (client.call_until_final(Method::POST, "/get", get).await).unwrap()
+async fn a_merged_token_reports_a_lost_write() -> Result<()> {
+    let mut fixture =
+        Fixture::start_with(&ClusterOptions::new(BINARY, 3).with_shards(2, 1)).await?;
+    fixture.cluster.wait_until_settled().await?;
+    let lost = lose_write(&mut fixture).await?;
+    let latest = (fixture.clients[lost.serving_index].delete_rows([0])).await?;
+    let merge_with_latest = |token: &str| -> Result<String> {
+        let mut merged: SessionToken = token.parse()?;
+        merged.merge(&latest.token.parse()?)?;
+        Ok(merged.encode())
     };
-    let reply = get_lost_row(&lost.commit.token).await;
-    assert_eq!(reply.get_error_code(), Some("INVALID_TOKEN"), "{reply:?}");
+    // The last node is an index node.
+    for index in [lost.serving_index, fixture.clients.len() - 1] {
+        let client = &fixture.clients[index];
+        for (path, mut body) in [
+            ("/search", build_search(1, 1)),
+            ("/get", json!({"ids": format_ids([20])})),
+            ("/write", json!({"deletes": format_ids([1])})),
+        ] {
+            body["token"] = merge_with_latest(&lost.kept.token)?.into();
+            (client.call_until_success(Method::POST, path, body.clone())).await?;
+            body["token"] = merge_with_latest(&lost.commit.token)?.into();
+            let reply = client.call_until_final(Method::POST, path, body).await?;
+            assert_eq!(reply.get_error_code(), Some("INVALID_TOKEN"), "{reply:?}");
+        }
+    }
 
-    let latest = client.load_rows(21..22).await.unwrap();
-    let mut merged: SessionToken = lost.commit.token.parse().unwrap();
-    merged.merge(&latest.token.parse().unwrap()).unwrap();
-    let reply = get_lost_row(&merged.encode()).await;
-    let code =
-        (reply.get_error_code()).expect("the merged token was accepted without the lost row");
-    assert_eq!(code, "INVALID_TOKEN");
+    let node = &fixture.cluster.nodes[lost.serving_index].description;
+    let client = tidegate_client::Client::connect([&node.url], ClientOptions::default()).await?;
+    let session = (client.create_session()).with_route(Route::Only(node.id.as_str().into()));
+    session.merge_token(&merge_with_latest(&lost.kept.token)?)?;
+    session.read(ListCollectionsRequest::default()).await?;
+    let token: SessionToken = session.get_token().parse()?;
+    let kept: SessionToken = lost.kept.token.parse()?;
+    assert_eq!(kept.iter_own_rows().len(), 16);
+    assert!(token.iter_own_rows().eq(kept.iter_own_rows()));
+    token.validate_positions(|identity, _| {
+        assert_ne!(identity, kept.get_identity());
+        Ok(())
+    })?;
+
+    session.merge_token(&lost.commit.token)?;
+    let result = session.read(ListCollectionsRequest::default()).await;
+    assert_eq!(result.unwrap_err().code, ErrorCode::InvalidToken);
+    Ok(())
 }

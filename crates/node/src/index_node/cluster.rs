@@ -326,11 +326,9 @@ impl GateSource for SearchSource {
     }
 
     fn check_token(&self, token: &SessionToken) -> Result<()> {
-        (self.cluster.identity).check_token(
-            token.get_identity(),
-            token.get_timestamp(),
-            &self.cluster.freshness,
-        )
+        token.validate_positions(|identity, timestamp| {
+            (self.cluster.identity).check_token(identity, timestamp, &self.cluster.freshness)
+        })
     }
 
     fn get_freshness_floor(&self, max_staleness: Duration) -> Option<Timestamp> {
