@@ -250,6 +250,11 @@ impl<'a> Command<'a> {
         encode_value(self)
     }
 
+    /// Returns the `request_id` of the log representation, without parsing the other fields.
+    pub fn decode_request_id(bytes: &[u8]) -> Option<[u8; 16]> {
+        postcard::take_from_bytes::<Option<_>>(bytes).ok()?.0
+    }
+
     /// Parses the log representation.
     pub fn decode(bytes: &'a [u8]) -> Result<Self> {
         let cause = match postcard::take_from_bytes(bytes) {

@@ -161,6 +161,14 @@ impl ReplicatedLog {
         (consensus.as_ref()).is_some_and(|consensus| consensus.applier.has_result(request_id))
     }
 
+    /// Returns whether the write with `request_id` has succeeded or expired, and this node may have
+    /// purged it from the log.
+    pub async fn is_purged_request(&self, request_id: [u8; 16]) -> bool {
+        let request_ids = std::iter::once(request_id);
+        let purged_ids = crate::purge::find_purged_requests(&self.context, request_ids);
+        !purged_ids.await.is_empty()
+    }
+
     /// Returns `OVERLOADED` while the indexes of most replicas are behind.
     pub fn check_index_backlog(&self) -> Result<()> {
         if self.context.gossip.are_most_indexes_behind() {

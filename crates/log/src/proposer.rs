@@ -243,6 +243,7 @@ async fn append_batch(context: &Context, batch: CommandBatch) -> Outcome {
     if !start_term(context).await {
         return Outcome::Refused;
     }
+    let batch = crate::purge::remove_duplicate_rows(context, batch).await;
     while let Some(version_batch) = build_version_batch(context) {
         if !matches!(
             append_entry(context, version_batch, None).await,

@@ -1,13 +1,17 @@
 //! Removes old entries and abandoned downloads from the log's directory, whatever their size.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use openraft::LogIdOptionExt;
+use tidegate_core::command::{Condition, ConditionalWrite, Operation};
+use tidegate_core::{Command, Timestamp};
 use tidegate_store::Store;
 use tidegate_store::file::{measure_disk, sync_directory};
 
+use crate::batch::{CommandBatch, CommandBatchBuilder};
 use crate::context::Context;
 use crate::host::spawn_blocking;
 use crate::state_machine::get_checkpoint_state;
@@ -39,6 +43,10 @@ pub(crate) async fn purge_files(context: &Context, min_age: Duration) -> io::Res
 async fn purge_segments(context: &Context, min_age: Duration) -> io::Result<()> {
     let consensus = context.consensus.load_full();
     let consensus = consensus.ok_or_else(|| io::Error::other("the log is not open"))?;
+    if min_age.is_zero() {
+        let applier = consensus.applier.clone();
+        spawn_blocking(move || applier.record_log_purge()).await?;
+    }
     let mut segments = consensus.wal.seal_segment().await?;
     let old_count = (segments.iter())
         .rposition(|(path, _)| is_older_than(path, min_age))
@@ -80,4 +88,64 @@ async fn purge_segments(context: &Context, min_age: Duration) -> io::Result<()> 
         tokio::time::sleep(POLL_INTERVAL).await;
     }
     Ok(())
+}
+
+/// Returns those of `request_ids` whose write has completed and may have been purged from the log.
+/// It waits for the store's writer only if an id is old enough for that.
+pub(crate) async fn find_purged_requests(
+    context: &Context,
+    request_ids: impl Iterator<Item = [u8; 16]>,
+) -> BTreeSet<[u8; 16]> {
+    let mut ids = BTreeSet::from_iter(
+        request_ids.filter(|&request_id| context.store.may_precede_log_purge(request_id)),
+    );
+    if ids.is_empty() {
+        return ids;
+    }
+    let Some(consensus) = context.consensus.load_full() else {
+        return BTreeSet::new();
+    };
+    let completed_ids = consensus.applier.run_blocking(move |applier| {
+        applier.retain_completed_requests(&mut ids);
+        Ok(ids)
+    });
+    completed_ids.await.unwrap_or_default()
+}
+
+/// Replaces each duplicate of a purged write in `batch` by a command without rows. That has the
+/// same `request_id` and therefore the same result, and its condition can never hold.
+pub(crate) async fn remove_duplicate_rows(context: &Context, batch: CommandBatch) -> CommandBatch {
+    let request_ids = batch.iter().filter_map(Command::decode_request_id);
+    let purged_ids = find_purged_requests(context, request_ids).await;
+    if purged_ids.is_empty() {
+        return batch;
+    }
+    let mut builder = CommandBatchBuilder::with_capacity(batch.get_size());
+    for bytes in batch.iter() {
+        let is_purged =
+            Command::decode_request_id(bytes).is_some_and(|id| purged_ids.contains(&id));
+        match is_purged.then(|| Command::decode(bytes)) {
+            Some(Ok(
+                mut command @ Command {
+                    operation:
+                        Operation::Write(_)
+                        | Operation::ConditionalWrite(_)
+                        | Operation::ChangeRows { .. }
+                        | Operation::BoundedChangeRows { .. },
+                    ..
+                },
+            )) => {
+                command.operation = Operation::ConditionalWrite(ConditionalWrite {
+                    conditions: vec![Condition {
+                        id: "outcome-query",
+                        commit_timestamp: Timestamp(u64::MAX),
+                    }],
+                    ..ConditionalWrite::default()
+                });
+                builder.push(|output| output.extend(command.encode()));
+            }
+            _ => builder.push(|output| output.extend_from_slice(bytes)),
+        }
+    }
+    builder.finish()
 }

@@ -1,5 +1,6 @@
 //! Applies committed entries to the row store, whose checkpoints serve as Raft's snapshots.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -179,6 +180,17 @@ impl Applier {
     /// Does not block, and returns false while the writer is in use.
     pub(crate) fn has_result(&self, request_id: [u8; 16]) -> bool {
         (self.inner.try_lock()).is_some_and(|inner| inner.writer.has_result(request_id))
+    }
+
+    /// Blocks while the writer is in use.
+    pub(crate) fn retain_completed_requests(&self, request_ids: &mut BTreeSet<[u8; 16]>) {
+        let inner = self.inner.lock();
+        request_ids.retain(|&id| inner.writer.is_request_completed(id));
+    }
+
+    /// Blocks while the writer is in use.
+    pub(crate) fn record_log_purge(&self) {
+        self.inner.lock().writer.record_log_purge();
     }
 
     pub(crate) fn is_checkpoint_due(&self) -> bool {

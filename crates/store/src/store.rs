@@ -39,6 +39,8 @@ pub struct Store {
     pub(crate) total_written_bytes: AtomicU64,
     /// The last timestamp that `total_written_bytes` omits.
     pub(crate) counting_start: AtomicU64,
+    /// See [`StoreWriter::record_log_purge`]. In Unix milliseconds.
+    pub(crate) max_purged_id_time: AtomicU64,
 }
 
 impl Store {
@@ -65,6 +67,13 @@ impl Store {
         Ok(Self::assemble(state, checkpoint, Some(checkpointer)))
     }
 
+    /// Returns false if `request_id` is newer than every id at the last
+    /// [`StoreWriter::record_log_purge`]. It takes no lock.
+    pub fn may_precede_log_purge(&self, request_id: [u8; 16]) -> bool {
+        let id_time = (u128::from_be_bytes(request_id) >> 80) as u64;
+        id_time <= self.max_purged_id_time.load(Ordering::Acquire)
+    }
+
     /// Creates an empty store that has no files and cannot write or install checkpoints.
     pub fn open_in_memory() -> (Arc<Self>, StoreWriter) {
         Self::assemble(State::default(), Arc::default(), None)
@@ -83,6 +92,7 @@ impl Store {
             storage: (checkpointer.as_ref().map(Checkpointer::get_storage_handle))
                 .unwrap_or_default(),
             metadata_sender: watch::Sender::new(()),
+            max_purged_id_time: AtomicU64::new(0),
             total_written_bytes: AtomicU64::new(0),
             counting_start: AtomicU64::new(0),
         });

@@ -30,12 +30,14 @@ pub struct StoreWriter {
 
 impl StoreWriter {
     pub(crate) fn new(store: Arc<Store>, state: State, checkpointer: Option<Checkpointer>) -> Self {
-        Self {
+        let writer = Self {
             store,
             state,
             checkpointer,
             previous_insertion_count: 0,
-        }
+        };
+        writer.record_log_purge();
+        writer
     }
 
     /// Returns the readers' handle.
@@ -52,6 +54,19 @@ impl StoreWriter {
     /// but the stored result of each new `request_id` is `OUTCOME_UNKNOWN`.
     pub fn set_divergent(&mut self, is_divergent: bool) {
         self.state.is_divergent = is_divergent;
+    }
+
+    /// Returns whether every later command with `request_id` returns a stored success or
+    /// `REQUEST_EXPIRED`, whatever its rows.
+    pub fn is_request_completed(&self, request_id: [u8; 16]) -> bool {
+        RequestId::parse(request_id).is_ok_and(|id| self.state.requests.is_completed(id))
+    }
+
+    /// Records that the log may lack the commands applied so far, for
+    /// [`Store::may_precede_log_purge`]. Loading or installing a checkpoint does the same.
+    pub fn record_log_purge(&self) {
+        let id_time = self.state.requests.find_max_id_time(self.state.timestamp);
+        (self.store.max_purged_id_time).store(id_time, Ordering::Release);
     }
 
     /// Applies encoded [`Command`](tidegate_core::Command)s in order and returns their results.
@@ -224,6 +239,7 @@ impl StoreWriter {
         let (checkpoint, state) = checkpointer.install(staging_directory, verify_rows)?;
         on_installed(&checkpoint);
         self.state = state;
+        self.record_log_purge();
         for listener in self
             .store
             .registry

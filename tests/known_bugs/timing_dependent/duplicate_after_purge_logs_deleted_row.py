@@ -1,7 +1,7 @@
-"""A duplicate of a write that arrives after a purge puts a deleted row back into purged logs.
+"""A duplicate of a staged write puts a deleted row back into purged logs.
 
-First a follower holds the duplicate while it is paused, and the purge fails for that node only.
-Then the duplicate is delayed in transit, and the purge succeeds. --control sends no duplicate.
+A follower holds the duplicate while it is paused, and the purge fails for that node only.
+--control sends no duplicate.
 """
 
 import http.client
@@ -25,42 +25,32 @@ def has_deleted_text(nodes: list[Node]) -> bool:
     return any(DELETED_TEXT.encode() in path.read_bytes() for path in paths)
 
 
-def find_logged_duplicate(is_paused: bool) -> str | None:
-    with create_nodes(get_port(17700) + 10 * is_paused, 3) as nodes:
+def find_logged_duplicate() -> str | None:
+    with create_nodes(get_port(17700), 3) as nodes:
         found_cluster(nodes)
         leader = find_leader(nodes)
         assert leader is not None
         follower = next(node for node in nodes if node is not leader)
-        purged_nodes = [node for node in nodes if not (is_paused and node is follower)]
+        purged_nodes = [node for node in nodes if node is not follower]
         uuid7_bits = int(time.time() * 1000) << 80 | 7 << 76 | 2 << 62 | random.getrandbits(62)
         row = {"id": "ticket", "vector": [1, 2], "attributes": {"text": DELETED_TEXT}}
         body = {"request_id": str(uuid.UUID(int=uuid7_bits)), "upserts": [row]}
+        # A write with a filter is always staged.
+        body["delete_filter"] = {"text": "absent"}
         with closing(http.client.HTTPConnection("127.0.0.1", follower.port)) as connection:
-
-            def send_duplicate() -> None:
-                if not IS_CONTROL:
-                    connection.request("POST", "/v1/collections/notes/write", json.dumps(body))
-
-            if is_paused:
-                follower.process.send_signal(signal.SIGSTOP)
-                time.sleep(0.5)
-                send_duplicate()
+            follower.process.send_signal(signal.SIGSTOP)
+            time.sleep(0.5)
+            if not IS_CONTROL:
+                connection.request("POST", "/v1/collections/notes/write", json.dumps(body))
             leader.write_rows("notes", body)
             leader.write_rows("notes", {"deletes": ["ticket"]})
             status, response = leader.send_request("POST", "/v1/cluster/purge", {})
-            assert status == 200 and response["is_complete"] != is_paused, response
+            assert status == 200 and not response["is_complete"], response
             assert not has_deleted_text(purged_nodes), response
-            if is_paused:
-                follower.process.send_signal(signal.SIGCONT)
-            else:
-                send_duplicate()
+            follower.process.send_signal(signal.SIGCONT)
             if wait_until(lambda: has_deleted_text(purged_nodes), 8, 0.5):
-                return f"with {is_paused=}, the deleted row is in a purged log after {response}"
+                return f"the deleted row is in a purged log after {response}"
             return None
 
 
-def find_bug() -> str | None:
-    return "; ".join(filter(None, map(find_logged_duplicate, (True, False)))) or None
-
-
-run_check(find_bug)
+run_check(find_logged_duplicate)

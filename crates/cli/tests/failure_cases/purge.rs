@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::process::{Child, Command, Stdio};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
-use serde_json::json;
+use serde_json::{Value, json};
 use tidegate_check::cluster::{ClusterOptions, Node, NodeDescription};
 use tidegate_check::faults::disk::{copy_directory, empty_directory, list_files};
 use tidegate_check::rows::{Key, generate_vector};
@@ -191,6 +192,48 @@ async fn a_purge_removes_a_duplicate_that_is_logged_while_it_waits_for_a_node() 
     })
     .await?;
     check_no_markers(&fixture)
+}
+
+/// Repeats `write`, with a marked row, through every node after a purge, and again after a restart.
+async fn check_duplicates_after_purge(mut write: Value) -> Result<()> {
+    let mut fixture = Fixture::start(3).await?;
+    let id_time = SystemTime::now().duration_since(UNIX_EPOCH)? + Duration::from_secs(60);
+    // The client's clock is ahead, so the time in the id is after the purge.
+    let id = uuid::Builder::from_unix_timestamp_millis(id_time.as_millis() as u64, &[7; 10]);
+    write["request_id"] = json!(id.into_uuid().to_string());
+    write["upserts"] = json!([{"id": "ticket", "vector": vec![COMPONENT_MARKER; DIMENSION]}]);
+    let client = fixture.clients[0].clone();
+    let first_response = (client.call_until_success(Method::POST, "/write", write.clone())).await?;
+    client.write(json!({"deletes": ["ticket"]})).await?;
+    let (is_success, output) = run_purge(&fixture.cluster.nodes[0])?;
+    assert!(is_success, "{output}");
+    for is_restarted in [false, true] {
+        if is_restarted {
+            fixture.restart_cluster().await?;
+        }
+        for (key, client) in (0..).zip(&fixture.clients) {
+            let response =
+                (client.call_until_success(Method::POST, "/write", write.clone())).await?;
+            for field in ["commit_timestamp", "deleted_count"] {
+                assert_eq!(response[field], first_response[field], "{field}");
+            }
+            // A new write applies, although its id is older than that of the purged write.
+            let token = client.load_rows(key..key + 1).await?.token;
+            assert_eq!(client.get_rows(key..key + 1, &token).await?.len(), 1);
+        }
+        check_no_markers(&fixture)?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_duplicate_after_a_purge_logs_no_rows() -> Result<()> {
+    check_duplicates_after_purge(json!({})).await
+}
+
+#[tokio::test]
+async fn a_duplicate_of_a_staged_write_after_a_purge_logs_no_rows() -> Result<()> {
+    check_duplicates_after_purge(json!({"delete_filter": {"text": "absent"}})).await
 }
 
 #[tokio::test]

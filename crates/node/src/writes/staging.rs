@@ -161,6 +161,12 @@ impl LogNode {
         collection: &str,
         changes: &RowChanges<'_>,
     ) -> Result<CommandOutcome> {
+        // The parts have no `request_id`, so the leader cannot remove the rows of a duplicate.
+        if let Some(request_id) = write.request_id
+            && self.replica.log.is_purged_request(request_id).await
+        {
+            return self.fetch_first_result(write).await;
+        }
         let updated_ids = list_updated_ids(changes);
         let mut update_guard = None;
         loop {

@@ -374,6 +374,20 @@ impl DeduplicationWindow {
         entry.map(Entry::get_outcome)
     }
 
+    /// Returns whether no later command with `id` can apply or be its first copy, because `id` has
+    /// succeeded or its result has been dropped.
+    pub fn is_completed(&self, id: RequestId) -> bool {
+        self.is_dropped(id) || (self.find(id)).is_some_and(|outcome| outcome.error_code.is_none())
+    }
+
+    /// Returns an upper bound, in Unix milliseconds, of the times in the ids that were accepted
+    /// through `timestamp`.
+    pub fn find_max_id_time(&self, timestamp: Timestamp) -> u64 {
+        let now_ms = timestamp.to_unix_millis();
+        let mut buckets = self.buckets.range(..=(now_ms + WINDOW_MS) >> BUCKET_SHIFT);
+        (buckets.next_back()).map_or(now_ms, |(index, _)| now_ms.max((index + 1) << BUCKET_SHIFT))
+    }
+
     /// Stores the outcome of a new `id`, which must be remembered at the outcome's timestamp.
     #[inline]
     pub fn insert(&mut self, id: RequestId, outcome: Outcome) {
