@@ -3,13 +3,30 @@
 Status: open
 
 Found by the developer (a model) who fixed [duplicates during a purge](bug-purge-leaves-late-duplicate.md). A paused
-follower holds a write that the client repeats elsewhere and then deletes. The purge fails for that follower and
-succeeds for the other nodes. When the follower resumes and forwards the write, the row is in their log again. If the
-duplicate is delayed before it reaches a node, the same happens after a purge that succeeded everywhere.
+follower held a write that the client repeated elsewhere and then deleted. The purge failed for that follower only. When
+it resumed and forwarded the write, the row was in the others' log again. A duplicate that was delayed before it reached
+a node did the same after a purge that succeeded everywhere.
 
-**Cause.** Duplicates are detected when applied, so their rows are logged. They stay until the next purge.
+**Cause.** Duplicates are detected when applied, so their rows were logged. They stayed until the next purge.
 
-**Why it is open.** Looking up the `request_id` before the append was rejected. It locks the store's writer for every
-proposal, and misses expired ids and the parts of staged writes.
+**Partial fix.** At a requested purge, a start and a state transfer, a node records the newest time in its stored
+`request_id`s. The leader looks up only ids up to that time. If one has succeeded or its result has been dropped, it
+appends a command with that id and no rows. Applying it still decides the result. The parts of a staged write have no
+id, so the receiving node does the same lookup before it stages them.
 
-**Test.** `tests/known_bugs/timing_dependent/duplicate_after_purge_logs_deleted_row.py`, as an expected failure.
+**Cost.** The leader reads each command's id and one atomic. A batch with an older id waits for the store's writer. If a
+client's clock is ahead, the other clients' ids count as older for that long after a purge or a start, at most 125 s.
+
+**What is open.** The rows are still logged in these cases, of which only the first was reproduced:
+
+- The duplicate is staged by a node that missed the purge. That node may lack the first result, and the leader cannot
+  attribute the parts. Closing this needs the id in each part, which changes the log's format, or a catch-up before every
+  staged write. Neither was tried.
+- A node that missed the purge leads.
+- The first copy was refused, whose message is derived from the repeat's rows, or it expired at cluster version 1.
+
+Purging again after a duplicate was not tried: the row would still reach the disk, and any retry could force state transfers.
+
+**Tests.** `a_duplicate_after_a_purge_logs_no_rows` and `a_duplicate_of_a_staged_write_after_a_purge_logs_no_rows` failed
+before the fix. No test covers a dropped result or a state transfer.
+`tests/known_bugs/timing_dependent/duplicate_after_purge_logs_deleted_row.py` shows the first open case, as an expected failure.

@@ -14,7 +14,8 @@ the others.
 proposal, and misses expired ids, the parts of staged writes and a deposed leader's own log.
 
 **Limit:** A copy that is appended after the second pass has begun, such as one that a proxy delays, is logged like any
-request that arrives after a purge. The next purge removes it.
+request that arrives after a purge. The next purge removes it. A [later change](bug-duplicate-after-purge-logs-deleted-row.md)
+keeps the rows of most such copies out of the log.
 
 **Test:** `a_purge_removes_a_duplicate_that_is_logged_while_it_waits_for_a_node`.
 
