@@ -143,6 +143,14 @@ pub struct Condition<'a> {
     pub commit_timestamp: Timestamp,
 }
 
+impl Condition<'static> {
+    /// A condition that never holds, because no row has its `commit_timestamp`.
+    pub const UNSATISFIABLE: Self = Self {
+        id: "outcome-query",
+        commit_timestamp: Timestamp(u64::MAX),
+    };
+}
+
 /// Changes to rows with distinct ids.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Write<'a> {
@@ -248,6 +256,18 @@ impl<'a> Command<'a> {
     /// Returns the log representation.
     pub fn encode(&self) -> Vec<u8> {
         encode_value(self)
+    }
+
+    /// Returns a command with the same `request_id` and no rows, which every cluster version accepts.
+    /// It gets the first result of that id. If there is none, it is refused, so it never applies.
+    pub fn to_outcome_query(&self) -> Self {
+        Self {
+            operation: Operation::ConditionalWrite(ConditionalWrite {
+                conditions: vec![Condition::UNSATISFIABLE],
+                ..ConditionalWrite::default()
+            }),
+            ..*self
+        }
     }
 
     /// Returns the `request_id` of the log representation, without parsing the other fields.

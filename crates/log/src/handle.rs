@@ -162,11 +162,19 @@ impl ReplicatedLog {
     }
 
     /// Returns whether the write with `request_id` has succeeded or expired, and this node may have
-    /// purged it from the log.
-    pub async fn is_purged_request(&self, request_id: [u8; 16]) -> bool {
-        let request_ids = std::iter::once(request_id);
-        let purged_ids = crate::purge::find_purged_requests(&self.context, request_ids);
-        !purged_ids.await.is_empty()
+    /// purged it from the log. Returns `UNAVAILABLE` if the store's writer is in use until `deadline`.
+    pub async fn is_purged_request(&self, request_id: [u8; 16], deadline: Instant) -> Result<bool> {
+        let context = self.context.clone();
+        let lookup = async move {
+            let lookup = crate::purge::find_purged_requests(&context, std::iter::once(request_id));
+            match tokio::time::timeout_at(deadline.into(), lookup).await {
+                Ok(purged_ids) => Ok(!purged_ids.is_empty()),
+                Err(_) => Err(Error::unavailable(
+                    "the lookup of request_id exceeded timeout_ms",
+                )),
+            }
+        };
+        self.thread.run(lookup).await
     }
 
     /// Returns `OVERLOADED` while the indexes of most replicas are behind.

@@ -240,10 +240,11 @@ fn find_earliest_deadline(items: &[Pending]) -> Option<Instant> {
 
 /// Appends `batch` after the log has recorded the cluster version for which it may be encoded.
 async fn append_batch(context: &Context, batch: CommandBatch) -> Outcome {
+    // This can wait for the store's writer, and the term can change meanwhile.
+    let batch = crate::purge::remove_duplicate_rows(context, batch).await;
     if !start_term(context).await {
         return Outcome::Refused;
     }
-    let batch = crate::purge::remove_duplicate_rows(context, batch).await;
     while let Some(version_batch) = build_version_batch(context) {
         if !matches!(
             append_entry(context, version_batch, None).await,

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use openraft::LogIdOptionExt;
-use tidegate_core::command::{Condition, ConditionalWrite, Operation};
-use tidegate_core::{Command, Timestamp};
+use tidegate_core::Command;
+use tidegate_core::command::Operation;
 use tidegate_store::Store;
 use tidegate_store::file::{measure_disk, sync_directory};
 
@@ -112,8 +112,7 @@ pub(crate) async fn find_purged_requests(
     completed_ids.await.unwrap_or_default()
 }
 
-/// Replaces each duplicate of a purged write in `batch` by a command without rows. That has the
-/// same `request_id` and therefore the same result, and its condition can never hold.
+/// Replaces each duplicate of a purged write in `batch` by its [`Command::to_outcome_query`].
 pub(crate) async fn remove_duplicate_rows(context: &Context, batch: CommandBatch) -> CommandBatch {
     let request_ids = batch.iter().filter_map(Command::decode_request_id);
     let purged_ids = find_purged_requests(context, request_ids).await;
@@ -126,7 +125,7 @@ pub(crate) async fn remove_duplicate_rows(context: &Context, batch: CommandBatch
             Command::decode_request_id(bytes).is_some_and(|id| purged_ids.contains(&id));
         match is_purged.then(|| Command::decode(bytes)) {
             Some(Ok(
-                mut command @ Command {
+                command @ Command {
                     operation:
                         Operation::Write(_)
                         | Operation::ConditionalWrite(_)
@@ -134,16 +133,7 @@ pub(crate) async fn remove_duplicate_rows(context: &Context, batch: CommandBatch
                         | Operation::BoundedChangeRows { .. },
                     ..
                 },
-            )) => {
-                command.operation = Operation::ConditionalWrite(ConditionalWrite {
-                    conditions: vec![Condition {
-                        id: "outcome-query",
-                        commit_timestamp: Timestamp(u64::MAX),
-                    }],
-                    ..ConditionalWrite::default()
-                });
-                builder.push(|output| output.extend(command.encode()));
-            }
+            )) => builder.push(|output| output.extend(command.to_outcome_query().encode())),
             _ => builder.push(|output| output.extend_from_slice(bytes)),
         }
     }

@@ -19,11 +19,12 @@ impl WriteRequest {
     /// Returns a write whose condition never holds. With the `request_id` of another write, it
     /// returns that write's first result, or `FAILED_PRECONDITION` if that has not applied.
     pub fn create_outcome_query(collection: &str) -> Self {
+        let condition = tidegate_core::command::Condition::UNSATISFIABLE;
         Self {
             collection: collection.to_owned(),
             conditions: vec![Condition {
-                id: "outcome-query".to_owned(),
-                commit_timestamp: u64::MAX,
+                id: condition.id.to_owned(),
+                commit_timestamp: condition.commit_timestamp.0,
             }],
             ..Self::default()
         }

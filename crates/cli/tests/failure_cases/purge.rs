@@ -5,7 +5,7 @@ use std::fs;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use tidegate_check::cluster::{ClusterOptions, Node, NodeDescription};
 use tidegate_check::faults::disk::{copy_directory, empty_directory, list_files};
@@ -178,23 +178,36 @@ async fn a_purge_removes_a_duplicate_that_is_logged_while_it_waits_for_a_node() 
         let (leader, follower) = fixture.find_roles().await?;
         let (client, nodes) = (&fixture.clients[leader], &mut fixture.cluster.nodes);
         let upsert = json!({"id": "ticket", "vector": vec![COMPONENT_MARKER; DIMENSION]});
-        let write = json!({"request_id": Uuid::now_v7().to_string(), "upserts": [upsert]});
-        client.write(write.clone()).await?;
+        client.write(json!({"upserts": [upsert]})).await?;
+        // A purged leader still logs the rows of a duplicate whose first copy was refused.
+        let write = json!({
+            "request_id": Uuid::now_v7().to_string(),
+            "upserts": [upsert],
+            "conditions": [{"id": "ticket", "commit_timestamp": "0"}],
+        });
+        let send_refused_write = async || {
+            let reply = client.call_until_final(Method::POST, "/write", write.clone());
+            assert_eq!(reply.await?.get_error_code(), Some("FAILED_PRECONDITION"));
+            anyhow::Ok(())
+        };
+        send_refused_write().await?;
         client.write(json!({"deletes": ["ticket"]})).await?;
         nodes[follower].pause();
         let purge = start_purge(&nodes[leader])?;
         wait_until_purged(&nodes[leader]).await?;
-        client.write(write).await?;
+        send_refused_write().await?;
+        let is_logged = find_markers(&nodes[leader])?.contains("wal");
         nodes[follower].resume();
         let (is_success, output) = finish_purge(purge)?;
         ensure!(is_success, "{output}");
+        assert!(is_logged, "the duplicate left no rows for the second pass");
         Ok(())
     })
     .await?;
     check_no_markers(&fixture)
 }
 
-/// Repeats `write`, with a marked row, through every node after a purge, and again after a restart.
+/// Repeats `write`, with a marked row, through every node after a purge, a state transfer and a restart.
 async fn check_duplicates_after_purge(mut write: Value) -> Result<()> {
     let mut fixture = Fixture::start(3).await?;
     let id_time = SystemTime::now().duration_since(UNIX_EPOCH)? + Duration::from_secs(60);
@@ -207,8 +220,12 @@ async fn check_duplicates_after_purge(mut write: Value) -> Result<()> {
     client.write(json!({"deletes": ["ticket"]})).await?;
     let (is_success, output) = run_purge(&fixture.cluster.nodes[0])?;
     assert!(is_success, "{output}");
-    for is_restarted in [false, true] {
-        if is_restarted {
+    for event in ["purge", "state transfer", "restart"] {
+        if event == "state transfer" {
+            fixture.cluster.nodes[2].kill().await?;
+            empty_directory(&fixture.cluster.nodes[2].description.data_dir)?;
+            fixture.recover().await?;
+        } else if event == "restart" {
             fixture.restart_cluster().await?;
         }
         for (key, client) in (0..).zip(&fixture.clients) {
@@ -221,7 +238,7 @@ async fn check_duplicates_after_purge(mut write: Value) -> Result<()> {
             let token = client.load_rows(key..key + 1).await?.token;
             assert_eq!(client.get_rows(key..key + 1, &token).await?.len(), 1);
         }
-        check_no_markers(&fixture)?;
+        check_no_markers(&fixture).context(event)?;
     }
     Ok(())
 }

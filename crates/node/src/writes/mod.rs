@@ -9,13 +9,13 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use smallvec::SmallVec;
-use tidegate_core::command::{CommandOutcome, Operation};
+use tidegate_core::command::CommandOutcome;
 use tidegate_core::limits::DEFAULT_WRITE_TIMEOUT_MS;
 use tidegate_core::validation::{parse_request_id, parse_timeout, parse_token};
 use tidegate_core::{
     ClusterVersion, Command, Error, ErrorCode, Result, RowKey, SessionToken, Timestamp,
 };
-use tidegate_proto::{WriteOperation, WriteRequest, WriteResponse};
+use tidegate_proto::{WriteOperation, WriteResponse};
 
 pub(crate) use self::admission::WriteAdmission;
 use crate::LogNode;
@@ -144,12 +144,7 @@ impl LogNode {
     /// Returns the first result of `write` without logging its rows. If it has none,
     /// `FAILED_PRECONDITION` becomes its first result.
     async fn fetch_first_result(&self, write: &PreparedWrite) -> Result<CommandOutcome> {
-        let query = WriteRequest::create_outcome_query(Command::decode(&write.command)?.collection);
-        let query = query.encode_command(write.request_id)?;
-        let mut query = Command::decode(&query)?;
-        if let Operation::ChangeRows { changes, .. } = query.operation {
-            query.operation = Operation::ConditionalWrite(changes.base);
-        }
+        let query = Command::decode(&write.command)?.to_outcome_query();
         let query = query.encode().into();
         let result = self.propose_with_backpressure(&query, write, Backpressure::Log);
         result.await.map_err(|mut error| {

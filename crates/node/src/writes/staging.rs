@@ -163,7 +163,9 @@ impl LogNode {
     ) -> Result<CommandOutcome> {
         // The parts have no `request_id`, so the leader cannot remove the rows of a duplicate.
         if let Some(request_id) = write.request_id
-            && self.replica.log.is_purged_request(request_id).await
+            && (self.replica.log)
+                .is_purged_request(request_id, write.deadline)
+                .await?
         {
             return self.fetch_first_result(write).await;
         }

@@ -1,8 +1,8 @@
 //! Deduplication and timestamps while the cluster's clock jumps.
 
 use tempfile::TempDir;
-use tidegate_core::command::{MetadataUpdate, Operation};
-use tidegate_core::{ClusterVersion, ErrorCode, Result, Timestamp};
+use tidegate_core::command::{Condition, MetadataUpdate, Operation};
+use tidegate_core::{ClusterVersion, Command, ErrorCode, Result, Timestamp};
 use tidegate_store::StoreWriter;
 
 use crate::support::*;
@@ -169,4 +169,52 @@ fn version_1_keeps_its_rule_and_what_it_dropped_stays_refused() {
     assert_eq!(replicas.apply_command(&upgrade), Ok(jumped.next().next()));
     replicas.restart_replica();
     assert_eq!(replicas.repeat_writes(), 0);
+}
+
+#[test]
+fn an_outcome_query_for_a_completed_request_has_the_result_of_its_duplicate() {
+    for version in [ClusterVersion::V1, ClusterVersion::V2, ClusterVersion::V3] {
+        for jump_ms in [0, 3 * MINUTE_MS, YEAR_MS, -2 * MINUTE_MS, -YEAR_MS] {
+            let mut replicas = Replicas::new(version, 0);
+            replicas.write_for_minutes(3, 0);
+            let mut completed = replicas.acknowledged.clone();
+            completed.retain(|(command, _)| {
+                let request_id = Command::decode_request_id(command).unwrap();
+                replicas.continuous.is_request_completed(request_id)
+            });
+            // The first result has been dropped, which cluster version 1 does not record.
+            let has_dropped_result = completed[0] == replicas.acknowledged[0];
+            assert_eq!(has_dropped_result, version > ClusterVersion::V1);
+            // The clock jumps between the lookup and the append.
+            for clock_offset_ms in [jump_ms, 0] {
+                replicas.clock_offset_ms = clock_offset_ms;
+                replicas.restart_replica();
+                for (command, first_timestamp) in &completed {
+                    let query = Command::decode(command).unwrap().to_outcome_query();
+                    let [actual, expected] = [&query.encode(), command]
+                        .map(|bytes| replicas.apply_command(bytes).map_err(|error| error.code));
+                    assert_eq!(actual, expected);
+                    assert!(
+                        [Ok(*first_timestamp), Err(ErrorCode::RequestExpired)].contains(&actual)
+                    );
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn an_outcome_query_without_a_first_result_is_refused() {
+    let mut replicas = Replicas::new(ClusterVersion::V3, 0);
+    let upsert = encode_upsert(Condition::UNSATISFIABLE.id, 1, 2);
+    // The second query finds the row that its condition names.
+    for index in 0..2 {
+        let request_id = create_request_id(START_MS, index);
+        let command = add_request_id(&upsert, request_id);
+        let query = Command::decode(&command).unwrap().to_outcome_query();
+        let error = replicas.apply_command(&query.encode()).unwrap_err();
+        assert_eq!(error.code, ErrorCode::FailedPrecondition);
+        assert!(!replicas.continuous.is_request_completed(request_id));
+        replicas.apply_command(&upsert).unwrap();
+    }
 }
