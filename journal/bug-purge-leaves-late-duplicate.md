@@ -17,6 +17,7 @@ proposal, and misses expired ids, the parts of staged writes and a deposed leade
 request that arrives after a purge. The next purge removes it. A [later change](bug-duplicate-after-purge-logs-deleted-row.md)
 keeps the rows of most such copies out of the log.
 
-**Test:** `a_purge_removes_a_duplicate_that_is_logged_while_it_waits_for_a_node`.
+**Test:** `a_purge_removes_a_duplicate_that_is_logged_while_it_waits_for_a_node`. It repeats a refused write, whose
+rows are still logged, and fails without the second pass.
 
 **Cost:** The command takes up to twice as long, and saves again the indexes that changed meanwhile.
