@@ -9,6 +9,6 @@ damaged replica and it became the leader, a repeat of the `request_id` returned 
 A repeat still applies nothing. If that replica leads, or one that copied its checkpoint, the repeat gets `OUTCOME_UNKNOWN` until the id expires.
 
 **Not covered.** A result that a wrong replica stores while it is not `divergent`: before the comparison, in a dispute, or in a replay after a crash
-between its repair and its next checkpoint. These cases come from reading the code, and were not reproduced.
+between its repair and its next checkpoint. That is [an open bug](bug-disputed-replica-repeats-wrong-result.md).
 
 **Test.** `a_repaired_replica_repeats_no_result_from_its_divergent_rows` in `crates/log/tests/cluster/checksums.rs`.
