@@ -118,9 +118,11 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A merged token hides a write that a forced recovery lost](bug-merged-token-hides-lost-write.md)
 - [A repeat in another process reports a refused key for a write that applied](bug-repeat-in-other-process-reports-not-applied.md)
 - [A replica forgets its dispute when it is upgraded from 0.2.0](bug-upgraded-replica-forgets-dispute.md)
+- [A replica that was never `divergent` repeats a result from its damaged rows](bug-disputed-replica-repeats-wrong-result.md)
 - [A restarted index node does not join a new cluster while a seed is silent](bug-index-node-never-joins-restored-cluster.md)
 - [A returning member is stopped for a write that was never acknowledged](bug-unacknowledged-write-stops-returning-member.md)
 - [A slow link to all nodes fails large writes](bug-slow-uplink-fails-large-writes.md)
+- [After a corrected clock jump, a tie between two clocks accelerates commit timestamps](bug-slow-clock-accelerates-timestamps.md)
 - [An emptied node of 0.2.0 revives an abandoned epoch](bug-emptied-old-node-revives-abandoned-epoch.md)
 - [Another busy process starves a node's costly requests](bug-busy-machine-starves-costly-requests.md)
 - [From 90% of a node's memory, its alarm outlasts scattered deletes](bug-exhausted-node-ignores-deletes.md)
@@ -492,6 +494,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Stray quotes merged the rows `099` and `100` of a TSV file](bug-stray-quotes-merge-rows-with-mixed-ids.md)
 - [Temporary read errors at the log's end lost acknowledged writes](bug-unreadable-tail-loses-acknowledged-writes.md)
 - [The advice for replacing a failed node beside a reused URL stops the cluster](bug-readded-member-blocks-replacement.md)
+- [The changelog understated how far failovers move commit timestamps](bug-failovers-accumulate-timestamp-lead.md)
 - [The check for a cut-off node miscounted the quorum](bug-cut-off-check-miscounts-quorum.md)
 - [The documented benchmark of the interfaces panicked](bug-replay-example-panics.md)
 - [The documented nginx configuration deleted a collection twice](bug-nginx-repeats-collection-delete.md)
