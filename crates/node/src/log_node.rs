@@ -8,8 +8,8 @@ use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 use tidegate_client::ClusterBinding;
 use tidegate_proto::{
-    CommitRestoreRequest, DeleteCollectionRequest, GetLayoutRequest, HeartbeatRequest,
-    PullChangesRequest, PurgeNodeRequest, request, response,
+    CommitRestoreRequest, CreateCollectionRequest, DeleteCollectionRequest, GetLayoutRequest,
+    HeartbeatRequest, PullChangesRequest, PurgeNodeRequest, request, response,
 };
 use tokio::sync::Semaphore;
 
@@ -107,12 +107,9 @@ impl LogNode {
             Body::GetCollection(request) => self.execute_read(request).await,
             Body::ListCollections(request) => self.execute_read(request).await,
             Body::Write(request) => self.execute_write(request).await,
-            Body::CreateCollection(request) => {
-                match self.replica.check_collection_count(&request.collection) {
-                    Ok(()) => self.execute_write(request).await,
-                    Err(error) => response::Body::Error(error.into()),
-                }
-            }
+            Body::CreateCollection(request) => wrap_result::<CreateCollectionRequest>(
+                Box::pin(self.commit_creation(request)).await,
+            ),
             Body::RebuildIndex(request) => self.execute_write(request).await,
             Body::Status(_) => response::Body::Status(self.get_status()),
             // Boxed, so that the future of a search stays small.

@@ -11,6 +11,7 @@ mod index_nodes;
 mod liveness;
 mod monitoring;
 mod purge;
+mod repeats;
 mod restarts;
 mod shard_copies;
 mod shards;

@@ -2,6 +2,7 @@
 
 mod admission;
 mod commands;
+mod creation;
 mod framed;
 mod staging;
 
@@ -142,14 +143,17 @@ impl LogNode {
     }
 
     /// Returns the first result of `write` without logging its rows. If it has none,
-    /// `FAILED_PRECONDITION` becomes its first result.
+    /// `FAILED_PRECONDITION` becomes its first result, or `NOT_FOUND` if its collection is absent.
     async fn fetch_first_result(&self, write: &PreparedWrite) -> Result<CommandOutcome> {
         let query = Command::decode(&write.command)?.to_outcome_query();
+        let has_collection = !query.collection.is_empty();
         let query = query.encode().into();
         let result = self.propose_with_backpressure(&query, write, Backpressure::Log);
         result.await.map_err(|mut error| {
-            if error.code == ErrorCode::FailedPrecondition {
-                // The store's message describes the condition of the query.
+            if error.code == ErrorCode::FailedPrecondition
+                || (error.code == ErrorCode::NotFound && !has_collection)
+            {
+                // The store's message describes the condition or the collection of the query.
                 error.message = "an earlier write with this request_id was refused, and a repeat \
                                  returns the first result"
                     .into();

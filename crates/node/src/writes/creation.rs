@@ -1,0 +1,77 @@
+//! Commits the creation of a collection, subject to the limit on their number.
+
+use std::time::Instant;
+
+use tidegate_core::limits::MAX_COLLECTIONS;
+use tidegate_core::{Error, ErrorCode, Result};
+use tidegate_proto::{CreateCollectionRequest, WriteResponse};
+use tokio::time::sleep;
+
+use super::{MIN_PROPOSAL_TIMEOUT, PreparedWrite, RETRY_INTERVAL};
+use crate::LogNode;
+
+impl LogNode {
+    pub(crate) async fn commit_creation(
+        &self,
+        mut request: CreateCollectionRequest,
+    ) -> Result<WriteResponse> {
+        let write = PreparedWrite::new(&mut request, Instant::now())?;
+        let find_refusal = || (self.replica.check_collection_count(&request.collection)).err();
+        let mut refusal = find_refusal();
+        if refusal.is_some() {
+            self.wait_for_acknowledged_writes(write.deadline).await?;
+            refusal = find_refusal();
+        }
+        let response = if refusal.is_some() {
+            // Another copy may have applied. Otherwise the query ensures that none does later.
+            let outcome = self.fetch_first_result(&write).await;
+            self.build_write_response(write, outcome)
+        } else {
+            self.commit_prepared(write).await
+        };
+        response.map_err(|mut error| {
+            // Only the query, of this copy or an earlier one, has these results.
+            if matches!(
+                error.code,
+                ErrorCode::NotFound | ErrorCode::FailedPrecondition
+            ) {
+                error.code = ErrorCode::InvalidArgument;
+                error.message = match refusal {
+                    Some(refusal) => refusal.message,
+                    None => format!(
+                        "an earlier creation with this request_id exceeded the limit of \
+                         {MAX_COLLECTIONS} collections, and a repeat returns the first result"
+                    ),
+                };
+            }
+            error
+        })
+    }
+
+    /// Waits until the store has applied every write that was acknowledged before the call.
+    /// Returns `UNAVAILABLE` shortly before `deadline`, or as soon as the node is cut off.
+    async fn wait_for_acknowledged_writes(&self, deadline: Instant) -> Result<()> {
+        let (log, store) = (&self.replica.log, &self.replica.store);
+        let catch_up = async {
+            let timestamp = log.confirm_commit_timestamp(deadline).await?;
+            while store.get_applied_timestamp() < timestamp {
+                sleep(RETRY_INTERVAL).await;
+            }
+            Result::<()>::Ok(())
+        };
+        let timeout = async {
+            sleep(RETRY_INTERVAL).await;
+            while !log.is_cut_off() && Instant::now() + MIN_PROPOSAL_TIMEOUT <= deadline {
+                sleep(RETRY_INTERVAL).await;
+            }
+        };
+        let is_current = tokio::select! {
+            biased;
+            result = catch_up => result.is_ok(),
+            () = timeout => false,
+        };
+        is_current.then_some(()).ok_or_else(|| {
+            Error::unavailable("this node is not up to date, so it cannot count the collections")
+        })
+    }
+}
