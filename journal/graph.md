@@ -22,7 +22,7 @@ A directed graph does not know which nodes point to a removed one.
 
 A removal joins its former neighbors in pairs, nearest first. Joining only half as many pairs gave the
 same search cost after one turnover (1,398 distances against 1,428) but a lower mean degree (23.1
-against 26.5), so all are joined.
+against 26.5), so all are joined. Pairs alone [proved too few](bug-graph-recall-after-mass-delete.md) when norms vary.
 
 ## Which edge a full node gives up
 

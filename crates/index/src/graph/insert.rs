@@ -97,6 +97,7 @@ impl GraphIndex {
             beam,
             target,
             other,
+            ..
         } = scratch;
         let target = self.codes.load_node(slot, vectors, target);
         let mut linker = Linker {

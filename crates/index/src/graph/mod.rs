@@ -33,6 +33,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use parking_lot::Mutex;
 use rayon::ThreadPool;
 use rayon::prelude::*;
+use rustc_hash::FxHashMap;
 use tidegate_core::Metric;
 
 use self::beam::Beam;
@@ -40,6 +41,7 @@ use self::distance::{CodeBuffer, Codes};
 use self::duplicates::DuplicateGroups;
 use self::fingerprints::FingerprintTable;
 use self::layer::{LAYER_COUNT, Layer};
+use self::remove::NeighborMask;
 use crate::slot_set::SlotSet;
 use crate::vector_index::{IndexQuery, Reranker, UpdateContext, VectorIndex};
 
@@ -71,6 +73,8 @@ struct Scratch {
     target: CodeBuffer,
     /// Another node whose distances an update needs.
     other: CodeBuffer,
+    /// For each slot, the neighbors of a removed node that are within one hop of it.
+    adjacency: FxHashMap<u32, NeighborMask>,
 }
 
 impl GraphIndex {

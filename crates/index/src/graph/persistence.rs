@@ -19,6 +19,9 @@ const FORMAT_VERSION: u32 = 1;
 const END_MARKER: u32 = u32::MAX;
 const BUFFER_BYTES: usize = 1 << 16;
 
+/// A loaded node is linked again if at least one in this many of its edges led to removed rows.
+const LOST_EDGE_DIVISOR: usize = 4;
+
 impl GraphIndex {
     pub(super) fn write_graph(&self, writer: &mut dyn Write) -> io::Result<()> {
         let mut writer = io::BufWriter::with_capacity(BUFFER_BYTES, writer);
@@ -74,6 +77,8 @@ impl GraphIndex {
         let mut node_slots = SlotSet::default();
         let mut duplicates = Vec::new();
         let mut list = Vec::new();
+        let slot_count = live_slots.iter().max().map_or(0, |&slot| slot as usize + 1);
+        let mut lost_edge_counts = vec![0_u8; slot_count];
         loop {
             let saved_node = read_value(&mut reader)?;
             if saved_node == END_MARKER {
@@ -82,6 +87,12 @@ impl GraphIndex {
             let node = map_slot(saved_node).filter(|&slot| node_slots.insert(slot));
             for layer in &self.layers[..=layer::get_level(saved_node)] {
                 read_list(&mut reader, &mut list)?;
+                if layer.get_level() == 0 {
+                    for slot in list.iter().filter_map(|&saved| map_slot(saved).xor(node)) {
+                        let count = &mut lost_edge_counts[slot as usize];
+                        *count = count.saturating_add(1);
+                    }
+                }
                 let is_in_layer = |slot: &u32| {
                     node_slots.contains(*slot) && layer::get_level(*slot) >= layer.get_level()
                 };
@@ -114,12 +125,14 @@ impl GraphIndex {
         }
         let nodes: Vec<u32> = node_slots.iter().collect();
         *self.node_slots.lock() = node_slots;
-        self.restore_nodes(&nodes, context);
+        self.restore_nodes(&nodes, &lost_edge_counts, context);
         Ok(loaded_slots)
     }
 
-    /// Encodes the loaded `nodes`, and links those that have lost most of their neighbors.
-    fn restore_nodes(&self, nodes: &[u32], context: UpdateContext<'_>) {
+    /// Encodes the loaded `nodes`, and links those that have few edges or have lost many.
+    ///
+    /// `lost_edge_counts` has, by slot, the number of saved edges in layer 0 that led to removed rows.
+    fn restore_nodes(&self, nodes: &[u32], lost_edge_counts: &[u8], context: UpdateContext<'_>) {
         for_each_slot(nodes, context.thread_pool, |slot, scratch| {
             let vector = context.vectors.get_vector(slot);
             self.codes.store_vector(slot, vector, &mut scratch.target);
@@ -130,9 +143,12 @@ impl GraphIndex {
         });
         self.replace_entry_point(&[]);
         let is_underlinked = |slot: &u32| {
-            self.get_node_layers(*slot)
-                .iter()
-                .any(|layer| layer.get_degree(*slot) < MIN_DEGREE)
+            let lost_count = usize::from(lost_edge_counts[*slot as usize]);
+            LOST_EDGE_DIVISOR * lost_count >= lost_count + self.layers[0].get_degree(*slot)
+                || self
+                    .get_node_layers(*slot)
+                    .iter()
+                    .any(|layer| layer.get_degree(*slot) < MIN_DEGREE)
         };
         let underlinked: Vec<u32> = nodes.iter().copied().filter(is_underlinked).collect();
         for_each_slot(&underlinked, context.thread_pool, |slot, scratch| {

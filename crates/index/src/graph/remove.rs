@@ -1,9 +1,10 @@
-//! Removal: delete the node's edges and join its former neighbors in pairs.
+//! Removal: delete the node's edges and join its former neighbors to each other.
+
+use rustc_hash::FxHashMap;
 
 use super::beam::Candidate;
-use super::distance::CodeBuffer;
 use super::insert::DuplicatePolicy;
-use super::layer::{self, Layer, MAX_DEGREE, MIN_DEGREE, Neighbors};
+use super::layer::{self, Layer, MAX_DEGREE, MIN_DEGREE};
 use super::{GraphIndex, Scratch};
 use crate::vector_index::VectorSource;
 
@@ -35,7 +36,7 @@ impl GraphIndex {
                 self.replace_entry_point(&nodes[index + 1..]);
             }
             for layer in self.get_node_layers(node) {
-                self.unlink_node(layer, node, vectors, &mut scratch.other, &mut underlinked);
+                self.unlink_node(layer, node, vectors, scratch, &mut underlinked);
             }
             self.duplicates.remove_node(node);
             let fingerprint = self
@@ -65,7 +66,7 @@ impl GraphIndex {
         layer: &Layer,
         node: u32,
         vectors: &dyn VectorSource,
-        buffer: &mut CodeBuffer,
+        scratch: &mut Scratch,
         underlinked: &mut Vec<u32>,
     ) {
         let neighbors = layer.get_neighbors(node);
@@ -77,36 +78,114 @@ impl GraphIndex {
         for (a, &neighbor) in neighbors.iter().enumerate() {
             let distances = self
                 .codes
-                .load_node(neighbor, vectors, buffer)
+                .load_node(neighbor, vectors, &mut scratch.other)
                 .compute_distances(&neighbors[..a]);
             pairs.extend((0..a).map(|b| Candidate::new(distances[b], (a * MAX_DEGREE + b) as u32)));
         }
         layer.detach_node(node);
         pairs.sort_unstable();
-        let mut is_paired = [false; MAX_DEGREE];
-
-        for pair in pairs {
-            let (a, b) = (
-                pair.get_slot() as usize / MAX_DEGREE,
-                pair.get_slot() as usize % MAX_DEGREE,
-            );
-            if !is_paired[a]
-                && !is_paired[b]
-                && layer.add_edge_exclusively(neighbors[a], neighbors[b])
-            {
-                (is_paired[a], is_paired[b]) = (true, true);
+        let pairs = pairs.iter().map(|pair| {
+            let index = pair.get_slot() as usize;
+            (index / MAX_DEGREE, index % MAX_DEGREE)
+        });
+        let mut repair = Repair::new(layer, &neighbors, &mut scratch.adjacency);
+        let joined = repair.restore_paths(pairs.clone()) | repair.join_in_pairs(pairs);
+        for (index, &slot) in neighbors.iter().enumerate() {
+            if joined >> index & 1 == 0 && repair.degrees[index] < MIN_DEGREE / 2 {
+                underlinked.push(slot);
             }
         }
-        let unpaired: Neighbors = neighbors
-            .iter()
-            .zip(is_paired)
-            .filter(|(_, paired)| !paired)
-            .map(|(&slot, _)| slot)
-            .collect();
-        underlinked.extend(
-            unpaired
-                .into_iter()
-                .filter(|&slot| layer.get_degree(slot) < MIN_DEGREE / 2),
-        );
+    }
+}
+
+/// A set of a removed node's neighbors, with one bit for each index in its list.
+pub(super) type NeighborMask = u32;
+
+const _: () = assert!(MAX_DEGREE <= NeighborMask::BITS as usize);
+
+/// Adds edges between the former neighbors of one node.
+///
+/// The methods take `pairs` of indexes in `neighbors`, nearest pair first and higher index first,
+/// and return the neighbors that gained an edge.
+struct Repair<'a> {
+    layer: &'a Layer,
+    neighbors: &'a [u32],
+    degrees: [usize; MAX_DEGREE],
+    /// For each neighbor, itself and those that it has an edge to.
+    adjacent: [NeighborMask; MAX_DEGREE],
+    /// For each neighbor, those at lower indexes that were within two hops before the repair.
+    within_two_hops: [NeighborMask; MAX_DEGREE],
+}
+
+impl<'a> Repair<'a> {
+    /// Reads the edges of `neighbors`, using `adjacency` as a buffer.
+    fn new(
+        layer: &'a Layer,
+        neighbors: &'a [u32],
+        adjacency: &mut FxHashMap<u32, NeighborMask>,
+    ) -> Self {
+        let mut repair = Self {
+            layer,
+            neighbors,
+            degrees: [0; MAX_DEGREE],
+            adjacent: [0; MAX_DEGREE],
+            within_two_hops: [0; MAX_DEGREE],
+        };
+        adjacency.clear();
+        adjacency.extend((neighbors.iter().enumerate()).map(|(index, &slot)| (slot, 1 << index)));
+        for (index, &neighbor) in neighbors.iter().enumerate() {
+            for slot in layer.iter_neighbors(neighbor) {
+                let mask = adjacency.entry(slot).or_default();
+                repair.within_two_hops[index] |= *mask;
+                repair.degrees[index] += 1;
+                *mask |= 1 << index;
+            }
+        }
+        for (mask, slot) in repair.adjacent.iter_mut().zip(neighbors) {
+            *mask = adjacency[slot];
+        }
+        repair
+    }
+
+    /// Joins each neighbor to the nearest one that is no longer within two hops.
+    ///
+    /// One neighbor can gain many edges. If most paths led through the removed node, as through a
+    /// short vector under `l2`, they then lead through the most central of its neighbors.
+    fn restore_paths(&mut self, pairs: impl Iterator<Item = (usize, usize)>) -> NeighborMask {
+        let mut joined = 0;
+        for (a, b) in pairs {
+            let pair = 1 << a | 1 << b;
+            let has_path =
+                self.within_two_hops[a] >> b & 1 != 0 || self.adjacent[a] & self.adjacent[b] != 0;
+            if joined & pair != pair && !has_path && self.add_edge(a, b) {
+                joined |= pair;
+            }
+        }
+        joined
+    }
+
+    /// Gives each neighbor at most one more edge, so that not only the central ones gain edges.
+    fn join_in_pairs(&mut self, pairs: impl Iterator<Item = (usize, usize)>) -> NeighborMask {
+        let mut joined = 0;
+        for (a, b) in pairs {
+            let pair = 1 << a | 1 << b;
+            if joined & pair == 0 && self.add_edge(a, b) {
+                joined |= pair;
+            }
+        }
+        joined
+    }
+
+    /// Joins the neighbors at `a` and `b`, and returns false if they were joined or either is full.
+    fn add_edge(&mut self, a: usize, b: usize) -> bool {
+        let is_added = self.degrees[a].max(self.degrees[b]) < MAX_DEGREE
+            && (self.layer).add_edge_exclusively(self.neighbors[a], self.neighbors[b]);
+        if is_added {
+            for (index, other) in [(a, b), (b, a)] {
+                self.degrees[index] += 1;
+                self.adjacent[index] |= 1 << other;
+            }
+        }
+        is_added
     }
 }

@@ -5,6 +5,7 @@ use crate::conformance::define_conformance_tests;
 use crate::conformance::fixture::{
     Fixture, TestedIndex, add_noise, generate_centers, generate_data, scale_vector,
 };
+use crate::vector_index::REMOVED_SLOT;
 
 impl TestedIndex for GraphIndex {
     const MAX_MEMORY_GROWTH: f64 = 1.1;
@@ -63,6 +64,76 @@ fn means_of_two_rows_find_the_short_rows_that_most_nodes_link_to() {
     let fixture = Fixture::<GraphIndex>::build(Metric::L2, rows);
     fixture.assert_structure();
     fixture.assert_recall(&queries);
+}
+
+/// Returns a graph of rows whose norms vary widely, queries, and the `hub_count` slots that most
+/// edges lead to: the shortest rows under `l2`, and the longest under `dot`.
+fn build_graph_with_hubs(
+    metric: Metric,
+    hub_count: usize,
+) -> (Fixture<GraphIndex>, Vec<Vec<f32>>, Vec<u32>) {
+    let rng = &mut StdRng::seed_from_u64(2);
+    let topics = generate_centers(rng, 128, 200);
+    let (mut rows, mut scales) = (Vec::new(), Vec::new());
+    for topic in topics.iter().cycle().take(12_000) {
+        let scale = add_noise(rng, &[0.0; 3], 0.5).iter().sum::<f32>().exp();
+        let mut row = add_noise(rng, topic, 0.8);
+        scale_vector(
+            &mut row,
+            if metric == Metric::Dot {
+                scale.recip()
+            } else {
+                scale
+            },
+        );
+        rows.push(row);
+        scales.push(scale);
+    }
+    let mut hubs = Vec::from_iter(0..rows.len() as u32);
+    hubs.sort_by(|&a, &b| scales[a as usize].total_cmp(&scales[b as usize]));
+    hubs.truncate(hub_count);
+    hubs.sort_unstable();
+    (
+        Fixture::build(metric, rows),
+        generate_centers(rng, 128, 200),
+        hubs,
+    )
+}
+
+#[test]
+fn recall_holds_after_the_hubs_are_removed() {
+    let recalls = [Metric::L2, Metric::Dot].map(|metric| {
+        let (mut fixture, queries, hubs) = build_graph_with_hubs(metric, 6_000);
+        hubs.chunks(100).for_each(|slots| fixture.remove(slots));
+        fixture.assert_structure();
+        fixture.measure_recall(&queries)
+    });
+    assert!(
+        recalls.iter().all(|&recall| recall >= 0.95),
+        "recalls are {recalls:?}"
+    );
+}
+
+#[test]
+fn recall_holds_after_a_load_without_most_rows() {
+    let (rows, queries) = generate_data(64, 10_000, |_, _| {});
+    let mut fixture = Fixture::<GraphIndex>::build(Metric::Cosine, rows);
+    let mut saved = Vec::new();
+    fixture.index.save(&mut saved).unwrap();
+    let mut slot_map = Vec::from_iter(0..10_000);
+    slot_map[..5_500].fill(REMOVED_SLOT);
+    let expected = fixture.measure_recall_at_effort(&queries, 0.125);
+
+    fixture.index = GraphIndex::new(64, Metric::Cosine);
+    fixture.visible = (fixture.index)
+        .load(&mut &saved[..], &slot_map, fixture.get_context())
+        .unwrap();
+    fixture.assert_structure();
+    let recall = fixture.measure_recall_at_effort(&queries, 0.125);
+    assert!(
+        recall >= expected,
+        "recall fell from {expected} to {recall}"
+    );
 }
 
 #[test]

@@ -15,6 +15,10 @@ use crate::vector_index::{IndexQuery, Reranker};
 
 /// An exact scan lists the rows from the attribute index if the table has this many slots for each.
 const MIN_SPARSE_SLOT_RATIO: usize = 16;
+/// An exact scan of this many rows costs about as much as widening a graph's beam by one node.
+const SCANNED_ROWS_PER_GRAPH_RANK: usize = 64;
+/// The last hit of a graph search may always have this rank for each requested hit.
+const MIN_GRAPH_RANK_PER_HIT: usize = 16;
 
 /// The structure that an approximate search uses.
 #[derive(Clone, Copy)]
@@ -192,6 +196,30 @@ impl Planner<'_> {
         );
     }
 
+    /// Searches the full index, or scans all rows if a graph would have to visit too many nodes.
+    /// That happens after a large delete near the query, until the indexer has removed those nodes.
+    fn search_unfiltered(
+        self,
+        indexes: &CollectionIndexes,
+        tail: &[u32],
+        effort: f32,
+        hits: &mut TopHits<'_>,
+    ) {
+        let (structure, k) = (Structure::UNFILTERED, hits.criteria.k);
+        let max_rank = if structure.is_graph(indexes) {
+            (hits.criteria.table.get_row_count() / SCANNED_ROWS_PER_GRAPH_RANK)
+                .max(MIN_GRAPH_RANK_PER_HIT * k) as f32
+        } else {
+            f32::INFINITY
+        };
+        let rank = hits.limit_rank(max_rank, |hits| {
+            structure.search_adaptively(indexes, SearchClass::new(k, false), tail, effort, hits);
+        });
+        if rank > max_rank {
+            self.scan_all_rows(hits);
+        }
+    }
+
     /// Searches the index that holds exactly the matching rows, and returns whether there is one.
     fn search_own_index(self, tail: &[u32], hits: &mut TopHits<'_>) -> bool {
         let Some((indexes, effort)) = self.vectors else {
@@ -199,13 +227,7 @@ impl Planner<'_> {
         };
         let managed = &indexes.vectors.structure;
         let Some(filter) = hits.criteria.filter else {
-            Structure::UNFILTERED.search_adaptively(
-                indexes,
-                SearchClass::new(hits.criteria.k, false),
-                tail,
-                effort,
-                hits,
-            );
+            self.search_unfiltered(indexes, tail, effort, hits);
             return true;
         };
         let Some(partial) = managed.partial_indexes.find_index(filter) else {

@@ -304,3 +304,26 @@ fn off_topic_queries_keep_their_recall_on_a_calibrated_graph() {
         );
     }
 }
+
+#[test]
+fn a_graph_search_is_exact_while_many_deleted_nodes_precede_its_hits() {
+    let mut topics = Topics::new();
+    let mut vectors = topics.generate_unrelated_vectors(8_000);
+    for value in vectors[..300].iter_mut().flatten() {
+        *value *= 0.1;
+    }
+    let mut fixture = load_vectors(Metric::L2, &vectors);
+    fixture.apply(Operation::SetIndexKind(Some(IndexKind::Graph)));
+    fixture.wait_until_indexed();
+    let queries = topics.generate_unrelated_vectors(300);
+    calibrate_effort(&fixture, &queries, build_query(&[], 10), |status| {
+        status.sampled_recall
+    });
+    // This view prevents the removal of the nodes.
+    let _old_view = fixture.open_view();
+    fixture.write(&[], &Vec::from_iter(0..300));
+    let view = fixture.open_view();
+    for vector in &queries {
+        assert_eq!(measure_recall(&view, &build_query(vector, 10)), 1.0);
+    }
+}
