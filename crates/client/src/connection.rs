@@ -174,12 +174,18 @@ impl Connection {
         self.shared.work_available.notify_one();
     }
 
-    /// Pings the node until it is disconnected or has stopped answering.
-    pub async fn wait_for_silence(&self) {
+    /// Pings the node until it has stopped answering, or has been disconnected for `connect_timeout`
+    /// of this wait. The pings reconnect.
+    pub async fn wait_for_silence(&self, connect_timeout: Duration) {
+        let mut connect_deadline = Instant::now() + connect_timeout;
         loop {
-            let health = self.get_health();
-            let silence = health.unanswered_since.map(|time| time.elapsed());
-            if health.report.is_none() || silence >= Some(SILENCE_TIMEOUT) {
+            let (health, now) = (self.get_health(), Instant::now());
+            if health.report.is_some() {
+                connect_deadline = now + connect_timeout;
+            } else if now >= connect_deadline {
+                return;
+            }
+            if health.unanswered_since.map(|time| now - time) >= Some(SILENCE_TIMEOUT) {
                 return;
             }
             self.send_ping();

@@ -71,42 +71,63 @@ async fn index_node_without_a_leader_refuses_requests_before_their_timeout() -> 
 async fn a_get_with_on_lag_fail_does_not_wait_for_a_silent_log_node() -> Result<()> {
     let mut fixture = start_fixture().await?;
     let token = fixture.clients[0].load_rows(0..1).await?.token;
-    let client = &fixture.clients[INDEX_NODE];
+    let client = fixture.clients[INDEX_NODE].clone();
     let get =
         json!({"ids": format_ids([0]), "token": token, "on_lag": "fail", "timeout_ms": 600_000});
     (client.call_until_success(Method::POST, "/get", get.clone())).await?;
-    (fixture.cluster.nodes[..=LOG_NODE].iter_mut()).for_each(|node| node.pause());
-    check_prompt_refusal(client, "/get", get).await
+    pause_log_nodes(&mut fixture).await?;
+    check_prompt_refusal(&client, "/get", get).await
 }
 
 #[tokio::test]
 async fn a_strong_search_with_on_lag_fail_ends_once_the_node_is_cut_off() -> Result<()> {
     let mut fixture = start_fixture().await?;
+    let client = fixture.clients[INDEX_NODE].clone();
+    (client.call_until_success(Method::POST, "/search", build_strong_search())).await?;
+    pause_log_nodes(&mut fixture).await?;
+    check_prompt_refusal(&client, "/search", build_strong_search()).await
+}
+
+/// [`LOG_NODE`] still answers pings, so only the cutoff ends the search within [`REQUEST_TIMEOUT`].
+#[tokio::test]
+async fn a_strong_search_with_on_lag_fail_ends_once_the_quorum_is_lost() -> Result<()> {
+    let mut fixture = start_fixture().await?;
     let client = &fixture.clients[INDEX_NODE];
+    (client.call_until_success(Method::POST, "/search", build_strong_search())).await?;
+    fixture.cluster.kill_nodes(&[0, 1]).await?;
+    let reply = (client.call(Method::POST, "/search", build_strong_search())).await?;
+    assert_eq!(reply.get_error_code(), Some("NOT_READY"));
+    Ok(())
+}
+
+fn build_strong_search() -> Value {
     let mut search = build_search(0, 1);
     search["consistency"] = "strong".into();
     search["on_lag"] = "fail".into();
     search["timeout_ms"] = 600_000.into();
-    (client.call_until_success(Method::POST, "/search", search.clone())).await?;
-    (fixture.cluster.nodes[..=LOG_NODE].iter_mut()).for_each(|node| node.pause());
-    check_prompt_refusal(client, "/search", search).await
+    search
 }
 
-/// Checks that a read gets `NOT_READY` within 4 s. SIGSTOP takes effect asynchronously, so a read
-/// that a log node still answered is repeated.
-async fn check_prompt_refusal(client: &Client, path: &str, body: Value) -> Result<()> {
-    let timeout = std::time::Duration::from_secs(4);
-    let started_at = std::time::Instant::now();
-    loop {
-        let reply = client.call(Method::POST, path, body.clone());
-        let reply = tokio::time::timeout(timeout, reply).await??;
-        if let Some(code) = reply.get_error_code() {
-            assert_eq!(code, "NOT_READY");
-            return Ok(());
+/// SIGSTOP takes effect asynchronously, so this waits until every thread has stopped.
+async fn pause_log_nodes(fixture: &mut Fixture) -> Result<()> {
+    let log_nodes = &mut fixture.cluster.nodes[..=LOG_NODE];
+    log_nodes.iter_mut().for_each(|node| node.pause());
+    wait_until("the log nodes to stop", async || {
+        for node in log_nodes.iter() {
+            for thread in std::fs::read_dir(format!("/proc/{}/task", node.description.pid))? {
+                let status = std::fs::read_to_string(thread?.path().join("status"))?;
+                ensure!(status.contains("State:\tT"), "{status}");
+            }
         }
-        ensure!(
-            started_at.elapsed() < timeout,
-            "{path} still succeeds after {timeout:?}"
-        );
-    }
+        Ok(())
+    })
+    .await
+}
+
+/// Checks that a read gets `NOT_READY` within 4 s.
+async fn check_prompt_refusal(client: &Client, path: &str, body: Value) -> Result<()> {
+    let reply = client.call(Method::POST, path, body);
+    let reply = tokio::time::timeout(std::time::Duration::from_secs(4), reply).await??;
+    assert_eq!(reply.get_error_code(), Some("NOT_READY"));
+    Ok(())
 }

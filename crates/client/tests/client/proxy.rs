@@ -56,6 +56,21 @@ async fn a_read_without_a_timeout_runs_while_its_node_answers_pings() {
 }
 
 #[tokio::test]
+async fn a_connecting_node_is_silent_only_after_the_connect_timeout() {
+    // The kernel accepts the connection, and nothing completes its handshake.
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let connection = Connection::new(&url, &ConnectionOptions::default()).unwrap();
+    tokio::select! {
+        biased;
+        () = connection.wait_for_silence(Duration::from_secs(30)) => {
+            panic!("the wait with the longer connect_timeout ended first");
+        }
+        () = connection.wait_for_silence(Duration::from_millis(500)) => {}
+    }
+}
+
+#[tokio::test]
 async fn a_connection_follows_the_cluster_version_of_an_older_release() {
     let cluster = MockCluster::start(1).await;
     let connection = Connection::new(&cluster.urls[0], &ConnectionOptions::default()).unwrap();

@@ -20,7 +20,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 use uuid::Uuid;
 
-use super::cutoff::CutoffDetector;
+use super::cutoff::{CUTOFF_DELAY, CutoffDetector};
 use super::hosting::Hosting;
 use super::memory::MemoryMonitor;
 use super::{CUTOFF_MESSAGE, heartbeat};
@@ -349,7 +349,7 @@ impl GateSource for SearchSource {
             // Most confirmations arrive before this delay, and so cause no ping.
             tokio::time::sleep(heartbeat::INTERVAL).await;
             let log_nodes = self.cluster.log_nodes.load_full();
-            join_all(log_nodes.iter().map(|link| link.wait_for_silence())).await;
+            join_all((log_nodes.iter()).map(|link| link.wait_for_silence(CUTOFF_DELAY))).await;
         };
         tokio::select! {
             biased;

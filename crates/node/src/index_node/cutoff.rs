@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use crate::sharded::RemoteLink;
 
-/// A node with a newer confirmation is not cut off.
-const CUTOFF_DELAY: Duration = Duration::from_secs(2);
+/// A node with a newer confirmation is not cut off. A strong read waits as long for a connection.
+pub(super) const CUTOFF_DELAY: Duration = Duration::from_secs(2);
 
 pub(super) struct CutoffDetector {
     /// The time of the newest confirmation, or else of the start.

@@ -161,13 +161,18 @@ impl IndexNode {
                 let wait_for_timeout = async {
                     tokio::time::sleep_until(requirements.get_deadline()).await;
                     if !requirements.is_deadline_strict {
-                        log_node.wait_for_silence().await;
+                        log_node.wait_for_silence(Duration::ZERO).await;
                     }
                 };
                 let wait_for_failure = async {
                     // Most reads end before this delay, and so cause no ping.
                     tokio::time::sleep(heartbeat::INTERVAL).await;
-                    log_node.wait_for_silence().await;
+                    // Reaching a log node is part of a strong read; for another it would be a wait.
+                    let connect_timeout = match requirements.is_strong {
+                        true => cutoff::CUTOFF_DELAY,
+                        false => Duration::ZERO,
+                    };
+                    log_node.wait_for_silence(connect_timeout).await;
                 };
                 tokio::select! {
                     biased;

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use futures::FutureExt;
@@ -103,10 +104,10 @@ impl RemoteLink {
         send_request(self.open_connection(&self.bulk_connection), request)
     }
 
-    /// Returns once the node is disconnected or has stopped answering.
-    pub(crate) async fn wait_for_silence(&self) {
+    /// Returns once the node has stopped answering, or has been disconnected for `connect_timeout`.
+    pub(crate) async fn wait_for_silence(&self, connect_timeout: Duration) {
         if let Ok(connection) = self.get_connection() {
-            connection.wait_for_silence().await;
+            connection.wait_for_silence(connect_timeout).await;
         }
     }
 
