@@ -298,8 +298,11 @@ impl HostedShard {
         const POLL_INTERVAL: Duration = Duration::from_millis(20);
         let deadline = Instant::now() + Store::PURGE_WAIT_TIMEOUT;
         loop {
-            // The engine refuses a purge while it loads or rebuilds its indexes.
-            let reader = (self.shared.reader.load_full()).filter(|reader| reader.engine.is_ready());
+            // The engine refuses a purge while it loads or rebuilds its indexes. The last attempt
+            // still erases the rows.
+            let is_last_attempt = Instant::now() >= deadline;
+            let reader = (self.shared.reader.load_full())
+                .filter(|reader| reader.engine.is_ready() || is_last_attempt);
             if let Some(reader) = reader {
                 let previous = Arc::downgrade(&reader);
                 let result = Self::purge_reader(reader, timestamp).await;
@@ -318,7 +321,7 @@ impl HostedShard {
             if self.directive_sender.is_closed() {
                 return Err(io::Error::other("a copy of a shard has stopped"));
             }
-            if Instant::now() >= deadline {
+            if is_last_attempt {
                 let message = format!(
                     "timeout after {:?}: a copy of a shard was neither indexed nor removed",
                     Store::PURGE_WAIT_TIMEOUT

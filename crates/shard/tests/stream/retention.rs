@@ -1,5 +1,7 @@
 //! How long a copy keeps its history and its rows.
 
+use std::fs;
+use std::path::Path;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
@@ -14,6 +16,7 @@ use crate::cluster::{Cluster, History, wait_until};
 use crate::commands::*;
 
 const DIMENSION: usize = DIMENSIONS[0];
+const DELETED_TEAM: u32 = 987_654;
 
 async fn start_cluster(options: PublisherOptions) -> (Cluster, ShardKey) {
     let mut cluster = Cluster::new(1, options, History::default());
@@ -194,21 +197,71 @@ async fn a_purge_waits_for_a_copy_that_is_loading() {
     purge.await.unwrap();
 }
 
-#[tokio::test]
-async fn a_purge_waits_for_the_indexes_of_a_loaded_copy() {
+/// Restarts a copy whose saved index is ahead of its rows, so the index loads only once
+/// `failure_timestamp` is raised. The rows with `DELETED_TEAM` are deleted at the returned timestamp.
+async fn start_cluster_with_loading_index() -> (Cluster, ShardKey, Timestamp) {
     let (mut cluster, key) = start_cluster(PublisherOptions::default()).await;
-    // Indexing these rows takes much longer than the purge's poll interval.
-    for start in (0..20_000).step_by(1000) {
-        cluster.commit(encode_upserts(start..start + 1000, DIMENSION, 1));
-    }
-    let timestamp = cluster.get_timestamp();
-    wait_until("the copy has the rows", || {
-        (cluster.copies[&key].get_applied_timestamp() >= timestamp).then_some(())
+    // A checkpoint would rewrite a segment with less than 1 MiB of live rows.
+    cluster.commit(encode_upserts(0..1, DIMENSION, DELETED_TEAM));
+    cluster.commit(encode_upserts(1..30_000, DIMENSION, 0));
+    cluster.check_all_copies(NOTES).await;
+    cluster.stop_copy(key).await;
+    cluster.start_copy(key);
+    let timestamp = cluster.commit(encode_team_deletion(DELETED_TEAM));
+    cluster.check_all_copies(NOTES).await;
+    cluster.stop_copy(key).await;
+    let directory = cluster.get_copy_directory(key);
+    let (row_directory, saved_directory) = (directory.join("rows"), directory.with_extension("old"));
+    fs::rename(&row_directory, &saved_directory).unwrap();
+
+    cluster.commit(encode_upserts(100..2100, DIMENSION, 1));
+    cluster.start_copy(key);
+    cluster.check_all_copies(NOTES).await;
+    wait_until("all rows are indexed", || {
+        (cluster.copies[&key].get_engine_status()).filter(|status| status.backlog_rows == 0)
     })
     .await;
     cluster.stop_copy(key).await;
+    fs::remove_dir_all(&row_directory).unwrap();
+    fs::rename(&saved_directory, &row_directory).unwrap();
+
+    *cluster.network.failure_timestamp.lock() = timestamp;
     cluster.start_copy(key);
-    cluster.copies[&key].purge_files(timestamp).await.unwrap();
+    let get_status = || cluster.copies[&key].get_engine_status();
+    assert!(!wait_until("the rows are loaded", get_status).await.is_ready);
+    (cluster, key, timestamp)
+}
+
+fn contains_text(path: &Path, text: &str) -> bool {
+    match fs::read_dir(path) {
+        Ok(mut entries) => entries.any(|entry| contains_text(&entry.unwrap().path(), text)),
+        Err(_) => String::from_utf8_lossy(&fs::read(path).unwrap_or_default()).contains(text),
+    }
+}
+
+#[tokio::test]
+async fn a_purge_waits_for_the_indexes_of_a_loaded_copy() {
+    let (cluster, key, timestamp) = start_cluster_with_loading_index().await;
+    let mut purge = Box::pin(cluster.copies[&key].purge_files(timestamp));
+    let early_result = tokio::time::timeout(Duration::from_millis(500), &mut purge).await;
+    assert!(early_result.is_err(), "{early_result:?}");
+    *cluster.network.failure_timestamp.lock() = Timestamp::MAX;
+    purge.await.unwrap();
+}
+
+#[tokio::test]
+async fn a_purge_that_times_out_on_the_indexes_still_erases_the_rows() {
+    let (cluster, key, timestamp) = start_cluster_with_loading_index().await;
+    let (directory, text) = (cluster.get_copy_directory(key), format_team(DELETED_TEAM));
+    assert!(contains_text(&directory, &text));
+    let mut purge = Box::pin(cluster.copies[&key].purge_files(timestamp));
+    assert!((&mut purge).now_or_never().is_none());
+    tokio::time::pause();
+    tokio::time::advance(Duration::from_secs(600)).await;
+    tokio::time::resume();
+    let error = purge.await.unwrap_err();
+    assert_eq!(error.kind(), std::io::ErrorKind::TimedOut);
+    assert!(!contains_text(&directory, &text));
 }
 
 #[test]
