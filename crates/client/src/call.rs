@@ -131,8 +131,11 @@ impl<'a, O: Operation> Call<'a, O> {
             let nodes: NodeList = (self.attempts.iter_targets())
                 .map(|target| Arc::clone(&target.node))
                 .collect();
-            let silences =
-                Vec::from_iter(nodes.iter().map(|node| node.connection.wait_for_silence(Duration::ZERO)));
+            let silences = Vec::from_iter(
+                nodes
+                    .iter()
+                    .map(|node| node.connection.wait_for_silence(Duration::ZERO)),
+            );
             let silence = pin!(join_all(silences).map(drop));
             match self.attempts.wait_for_response(silence).await {
                 Some((_, Err(error))) if error.code.is_retryable() => self.last_error = Some(error),

@@ -203,4 +203,8 @@ impl CoordinatorSource for Replica {
     fn get_cluster_identity(&self) -> Option<ClusterIdentity> {
         self.log.get_cluster_identity()
     }
+
+    fn get_cluster_version(&self) -> ClusterVersion {
+        self.log.get_cluster_version()
+    }
 }

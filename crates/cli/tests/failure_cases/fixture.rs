@@ -274,6 +274,14 @@ pub fn build_search(version: Version, k: usize) -> Value {
     json!({"vector": generate_vector(version, DIMENSION), "k": k})
 }
 
+/// Returns the kernel's status text for each thread of the process `pid`.
+pub fn read_thread_statuses(pid: i32) -> Result<Vec<String>> {
+    let threads = std::fs::read_dir(format!("/proc/{pid}/task"))?.flatten();
+    // A thread can exit after it was listed.
+    let statuses = threads.flat_map(|thread| std::fs::read_to_string(thread.path().join("status")));
+    Ok(statuses.collect())
+}
+
 pub fn get_array<'body>(body: &'body Value, field: &str) -> &'body [Value] {
     body[field]
         .as_array()

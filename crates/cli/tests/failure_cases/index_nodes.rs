@@ -114,8 +114,7 @@ async fn pause_log_nodes(fixture: &mut Fixture) -> Result<()> {
     log_nodes.iter_mut().for_each(|node| node.pause());
     wait_until("the log nodes to stop", async || {
         for node in log_nodes.iter() {
-            for thread in std::fs::read_dir(format!("/proc/{}/task", node.description.pid))? {
-                let status = std::fs::read_to_string(thread?.path().join("status"))?;
+            for status in read_thread_statuses(node.description.pid)? {
                 ensure!(status.contains("State:\tT"), "{status}");
             }
         }

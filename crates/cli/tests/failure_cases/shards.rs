@@ -225,3 +225,28 @@ async fn a_fifth_copy_follows_a_sibling_and_outlives_it() -> Result<()> {
     let token = writer.delete_rows(50..100).await?.token;
     assert_searches_return(&fixture, &BTreeSet::from_iter(100..200), &token).await
 }
+
+#[tokio::test]
+async fn a_shard_runs_a_large_batch_on_its_bulk_workers() -> Result<()> {
+    let fixture = Fixture::start_with(&ClusterOptions::new(BINARY, 1).with_shards(1, 1)).await?;
+    let token = fixture.clients[0].load_rows(0..100).await?.token;
+    let batch = json!({"searches": vec![build_search(0, 10); 256], "token": token});
+    let count_context_switches = || -> Result<u64> {
+        let mut statuses = read_thread_statuses(fixture.cluster.nodes[1].description.pid)?;
+        statuses.retain(|status| status.contains("read-bulk"));
+        (statuses.iter().flat_map(|status| status.lines()))
+            .filter_map(|line| line.strip_prefix("voluntary_ctxt_switches:"))
+            .map(|count| Ok(count.trim().parse::<u64>()?))
+            .sum()
+    };
+    for client in &fixture.clients {
+        let initial_count = count_context_switches()?;
+        wait_until("a bulk worker to run", async || {
+            (client.call_until_success(Method::POST, "/search/batch", batch.clone())).await?;
+            ensure!(count_context_switches()? > initial_count, "none has woken");
+            Ok(())
+        })
+        .await?;
+    }
+    Ok(())
+}

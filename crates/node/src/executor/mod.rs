@@ -23,7 +23,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use thread_local::ThreadLocal;
-use tidegate_core::priority::ThreadPriority;
+use tidegate_core::priority::ThreadPriority::{self, Bulk, Deferrable, Idle};
 use tidegate_core::{Error, Result};
 use tokio::sync::oneshot;
 
@@ -41,8 +41,11 @@ use crate::counters::Counter;
 
 const SHED_RETRY_AFTER_MS: std::ops::Range<u32> = 20..100;
 const EXPENSIVE_QUEUE_CAPACITY: usize = 1024;
+const BULK_QUEUE_CAPACITY: usize = 8192;
 /// A read may queue and run for this long even if it has used up its timeout in the gate.
 const MIN_TIMEOUT: Duration = Duration::from_millis(100);
+/// The same for a bulk read without a strict deadline, whose worker can wait long for a core.
+const MIN_BULK_TIMEOUT: Duration = Duration::from_secs(1);
 /// A batch of cheap reads ends after this time, so that responses leave and writes are read.
 const TIME_SLICE: Duration = Duration::from_millis(2);
 /// From this rate, ordinary reads need a tenth of a core and must find idle ones.
@@ -67,6 +70,8 @@ pub(crate) struct ReadSchedule {
     /// Identifies the collection, whose long reads share one turn.
     pub(crate) collection_hash: u64,
     pub(crate) request_bytes: usize,
+    /// Whether it is a subquery of a large batch.
+    pub(crate) is_bulk: bool,
 }
 
 /// Runs reads on their I/O threads or on worker threads.
@@ -82,6 +87,11 @@ pub(crate) struct Executor {
     cheap_pool: Pool,
     /// Separate, so that exact scans do not delay ordinary searches.
     expensive_pool: Pool,
+    /// The subqueries of a large batch are too short to become long reads, and too many for the
+    /// other queues.
+    bulk_pool: Pool,
+    /// Takes those subqueries on a busy node. A thread cannot leave the idle priority.
+    idle_pool: Pool,
     long_reads: Arc<LongReads>,
 }
 
@@ -96,8 +106,15 @@ impl Executor {
             index_node_reads_per_second: AtomicU32::new(0),
             queues: ThreadLocal::new(),
             // It holds at most one task for each queue.
-            cheap_pool: Pool::start("read", thread_count, usize::MAX)?,
-            expensive_pool: Pool::start("read-expensive", thread_count, EXPENSIVE_QUEUE_CAPACITY)?,
+            cheap_pool: Pool::start("read", Deferrable, thread_count, usize::MAX)?,
+            expensive_pool: Pool::start(
+                "read-expensive",
+                Deferrable,
+                thread_count,
+                EXPENSIVE_QUEUE_CAPACITY,
+            )?,
+            bulk_pool: Pool::start("read-bulk", Bulk, thread_count, BULK_QUEUE_CAPACITY)?,
+            idle_pool: Pool::start("read-bulk-idle", Idle, thread_count, BULK_QUEUE_CAPACITY)?,
             long_reads: Arc::new(LongReads::new(thread_count)),
         })
     }
@@ -124,11 +141,21 @@ impl Executor {
         mut schedule: ReadSchedule,
         read: impl FnOnce() -> T + Send + 'static,
     ) -> impl Future<Output = Result<T>> {
-        schedule.deadline = schedule.deadline.max(Instant::now() + MIN_TIMEOUT);
-        let (pool, caller) = (&self.expensive_pool.0, Arc::new(()));
+        let priority = self.get_bulk_priority();
+        let Pool(pool) = match (schedule.is_bulk, priority) {
+            (true, Idle) => &self.idle_pool,
+            (true, _) => &self.bulk_pool,
+            (false, _) => &self.expensive_pool,
+        };
+        let min_timeout = match schedule.is_bulk && !schedule.is_deadline_strict {
+            true => MIN_BULK_TIMEOUT,
+            false => MIN_TIMEOUT,
+        };
+        schedule.deadline = schedule.deadline.max(Instant::now() + min_timeout);
+        let caller = Arc::new(());
         let expensive = ExpensiveRead {
             schedule,
-            priority: self.get_bulk_priority(),
+            priority,
             pool: pool.clone(),
             long_reads: Arc::clone(&self.long_reads),
             caller: Arc::downgrade(&caller),
@@ -162,9 +189,9 @@ impl Executor {
     /// Returns the priority of costly work that starts now.
     pub(crate) fn get_bulk_priority(&self) -> ThreadPriority {
         if self.reads_per_second.load(Ordering::Relaxed) >= MIN_BUSY_READS_PER_SECOND {
-            ThreadPriority::Idle
+            Idle
         } else {
-            ThreadPriority::Bulk
+            Bulk
         }
     }
 

@@ -13,6 +13,7 @@ pub(super) type Task = Box<dyn FnOnce() -> ControlFlow<()> + Send>;
 
 struct Shared {
     thread_name: &'static str,
+    priority: ThreadPriority,
     capacity: usize,
     /// `None` once the pool is closed.
     tasks: Mutex<Option<VecDeque<Task>>>,
@@ -30,11 +31,13 @@ impl Pool {
     /// Starts `thread_count` workers. Tasks beyond `capacity` are dropped.
     pub(super) fn start(
         thread_name: &'static str,
+        priority: ThreadPriority,
         thread_count: usize,
         capacity: usize,
     ) -> io::Result<Self> {
         let pool = Self(PoolHandle(Arc::new(Shared {
             thread_name,
+            priority,
             capacity,
             tasks: Mutex::new(Some(VecDeque::new())),
             task_available: Condvar::new(),
@@ -56,7 +59,7 @@ impl PoolHandle {
     pub(super) fn start_worker(&self) -> io::Result<()> {
         let pool = self.clone();
         let run = move || {
-            ThreadPriority::Deferrable.apply_to_current_thread();
+            pool.0.priority.apply_to_current_thread();
             while pool
                 .wait_for_task()
                 .is_some_and(|task| task().is_continue())

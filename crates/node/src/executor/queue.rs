@@ -190,11 +190,11 @@ mod tests {
     use tokio::sync::oneshot::Receiver;
     use tokio::sync::oneshot::error::TryRecvError;
 
-    use super::super::{Pool, SingleRead};
+    use super::super::{Deferrable, Pool, SingleRead};
     use super::*;
 
     fn create_queue() -> Arc<JobQueue> {
-        JobQueue::new(Pool::start("read", 0, 0).unwrap().0.clone())
+        JobQueue::new(Pool::start("read", Deferrable, 0, 0).unwrap().0.clone())
     }
 
     fn push_read(

@@ -20,6 +20,7 @@ fn create_schedule(timeout: Duration) -> ReadSchedule {
         is_deadline_strict: true,
         collection_hash: 0,
         request_bytes: 0,
+        is_bulk: false,
     }
 }
 
@@ -67,6 +68,24 @@ async fn endless_reads_block_no_others_and_stop_when_their_callers_leave() {
     }
     drop(endless_reads);
     assert_eq!(receiver.recv().await, None);
+}
+
+#[tokio::test]
+async fn a_full_queue_of_bulk_reads_sheds_no_other_read() {
+    let (executor, schedule) = (start_executor(1), create_schedule(LONG_TIMEOUT));
+    let bulk_schedule = ReadSchedule {
+        is_bulk: true,
+        ..schedule
+    };
+    let lock = Arc::new(tokio::sync::Mutex::new(()));
+    let _guard = lock.lock().await;
+    let _bulk_reads = Vec::from_iter((0..=BULK_QUEUE_CAPACITY).map(|_| {
+        let lock = Arc::clone(&lock);
+        executor.run_expensive(bulk_schedule, move || drop(lock.blocking_lock()))
+    }));
+    let read = executor.run_expensive(schedule, || ());
+    let output = tokio::time::timeout(Duration::from_secs(30), read).await;
+    assert_eq!(output, Ok(Ok(())));
 }
 
 #[tokio::test]

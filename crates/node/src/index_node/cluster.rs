@@ -375,6 +375,10 @@ impl CoordinatorSource for SearchSource {
         self.cluster.identity.get()
     }
 
+    fn get_cluster_version(&self) -> ClusterVersion {
+        self.cluster.required_version.get()
+    }
+
     fn get_sketches(&self) -> Option<Arc<SketchTable>> {
         let assignments = self.hosting.assignments.load();
         assignments

@@ -20,7 +20,9 @@ use tidegate_proto::{ReadOperation, ReadReceipt};
 pub(crate) use self::execution::{Read, execute_read};
 pub(crate) use self::framed::{FramedSearch, execute_search, start_searches};
 pub(crate) use self::rows::copy_row;
-pub(crate) use self::search::{Hits, SearchRead, copy_hits, find_hits, select_target, write_hits};
+pub(crate) use self::search::{
+    Hits, MAX_INLINE_SEARCHES, SearchRead, copy_hits, find_hits, select_target, write_hits,
+};
 use crate::executor::{Executor, ReadSchedule, ViewCache, ViewOrigin, end_cheap_time_slice};
 use crate::gate::{GateOutcome, ReadRequirements};
 use crate::reader::Reader;
@@ -126,6 +128,7 @@ impl<R: LocalRead> Read for ClientRead<R> {
     fn get_schedule(&self) -> ReadSchedule {
         let collection = self.request.get_target(&self.parsed).get_collection_name();
         ReadSchedule {
+            is_bulk: false,
             deadline: self.requirements.get_deadline().into_std(),
             is_deadline_strict: self.requirements.is_deadline_strict,
             collection_hash: RowKey::from_id(collection).0,

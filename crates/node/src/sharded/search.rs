@@ -2,13 +2,15 @@
 
 use std::sync::Arc;
 
-use tidegate_core::{ClusterIdentity, Result, RowKey, Timestamp, Watermark};
+use tidegate_core::{ClusterIdentity, ClusterVersion, Result, RowKey, Timestamp, Watermark};
 use tidegate_shard::SketchTable;
 use tidegate_shard::coordinator::{LocalSearch, Search, SearchBatch, is_single_unfiltered_search};
 
 use crate::gate::{GateOutcome, GateSource, ReadRequirements};
 use crate::reader::Reader;
-use crate::reads::{SearchRead, admit_response, build_no_cluster_error, collect_own_rows};
+use crate::reads::{
+    MAX_INLINE_SEARCHES, SearchRead, admit_response, build_no_cluster_error, collect_own_rows,
+};
 
 /// A node whose gate admits coordinated searches. Its watermark is the newest commit it knows of.
 pub(crate) trait CoordinatorSource: GateSource {
@@ -17,6 +19,8 @@ pub(crate) trait CoordinatorSource: GateSource {
 
     /// Returns the cluster and its epoch, or `None` outside a cluster.
     fn get_cluster_identity(&self) -> Option<ClusterIdentity>;
+
+    fn get_cluster_version(&self) -> ClusterVersion;
 
     /// Returns the sketches of the active layout's rows, if the node receives them.
     fn get_sketches(&self) -> Option<Arc<SketchTable>> {
@@ -30,6 +34,7 @@ pub(super) struct Admission {
     pub identity: ClusterIdentity,
     minimum: Timestamp,
     newest: Timestamp,
+    cluster_version: ClusterVersion,
 }
 
 impl Admission {
@@ -50,6 +55,7 @@ impl Admission {
             identity,
             minimum: find_minimum(source, requirements, admitted),
             newest: source.get_watermark().0,
+            cluster_version: source.get_cluster_version(),
         })
     }
 
@@ -71,6 +77,8 @@ impl Admission {
             may_wait: requirements.on_lag != tidegate_proto::OnLag::Fail,
             deadline: requirements.get_deadline(),
             is_deadline_strict: requirements.is_deadline_strict,
+            is_bulk: searches.len() > MAX_INLINE_SEARCHES
+                && self.cluster_version >= ClusterVersion::V3,
         }
     }
 }

@@ -85,6 +85,11 @@ impl Subquery {
         }
     }
 
+    /// Scoring own rows is never bulk work, because a coordinator hedges it by the usual latency.
+    fn is_bulk(&self) -> bool {
+        self.query.is_bulk && self.shard.is_some()
+    }
+
     fn get_target(&self) -> ReadTarget<'_> {
         let query = &self.query;
         let needs_no_index = query.exact || self.shard.is_none();
@@ -179,6 +184,7 @@ impl Read for Subquery {
             is_deadline_strict: self.query.is_deadline_strict,
             collection_hash: RowKey::from_id(&self.query.collection).0,
             request_bytes: self.query.filter.len(),
+            is_bulk: self.is_bulk(),
         }
     }
 
@@ -217,7 +223,7 @@ impl Read for Subquery {
     }
 
     fn is_expensive(&self, view: &ReadView) -> bool {
-        view.is_expensive(&self.borrow_search().query)
+        self.is_bulk() || view.is_expensive(&self.borrow_search().query)
     }
 
     fn build_response(&self, view: &ReadView) -> Result<PartialResult> {

@@ -114,6 +114,8 @@ pub struct SearchBatch<'a> {
     pub deadline: Instant,
     /// Whether `deadline` also ends the subqueries that are running.
     pub is_deadline_strict: bool,
+    /// Whether the shards run its subqueries behind other reads.
+    pub is_bulk: bool,
 }
 
 /// Returns whether `searches` is a single search of the usual cost. The caller throttles such

@@ -65,6 +65,7 @@ impl Attempt<'_> {
             own_rows: Vec::new(),
             is_secondary: true,
             is_throttled: false,
+            is_bulk: false,
             ..self.build_query(&self.batch.searches[0])
         };
         let targets = (0..self.routes.shards.len() as u32)

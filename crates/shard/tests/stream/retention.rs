@@ -211,7 +211,8 @@ async fn start_cluster_with_loading_index() -> (Cluster, ShardKey, Timestamp) {
     cluster.check_all_copies(NOTES).await;
     cluster.stop_copy(key).await;
     let directory = cluster.get_copy_directory(key);
-    let (row_directory, saved_directory) = (directory.join("rows"), directory.with_extension("old"));
+    let (row_directory, saved_directory) =
+        (directory.join("rows"), directory.with_extension("old"));
     fs::rename(&row_directory, &saved_directory).unwrap();
 
     cluster.commit(encode_upserts(100..2100, DIMENSION, 1));

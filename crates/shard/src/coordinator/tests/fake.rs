@@ -454,6 +454,7 @@ impl Cluster {
             include_attributes: false,
         };
         let batch = SearchBatch {
+            is_bulk: false,
             collection: "points",
             searches: &vec![search; request.search_count],
             own_rows: &request.own_rows,
