@@ -10,3 +10,4 @@ whole `timeout_ms` of 15 s. Release 0.2.0 has the bug too.
 **Cost.** Silence cannot be detected at once, so the refusal takes about 1.3 s. Log nodes are unchanged.
 
 **Test.** `a_strong_search_with_on_lag_fail_ends_once_the_node_is_cut_off` failed before the fix.
+`a_strong_search_with_on_lag_fail_ends_once_the_quorum_is_lost` covers a log node that still answers.

@@ -46,6 +46,8 @@ pub(crate) struct RateSample {
     taken_at: Instant,
     admitted_reads: u64,
     reads_per_second: f64,
+    subquery_count: u64,
+    subqueries_per_second: f64,
 }
 
 impl Default for RateSample {
@@ -54,6 +56,8 @@ impl Default for RateSample {
             taken_at: Instant::now(),
             admitted_reads: 0,
             reads_per_second: 0.0,
+            subquery_count: 0,
+            subqueries_per_second: 0.0,
         }
     }
 }
@@ -142,11 +146,18 @@ impl<S: GateSource> Reader<S> {
         let total = metrics.reads_served + metrics.reads_waited;
         let rate = (total - sample.admitted_reads) as f64 / elapsed.as_secs_f64();
         let weight = elapsed.div_duration_f64(RATE_SMOOTHING).min(1.0);
+        let subquery_count = self.executor.ordinary_subqueries.get();
+        let subquery_rate = (subquery_count - sample.subquery_count) as f64 / elapsed.as_secs_f64();
         *sample = RateSample {
             taken_at: now,
             admitted_reads: total,
             reads_per_second: sample.reads_per_second + (rate - sample.reads_per_second) * weight,
+            subquery_count,
+            subqueries_per_second: sample.subqueries_per_second
+                + (subquery_rate - sample.subqueries_per_second) * weight,
         };
+        (self.executor.ordinary_subqueries_per_second)
+            .store(sample.subqueries_per_second as u32, Ordering::Relaxed);
         (self.executor.reads_per_second).store(sample.reads_per_second as u32, Ordering::Relaxed);
     }
 }

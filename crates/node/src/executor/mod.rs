@@ -81,7 +81,10 @@ pub(crate) struct Executor {
     pub(crate) shed_reads: Counter,
     /// The smoothed rate of admitted reads.
     pub(crate) reads_per_second: AtomicU32,
-    /// On a log node, the highest such rate among the live index nodes.
+    /// The subqueries of single unfiltered searches that have arrived, and their smoothed rate.
+    pub(crate) ordinary_subqueries: Counter,
+    pub(crate) ordinary_subqueries_per_second: AtomicU32,
+    /// On a log node, the highest rate of admitted reads among the live index nodes.
     pub(crate) index_node_reads_per_second: AtomicU32,
     queues: ThreadLocal<Arc<JobQueue>>,
     cheap_pool: Pool,
@@ -103,6 +106,8 @@ impl Executor {
             thread_count,
             shed_reads: Counter::default(),
             reads_per_second: AtomicU32::new(0),
+            ordinary_subqueries: Counter::default(),
+            ordinary_subqueries_per_second: AtomicU32::new(0),
             index_node_reads_per_second: AtomicU32::new(0),
             queues: ThreadLocal::new(),
             // It holds at most one task for each queue.
@@ -142,9 +147,13 @@ impl Executor {
         read: impl FnOnce() -> T + Send + 'static,
     ) -> impl Future<Output = Result<T>> {
         let priority = self.get_bulk_priority();
-        let Pool(pool) = match (schedule.is_bulk, priority) {
-            (true, Idle) => &self.idle_pool,
-            (true, _) => &self.bulk_pool,
+        // A shard's node admits no reads itself while other nodes coordinate all searches.
+        let is_busy = priority == Idle
+            || self.ordinary_subqueries_per_second.load(Ordering::Relaxed)
+                >= MIN_BUSY_READS_PER_SECOND;
+        let Pool(pool) = match (schedule.is_bulk, is_busy) {
+            (true, true) => &self.idle_pool,
+            (true, false) => &self.bulk_pool,
             (false, _) => &self.expensive_pool,
         };
         let min_timeout = match schedule.is_bulk && !schedule.is_deadline_strict {

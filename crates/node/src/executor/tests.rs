@@ -89,6 +89,29 @@ async fn a_full_queue_of_bulk_reads_sheds_no_other_read() {
 }
 
 #[tokio::test]
+async fn a_bulk_read_gets_the_idle_priority_beside_many_reads_or_subqueries() {
+    let executor = start_executor(1);
+    let schedule = ReadSchedule {
+        is_bulk: true,
+        ..create_schedule(LONG_TIMEOUT)
+    };
+    for rate in [
+        &executor.reads_per_second,
+        &executor.ordinary_subqueries_per_second,
+    ] {
+        for (value, expected) in [
+            (MIN_BUSY_READS_PER_SECOND, "read-bulk-idle"),
+            (0, "read-bulk"),
+        ] {
+            rate.store(value, Ordering::Relaxed);
+            let get_thread_name = || thread::current().name().unwrap().to_owned();
+            let thread_name = executor.run_expensive(schedule, get_thread_name).await;
+            assert_eq!(thread_name.unwrap(), expected);
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_running_read_stops_at_its_deadline() {
     let executor = start_executor(1);
     let schedule = create_schedule(Duration::from_secs(1));

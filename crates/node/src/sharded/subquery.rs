@@ -69,6 +69,9 @@ impl Subquery {
             (Node::Index(node), _) => return Err(refuse_role(&node.reader.node_id, "a log node")),
         };
         source.retain_history(Timestamp(query.watermark));
+        if query.is_throttled {
+            node.get_executor().ordinary_subqueries.increment();
+        }
         Ok(Self {
             node: node.clone(),
             source,

@@ -1,4 +1,4 @@
-"""Batches with a k of 1,000 make searches of another collection fail in a sharded cluster.
+"""Batches with a k of 10 make searches of another collection fail in a sharded cluster.
 
 --control sends no batches.
 """
@@ -6,6 +6,6 @@
 from isolation_support import find_failures
 from limits_support import run_check
 
-SEARCHES = [{"vector": [128] * 64, "k": 1000}] * 256
+SEARCHES = [{"vector": [128] * 64, "k": 10}] * 256
 
 run_check(lambda: find_failures("search/batch", {"searches": SEARCHES}))
