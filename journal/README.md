@@ -115,7 +115,6 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A drained index node that restarts within 5 s stays leaving](bug-drained-node-stays-leaving-after-restart.md)
 - [A duplicate that arrives after `purge` puts a deleted row back into the log](bug-duplicate-after-purge-logs-deleted-row.md)
 - [A later epoch on a node of 0.2.0 counts as another branch](bug-mixed-cluster-reports-false-branch.md)
-- [A merged token hides a write that a forced recovery lost](bug-merged-token-hides-lost-write.md)
 - [A repeat in another process reports a refused key for a write that applied](bug-repeat-in-other-process-reports-not-applied.md)
 - [A replica forgets its dispute when it is upgraded from 0.2.0](bug-upgraded-replica-forgets-dispute.md)
 - [A replica that was never `divergent` repeats a result from its damaged rows](bug-disputed-replica-repeats-wrong-result.md)
@@ -124,10 +123,11 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A slow link to all nodes fails large writes](bug-slow-uplink-fails-large-writes.md)
 - [After a corrected clock jump, a tie between two clocks accelerates commit timestamps](bug-slow-clock-accelerates-timestamps.md)
 - [An emptied node of 0.2.0 revives an abandoned epoch](bug-emptied-old-node-revives-abandoned-epoch.md)
+- [An import fails if its link suddenly slows](bug-import-fails-after-link-slows.md)
 - [Another busy process starves a node's costly requests](bug-busy-machine-starves-costly-requests.md)
 - [From 90% of a node's memory, its alarm outlasts scattered deletes](bug-exhausted-node-ignores-deletes.md)
 - [Large batches and bulk writes of long rows make other searches on shards fail](bug-costly-requests-fail-sharded-searches.md)
-- [On a graph, off-topic recall is 0.8 for some seconds after a large delete](bug-graph-recall-after-mass-delete.md)
+- [On a graph under `l2`, rare off-topic queries miss the recall if norms vary widely](bug-graph-off-topic-recall-varied-norms.md)
 - [Round trips of 1 s stop writes](bug-one-second-round-trips-stop-writes.md)
 - [Stray quotes merge a comma-separated row that has too few cells](bug-csv-stray-quote-merges-short-row.md)
 - [The log of a leader whose replication stalled can make the tokens of lost writes valid](bug-stalled-leader-validates-lost-tokens.md)
@@ -314,6 +314,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A member started without seeds if its checkpoint predated the growth](bug-seedless-member-starts-after-crash.md)
 - [A member that returned after `proceed-without` made an index node keep lost rows](bug-returning-member-keeps-lost-rows-in-shard.md)
 - [A member that returned after `proceed-without` served lost rows under a valid token](bug-returning-member-relabels-lost-rows.md)
+- [A merged token hid a write that a forced recovery lost](bug-merged-token-hides-lost-write.md)
 - [A new member took all index nodes of its zone, and three copies of a shard became one](bug-new-member-collapses-shard-copies.md)
 - [A new single node occasionally never finished its start](bug-single-founder-never-votes.md)
 - [A node's own reserve raised a disk alarm that stayed](bug-reserve-raises-lasting-disk-alarm.md)
@@ -325,6 +326,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A purge during a rebuild deleted the saved index](bug-purge-during-rebuild-drops-index.md)
 - [A purge missed entries that a follower had not flushed](bug-purge-misses-unflushed-entries.md)
 - [A purge succeeded in the middle of a shard copy's snapshot](bug-purge-during-shard-snapshot.md)
+- [A purge that timed out on a copy's indexes left its deleted rows](bug-purge-timeout-leaves-rows.md)
 - [A purge through a lagging replica omitted a new member](bug-purge-omits-new-nodes.md)
 - [A Python write waited on three paused nodes](bug-write-stalls-on-three-paused-nodes.md)
 - [A read during a state transfer returned an invalid token](bug-state-transfer-issues-invalid-token.md)
@@ -358,6 +360,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A revoked key gave `UNAVAILABLE` while half of the seeds were down](bug-revoked-key-reports-unavailable.md)
 - [A row that was skipped for its id changed column types](bug-csv-skipped-id-changes-types.md)
 - [A second leader stall within 3 s takes up to 2 s to fail over](bug-second-stall-delays-failover.md)
+- [A second merge across epochs dropped the session's newest row](bug-merged-token-drops-newest-row.md)
 - [A seed that is an alias is not awaited after it has moved to a new member](bug-moved-alias-revives-membership.md)
 - [A semicolon in a file's only multiline note made `import` refuse it](bug-valid-multiline-csv-is-refused.md)
 - [A sharded cluster paced no bulk write, and its searches failed](bug-sharded-bulk-writes-are-not-paced.md)
@@ -396,6 +399,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [An import of one topic passes the write limit, and the shard's copy is discarded](bug-one-topic-import-discards-shard.md)
 - [An incomplete layout filled the spare, and a lost shard was never rebuilt](bug-partial-layout-blocks-spare.md)
 - [An index node ended a running `count` after 1.1 s although it had no `timeout_ms`](bug-index-node-ends-reads-without-timeout.md)
+- [An index node refused a strong read while it connected to a log node](bug-strong-read-refused-while-connecting.md)
 - [An index node stayed in an abandoned epoch with a higher number](bug-index-node-stays-in-abandoned-epoch.md)
 - [An index node that missed a member's replacement joined another cluster](bug-stale-member-list-joins-other-cluster.md)
 - [An index node's `get` with `on_lag: fail` waited for a silent log node](bug-index-node-get-waits-on-lag-fail.md)
@@ -413,6 +417,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [`backup --overwrite` during a restore put rows into other collections](bug-restore-reads-replaced-backup.md)
 - [`backup` and `export` never ended if their node fell silent](bug-backup-hangs-on-silent-node.md)
 - [`backup` and `export` wait 20 s if the first URL is a removed node that still runs](bug-backup-waits-for-removed-node.md)
+- [Batches with a `k` of 1,000 made other searches on shards fail](bug-large-k-batches-fail-sharded-searches.md)
 - [Beside many small rows, the history of large rows raised the memory alarm](bug-small-rows-hide-large-history.md)
 - [Bulk writes to many collections made searches fail](bug-bulk-writes-to-many-collections-add-up.md)
 - [Cancelled reads counted as server failures](bug-cancelled-reads-fire-failure-alert.md)
@@ -445,6 +450,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Off-topic filtered searches on a graph had a recall of 0.8](bug-graph-off-topic-filtered-recall.md)
 - [Off-topic recall was 0.82 among large groups of near-duplicates](bug-near-duplicate-off-topic-recall.md)
 - [On a graph under `l2`, searches missed the shortest rows](bug-graph-short-rows-lose-edges.md)
+- [On a graph, off-topic recall was 0.8 for some seconds after a large delete](bug-graph-recall-after-mass-delete.md)
 - [On a graph, rare queries between two topics missed the recall](bug-graph-two-topic-recall.md)
 - [On a slow link, hedges made every large read time out](bug-slow-link-hedges-fail-reads.md)
 - [On shards, rare queries between two topics had a recall of 0.85](bug-two-topic-queries-skip-shards.md)
@@ -482,6 +488,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Removing the only voter with current seeds lets one old disk revive a membership](bug-removed-seed-owner-revives-membership.md)
 - [Replacing the leader stops writes for as long as one follower lags](bug-leader-replacement-stalls-writes.md)
 - [`restore --replace` accepted URLs of two clusters](bug-restore-accepts-two-clusters.md)
+- [`restore` reported "nothing was restored" after it had replaced a collection](bug-restore-repeat-reports-nothing-restored.md)
 - [`shards --wait` hung if its node died](bug-shards-wait-hangs-on-dead-node.md)
 - [Small collections of tiny vectors keep the shard map from settling](bug-small-tiny-collections-never-settle.md)
 - [Small updates of wide rows aborted a node in the attribute compactor](bug-small-updates-abort-compactor.md)
@@ -496,6 +503,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [The advice for replacing a failed node beside a reused URL stops the cluster](bug-readded-member-blocks-replacement.md)
 - [The changelog understated how far failovers move commit timestamps](bug-failovers-accumulate-timestamp-lead.md)
 - [The check for a cut-off node miscounted the quorum](bug-cut-off-check-miscounts-quorum.md)
+- [The collection limit ignored acknowledged deletions and first results](bug-collection-limit-ignores-token-and-repeat.md)
 - [The documented benchmark of the interfaces panicked](bug-replay-example-panics.md)
 - [The documented nginx configuration deleted a collection twice](bug-nginx-repeats-collection-delete.md)
 - [The history of copies raised the memory alarm](bug-history-raises-memory-alarm.md)

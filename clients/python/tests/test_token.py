@@ -2,6 +2,9 @@
 
 import zlib
 
+import pytest
+
+from tidegate import TidegateError
 from tidegate._token import (
     COUNTER_BITS,
     TokenCell,
@@ -31,7 +34,7 @@ def test_merge_across_epochs_keeps_the_later_timestamp_with_its_epoch_and_all_ro
         assert merge_tokens(old, new) == merge_tokens(new, old)
         merged = _decode_token(merge_tokens(old, new))
         assert (merged.cluster_id, merged.epoch, merged.timestamp) == (1, epoch, timestamp)
-        assert [key for _, key in merged.own_rows] == [100, 101]
+        assert merged.own_rows == [(2, 100), (1, 101)]
         assert sorted(merged.list_positions()) == [(0, 10), (1, new_timestamp)]
 
 
@@ -39,7 +42,7 @@ def test_merge_of_two_epochs_has_the_same_encoding_as_in_rust() -> None:
     timestamp = 1 << 60 | 77
     old = _encode_token(_Token(7, 3, timestamp, [(timestamp, key) for key in range(5)]))
     merged = merge_tokens(old, _encode_token(_Token(7, 4, 1 << 61, [])))
-    assert zlib.crc32(merged.encode()) == 834_089_352
+    assert zlib.crc32(merged.encode()) == 4_275_551_666
     assert merge_tokens(merged) == merge_tokens(merged, old) == merged
 
 
@@ -58,3 +61,18 @@ def test_response_removes_only_a_position_that_its_request_covered() -> None:
         cell.merge_token(merge_tokens(old, newer))
         cell.merge_token(response, covered_token=sent)
         assert _decode_token(cell.token).list_positions() == expected
+
+
+def test_merge_keeps_the_positions_of_nine_epochs_and_refuses_a_tenth() -> None:
+    positions = [(epoch, 10 + epoch) for epoch in range(10)]
+    tokens = [_encode_token(_Token(1, epoch, timestamp, [])) for epoch, timestamp in positions]
+    assert sorted(_decode_token(merge_tokens(*tokens[:9])).list_positions()) == positions[:9]
+    with pytest.raises(TidegateError, match="at most 9 epochs"):
+        merge_tokens(*tokens)
+
+
+def test_repeated_merge_across_epochs_keeps_the_newest_row() -> None:
+    rows = [(1 << 60 | 1, key) for key in range(16)]
+    old = _encode_token(_Token(1, 0, 1 << 60 | 2, [(1 << 60 | 2, 99), *rows[:15]]))
+    new = _encode_token(_Token(1, 1, 1 << 61, rows))
+    assert _decode_token(merge_tokens(merge_tokens(old, new), new)).own_rows[0][1] == 99

@@ -4,16 +4,16 @@
 //!
 //! | Bytes | Field |
 //! |---|---|
-//! | 1 | format version, 1 |
+//! | 1 | format version: 1, or 2 for a merge across epochs |
 //! | 8 | cluster id |
 //! | 4 | epoch |
 //! | 8 | timestamp |
+//! | 1 | version 2 only: the number of other epochs, 1 to 8 |
+//! | 12 each | version 2 only: the other epochs, ascending: epoch (4), timestamp (8) |
 //! | 16 each | up to 16 own rows, newest first: commit timestamp (8), row key (8) |
 //! | 4 | CRC-32 of the preceding bytes |
 //!
-//! A merge of two epochs has a second epoch and timestamp. Released programs accept no further
-//! field or row, so these 96 bits replace the low 6 bits of the 16 commit timestamps, which only
-//! order the rows. Such a token is padded to 16 rows, and is marked by listing them oldest first.
+//! Nodes issue only version 1.
 
 use std::cmp::Reverse;
 use std::fmt;
@@ -30,20 +30,17 @@ use crate::validation::quote;
 use crate::{Error, ErrorCode, Result, Timestamp};
 
 const FORMAT_VERSION: u8 = 1;
+const MERGED_FORMAT_VERSION: u8 = 2;
 const HEADER_BYTES: usize = 21;
+const POSITION_BYTES: usize = 12;
+const MAX_MERGED_POSITIONS: usize = 8;
 const OWN_ROW_BYTES: usize = 16;
 const CHECKSUM_BYTES: usize = 4;
-const MAX_BINARY_BYTES: usize = HEADER_BYTES + MAX_OWN_ROWS * OWN_ROW_BYTES + CHECKSUM_BYTES;
+const MAX_BINARY_BYTES: usize = HEADER_BYTES
+    + (1 + MAX_MERGED_POSITIONS * POSITION_BYTES)
+    + MAX_OWN_ROWS * OWN_ROW_BYTES
+    + CHECKSUM_BYTES;
 const _: () = assert!(MAX_BINARY_BYTES.div_ceil(3) * 4 <= MAX_TOKEN_BYTES);
-
-/// The number of bits of the merged position in each row's commit timestamp.
-const POSITION_BITS_PER_ROW: usize = 6;
-const POSITION_MASK: u64 = (1 << POSITION_BITS_PER_ROW) - 1;
-const _: () = assert!(POSITION_BITS_PER_ROW * MAX_OWN_ROWS == 96);
-const PADDING_ROW: OwnRow = OwnRow {
-    commit_timestamp: Timestamp::ZERO,
-    key: RowKey(0),
-};
 
 /// Identifies the history to which a timestamp belongs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -73,60 +70,11 @@ struct OwnRow {
     key: RowKey,
 }
 
-impl OwnRow {
-    fn is_padding(&self) -> bool {
-        self.key == PADDING_ROW.key
-            && self.commit_timestamp.0 >> POSITION_BITS_PER_ROW <= MAX_OWN_ROWS as u64
-    }
-}
-
-type OwnRows = SmallVec<[OwnRow; MAX_OWN_ROWS]>;
-
 /// A timestamp in the history of one epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct EpochPosition {
     epoch: u32,
     timestamp: Timestamp,
-}
-
-impl EpochPosition {
-    /// Returns 16 rows, oldest first, that encode this position and `rows`.
-    ///
-    /// A commit timestamp decreases by at most 1,087 logical ticks, and the rows keep their order.
-    fn embed_in_rows(self, rows: &[OwnRow]) -> OwnRows {
-        let bits = u128::from(self.epoch) << 64 | u128::from(self.timestamp.0);
-        let mut rows = OwnRows::from_slice(rows);
-        rows.resize(MAX_OWN_ROWS, PADDING_ROW);
-        rows.reverse();
-        let mut high_bits = u64::MAX;
-        for (index, row) in rows.iter_mut().enumerate().rev() {
-            let limit = high_bits.min(row.commit_timestamp.0 >> POSITION_BITS_PER_ROW);
-            high_bits = limit.saturating_sub(1).max(index as u64);
-            let low_bits = (bits >> (index * POSITION_BITS_PER_ROW)) as u64 & POSITION_MASK;
-            row.commit_timestamp.0 = high_bits << POSITION_BITS_PER_ROW | low_bits;
-        }
-        rows
-    }
-
-    /// Removes the position and the padding from `rows` if [`Self::embed_in_rows`] produced them.
-    fn extract_from_rows(rows: &mut OwnRows) -> Option<Self> {
-        if rows.get(MAX_OWN_ROWS - 1)?.commit_timestamp <= rows[0].commit_timestamp {
-            return None;
-        }
-        rows.reverse();
-        let mut bits = 0;
-        for row in rows.iter_mut() {
-            let encoded = row.commit_timestamp.0;
-            bits = bits << POSITION_BITS_PER_ROW | u128::from(encoded & POSITION_MASK);
-            // Rounding up makes the next encoding identical.
-            row.commit_timestamp.0 = (encoded | POSITION_MASK).saturating_add(1);
-        }
-        rows.retain(|row| !row.is_padding());
-        Some(Self {
-            epoch: (bits >> 64) as u32,
-            timestamp: Timestamp(bits as u64),
-        })
-    }
 }
 
 /// What a session has written and observed. Parse it with [`FromStr`]; encode it with
@@ -136,9 +84,9 @@ pub struct SessionToken {
     identity: ClusterIdentity,
     timestamp: Timestamp,
     /// Newest first, with distinct keys.
-    own_rows: OwnRows,
-    /// The position of a merged token of another epoch, until a node has validated it.
-    merged_position: Option<EpochPosition>,
+    own_rows: SmallVec<[OwnRow; MAX_OWN_ROWS]>,
+    /// The latest position in each other epoch of merged tokens, until a node has validated them.
+    merged_positions: Vec<EpochPosition>,
 }
 
 impl SessionToken {
@@ -148,7 +96,7 @@ impl SessionToken {
             identity,
             timestamp,
             own_rows: SmallVec::new(),
-            merged_position: None,
+            merged_positions: Vec::new(),
         }
     }
 
@@ -186,12 +134,12 @@ impl SessionToken {
         Ok(())
     }
 
-    fn iter_positions(&self) -> impl Iterator<Item = EpochPosition> + use<> {
+    fn iter_positions(&self) -> impl Iterator<Item = EpochPosition> {
         let latest = EpochPosition {
             epoch: self.identity.epoch,
             timestamp: self.timestamp,
         };
-        std::iter::once(latest).chain(self.merged_position)
+        std::iter::once(latest).chain(self.merged_positions.iter().copied())
     }
 
     fn covers_position(&self, position: EpochPosition) -> bool {
@@ -203,7 +151,7 @@ impl SessionToken {
     ///
     /// The token must have passed [`Self::validate_positions`] in that epoch.
     pub fn advance(&mut self, identity: ClusterIdentity, timestamp: Timestamp) {
-        self.merged_position = None;
+        self.merged_positions.clear();
         self.identity = identity;
         self.timestamp = self.timestamp.max(timestamp);
     }
@@ -227,11 +175,11 @@ impl SessionToken {
     ///
     /// The later timestamp keeps its epoch, by which a node decides whether a forced recovery lost
     /// it. A token of a newer epoch can have the earlier timestamp, if a lagging index issued it.
-    /// The timestamp of the lowest other epoch is kept too, so that a node validates both.
+    /// The timestamps of the other epochs are kept too, so that a node validates all of them.
     ///
     /// # Errors
     ///
-    /// `INVALID_TOKEN` if the tokens belong to different clusters.
+    /// `INVALID_TOKEN` if the tokens belong to different clusters, or to more than nine epochs.
     pub fn merge(&mut self, other: &Self) -> Result<()> {
         self.merge_response(other, None)
     }
@@ -239,15 +187,26 @@ impl SessionToken {
     /// Like [`Self::merge`], for the token `other` that a node returned after it validated `sent`.
     pub fn merge_response(&mut self, other: &Self, sent: Option<&Self>) -> Result<()> {
         other.validate_cluster(self.identity.cluster_id)?;
-        let positions = (self.iter_positions())
+        let (timestamp, epoch) =
+            (self.timestamp, self.identity.epoch).max((other.timestamp, other.identity.epoch));
+        let mut positions: Vec<_> = (self.iter_positions())
             .filter(|&position| !sent.is_some_and(|sent| sent.covers_position(position)))
-            .chain(other.iter_positions());
-        if (other.timestamp, other.identity.epoch) > (self.timestamp, self.identity.epoch) {
-            self.advance(other.identity, other.timestamp);
+            .chain(other.iter_positions())
+            .filter(|position| position.epoch != epoch)
+            .collect();
+        positions.sort_unstable_by_key(|position| (position.epoch, Reverse(position.timestamp)));
+        positions.dedup_by_key(|position| position.epoch);
+        if positions.len() > MAX_MERGED_POSITIONS {
+            return Err(Error::new(
+                ErrorCode::InvalidToken,
+                format!(
+                    "a merge can span at most {} epochs; use the tokens in a request first",
+                    MAX_MERGED_POSITIONS + 1
+                ),
+            ));
         }
-        self.merged_position = positions
-            .filter(|position| position.epoch != self.identity.epoch)
-            .min_by_key(|position| (position.epoch, Reverse(position.timestamp)));
+        (self.timestamp, self.identity.epoch) = (timestamp, epoch);
+        self.merged_positions = positions;
         if self.own_rows != other.own_rows {
             self.own_rows.extend_from_slice(&other.own_rows);
             self.trim_own_rows();
@@ -277,19 +236,28 @@ impl SessionToken {
     /// Like [`Self::encode`], without an allocation.
     pub fn encode_into<'a>(&self, text: &'a mut [u8; MAX_TOKEN_BYTES]) -> &'a str {
         let mut buffer = [0; MAX_BINARY_BYTES];
-        let embedded =
-            (self.merged_position).map(|position| position.embed_in_rows(&self.own_rows));
-        let rows = embedded.as_ref().unwrap_or(&self.own_rows);
-        let payload_length = HEADER_BYTES + rows.len() * OWN_ROW_BYTES;
-        let mut cursor = &mut buffer[..payload_length];
-        cursor.put_u8(FORMAT_VERSION);
+        let mut cursor = &mut buffer[..];
+        let is_merged = !self.merged_positions.is_empty();
+        cursor.put_u8(if is_merged {
+            MERGED_FORMAT_VERSION
+        } else {
+            FORMAT_VERSION
+        });
         cursor.put_u64_le(self.identity.cluster_id);
         cursor.put_u32_le(self.identity.epoch);
         cursor.put_u64_le(self.timestamp.0);
-        for row in rows {
+        if is_merged {
+            cursor.put_u8(self.merged_positions.len() as u8);
+            for position in &self.merged_positions {
+                cursor.put_u32_le(position.epoch);
+                cursor.put_u64_le(position.timestamp.0);
+            }
+        }
+        for row in &self.own_rows {
             cursor.put_u64_le(row.commit_timestamp.0);
             cursor.put_u64_le(row.key.0);
         }
+        let payload_length = MAX_BINARY_BYTES - cursor.len();
         let checksum = crc32fast::hash(&buffer[..payload_length]);
         (&mut buffer[payload_length..]).put_u32_le(checksum);
         let length = URL_SAFE_NO_PAD.encode_slice(&buffer[..payload_length + CHECKSUM_BYTES], text);
@@ -300,24 +268,40 @@ impl SessionToken {
         let mut buffer = [0; MAX_BINARY_BYTES];
         let length = URL_SAFE_NO_PAD.decode_slice(text, &mut buffer).ok()?;
         let (mut payload, checksum) = buffer[..length].split_last_chunk::<CHECKSUM_BYTES>()?;
-        if payload.len().checked_sub(HEADER_BYTES)? % OWN_ROW_BYTES != 0
-            || crc32fast::hash(payload) != u32::from_le_bytes(*checksum)
-            || payload.get_u8() != FORMAT_VERSION
+        if payload.len() < HEADER_BYTES || crc32fast::hash(payload) != u32::from_le_bytes(*checksum)
         {
             return None;
         }
+        let version = payload.get_u8();
         let identity = ClusterIdentity {
             cluster_id: payload.get_u64_le(),
             epoch: payload.get_u32_le(),
         };
         let mut token = Self::new(identity, Timestamp(payload.get_u64_le()));
+        let position_count = match version {
+            FORMAT_VERSION => 0,
+            MERGED_FORMAT_VERSION => usize::from(payload.try_get_u8().ok()?),
+            _ => return None,
+        };
+        let row_bytes = payload.len().checked_sub(position_count * POSITION_BYTES)?;
+        if position_count > MAX_MERGED_POSITIONS
+            || row_bytes % OWN_ROW_BYTES != 0
+            || row_bytes > MAX_OWN_ROWS * OWN_ROW_BYTES
+        {
+            return None;
+        }
+        for _ in 0..position_count {
+            token.merged_positions.push(EpochPosition {
+                epoch: payload.get_u32_le(),
+                timestamp: Timestamp(payload.get_u64_le()),
+            });
+        }
         while payload.has_remaining() {
             token.own_rows.push(OwnRow {
                 commit_timestamp: Timestamp(payload.get_u64_le()),
                 key: RowKey(payload.get_u64_le()),
             });
         }
-        token.merged_position = EpochPosition::extract_from_rows(&mut token.own_rows);
         Some(token)
     }
 
@@ -477,8 +461,8 @@ mod tests {
             let expected = [(1, u64::MAX), (old.identity.epoch, old.timestamp.0)];
             assert_eq!(list_positions(&merged), expected);
             let decoded: SessionToken = merged.encode().parse().unwrap();
-            assert!(decoded.iter_own_rows().eq(old.iter_own_rows()));
-            assert_eq!(decoded.encode(), merged.encode());
+            assert_eq!(decoded.own_rows, old.own_rows);
+            assert_eq!(decoded, merged);
         }
     }
 
@@ -504,17 +488,43 @@ mod tests {
         let mut old = create_epoch_token(3, 0);
         old.record_write(Timestamp(1 << 60 | 77), (0..5).map(RowKey));
         let text = merge(&old, &create_epoch_token(4, 1 << 61)).encode();
-        assert_eq!(crc32fast::hash(text.as_bytes()), 834_089_352);
+        assert_eq!(crc32fast::hash(text.as_bytes()), 4_275_551_666);
     }
 
-    /// An open bug: `journal/bug-merged-token-hides-lost-write.md`.
     #[test]
-    #[should_panic(expected = "the merge dropped an epoch")]
-    fn a_merge_of_three_epochs_keeps_all_positions() {
-        let merged = merge(&create_epoch_token(0, 10), &create_epoch_token(1, 20));
-        let positions = list_positions(&merge(&merged, &create_epoch_token(2, 30)));
-        assert!(positions.contains(&(0, 10)));
-        assert!(positions.contains(&(1, 20)), "the merge dropped an epoch");
+    fn a_merge_keeps_the_positions_of_nine_epochs_and_refuses_a_tenth() {
+        let mut merged = create_epoch_token(0, 0);
+        merged.record_write(Timestamp(1), (0..16).map(RowKey));
+        let mut expected = vec![(0, 1)];
+        for (epoch, timestamp) in (1..9).zip(10..) {
+            merged = merge(&merged, &create_epoch_token(epoch, timestamp));
+            expected.push((epoch, timestamp));
+        }
+        expected.rotate_right(1);
+        assert_eq!(list_positions(&merged), expected);
+        let error = merged.merge(&create_epoch_token(9, 99)).unwrap_err();
+        assert_eq!(error.code, ErrorCode::InvalidToken);
+        assert_eq!(list_positions(&merged), expected);
+    }
+
+    #[test]
+    fn a_repeated_merge_across_epochs_keeps_the_newest_row() {
+        let mut old = create_epoch_token(0, 0);
+        old.record_write(Timestamp(1 << 60 | 1), (0..16).map(RowKey));
+        let mut new = old.clone();
+        new.advance(
+            ClusterIdentity {
+                epoch: 1,
+                ..IDENTITY
+            },
+            Timestamp(1 << 61),
+        );
+        old.record_write(Timestamp(1 << 60 | 2), [RowKey(99)]);
+        let decoded: SessionToken = merge(&old, &new).encode().parse().unwrap();
+        assert_eq!(
+            merge(&decoded, &new).iter_own_rows().next(),
+            Some(RowKey(99))
+        );
     }
 
     #[test]

@@ -13,14 +13,13 @@ COUNTER_BITS = 20
 """The low bits of a timestamp that hold the logical counter. The rest are Unix milliseconds."""
 
 _FORMAT_VERSION = 1
+_MERGED_FORMAT_VERSION = 2
 _HEADER = struct.Struct("<BQIQ")
+_POSITION = struct.Struct("<IQ")
 _OWN_ROW = struct.Struct("<QQ")
 _CHECKSUM_BYTES = 4
 _MAX_OWN_ROWS = 16
-_POSITION_BITS_PER_ROW = 6
-_POSITION_MASK = (1 << _POSITION_BITS_PER_ROW) - 1
-_MAX_TIMESTAMP = (1 << 64) - 1
-_PADDING_KEY = 0
+_MAX_MERGED_POSITIONS = 8
 
 
 class _EpochPosition(NamedTuple):
@@ -34,46 +33,17 @@ class _Token(NamedTuple):
     timestamp: int
     own_rows: list[tuple[int, int]]
     """Commit timestamps and row keys, newest first."""
-    merged_position: _EpochPosition | None = None
-    """The position of a merged token of another epoch, until a node has validated it."""
+    merged_positions: tuple[_EpochPosition, ...] = ()
+    """The latest position in each other epoch of merged tokens, until a node has validated them."""
 
     def list_positions(self) -> list[_EpochPosition]:
-        latest = _EpochPosition(self.epoch, self.timestamp)
-        return [latest, self.merged_position] if self.merged_position else [latest]
+        return [_EpochPosition(self.epoch, self.timestamp), *self.merged_positions]
 
     def covers_position(self, position: _EpochPosition) -> bool:
         return any(
             epoch == position.epoch and timestamp >= position.timestamp
             for epoch, timestamp in self.list_positions()
         )
-
-
-def _embed_position(token: _Token) -> list[tuple[int, int]]:
-    """Return the rows that encode `token.own_rows` and `token.merged_position`."""
-    if token.merged_position is None:
-        return token.own_rows
-    bits = token.merged_position.epoch << 64 | token.merged_position.timestamp
-    rows = [(0, _PADDING_KEY)] * (_MAX_OWN_ROWS - len(token.own_rows)) + token.own_rows[::-1]
-    high_bits = _MAX_TIMESTAMP
-    for index in reversed(range(_MAX_OWN_ROWS)):
-        timestamp, key = rows[index]
-        high_bits = max(min(high_bits, timestamp >> _POSITION_BITS_PER_ROW) - 1, index)
-        low_bits = bits >> (index * _POSITION_BITS_PER_ROW) & _POSITION_MASK
-        rows[index] = (high_bits << _POSITION_BITS_PER_ROW | low_bits, key)
-    return rows
-
-
-def _extract_position(token: _Token) -> _Token:
-    """Decode the rows of `token` if `_embed_position` stored a position in them."""
-    if len(token.own_rows) != _MAX_OWN_ROWS or token.own_rows[-1][0] <= token.own_rows[0][0]:
-        return token
-    bits, rows = 0, []
-    for encoded, key in reversed(token.own_rows):
-        bits = bits << _POSITION_BITS_PER_ROW | encoded & _POSITION_MASK
-        if key != _PADDING_KEY or encoded >> _POSITION_BITS_PER_ROW >= _MAX_OWN_ROWS:
-            rows.append((min((encoded | _POSITION_MASK) + 1, _MAX_TIMESTAMP), key))
-    position = _EpochPosition(bits >> 64, bits & _MAX_TIMESTAMP)
-    return token._replace(own_rows=rows, merged_position=position)
 
 
 def _compute_checksum(payload: bytes) -> bytes:
@@ -85,17 +55,31 @@ def _decode_token(text: str) -> _Token:
         data = base64.b64decode(text + "=" * (-len(text) % 4), altchars=b"-_", validate=True)
         payload, checksum = data[:-_CHECKSUM_BYTES], data[-_CHECKSUM_BYTES:]
         version, cluster_id, epoch, timestamp = _HEADER.unpack_from(payload)
-        own_rows = list(_OWN_ROW.iter_unpack(payload[_HEADER.size :]))
-        if version == _FORMAT_VERSION and checksum == _compute_checksum(payload):
-            return _extract_position(_Token(cluster_id, epoch, timestamp, own_rows))
-    except (ValueError, struct.error):
+        rows_offset = _HEADER.size
+        positions: tuple[_EpochPosition, ...] = ()
+        if version == _MERGED_FORMAT_VERSION:
+            rows_offset += 1 + payload[_HEADER.size] * _POSITION.size
+            fields = _POSITION.iter_unpack(payload[_HEADER.size + 1 : rows_offset])
+            positions = tuple(map(_EpochPosition._make, fields))
+        own_rows = list(_OWN_ROW.iter_unpack(payload[rows_offset:]))
+        if (
+            version in (_FORMAT_VERSION, _MERGED_FORMAT_VERSION)
+            and rows_offset <= len(payload)
+            and checksum == _compute_checksum(payload)
+        ):
+            return _Token(cluster_id, epoch, timestamp, own_rows, positions)
+    except (ValueError, IndexError, struct.error):
         pass
     raise TidegateError(ErrorCode.INVALID_TOKEN, f"token {text[:64]!r} is corrupt")
 
 
 def _encode_token(token: _Token) -> str:
-    payload = _HEADER.pack(_FORMAT_VERSION, token.cluster_id, token.epoch, token.timestamp)
-    payload += b"".join(_OWN_ROW.pack(*row) for row in _embed_position(token))
+    version = _MERGED_FORMAT_VERSION if token.merged_positions else _FORMAT_VERSION
+    payload = _HEADER.pack(version, token.cluster_id, token.epoch, token.timestamp)
+    if token.merged_positions:
+        payload += bytes([len(token.merged_positions)])
+        payload += b"".join(_POSITION.pack(*position) for position in token.merged_positions)
+    payload += b"".join(_OWN_ROW.pack(*row) for row in token.own_rows)
     return base64.urlsafe_b64encode(payload + _compute_checksum(payload)).rstrip(b"=").decode()
 
 
@@ -118,17 +102,24 @@ def _merge_pair(first: _Token, second: _Token, sent_token: str | None = None) ->
     positions += [
         position for position in second.list_positions() if position.epoch != latest.epoch
     ]
-    lowest = min(
-        positions, key=lambda position: (position.epoch, -position.timestamp), default=None
+    newest_by_epoch = {position.epoch: position for position in sorted(positions)}
+    if len(newest_by_epoch) > _MAX_MERGED_POSITIONS:
+        raise TidegateError(
+            ErrorCode.INVALID_TOKEN,
+            f"a merge can span at most {_MAX_MERGED_POSITIONS + 1} epochs; "
+            "use the tokens in a request first",
+        )
+    return latest._replace(
+        own_rows=rows[:_MAX_OWN_ROWS], merged_positions=tuple(newest_by_epoch.values())
     )
-    return latest._replace(own_rows=rows[:_MAX_OWN_ROWS], merged_position=lowest)
 
 
 def merge_tokens(*tokens: str | None) -> str:
     """Return a token that covers all of `tokens`. Empty strings and `None` are ignored.
 
     Raises:
-        TidegateError: `INVALID_TOKEN` if a token is corrupt or they belong to different clusters.
+        TidegateError: `INVALID_TOKEN` if a token is corrupt, or they belong to different clusters
+            or to more than nine epochs.
     """
     merged = None
     for token in map(_decode_token, filter(None, tokens)):

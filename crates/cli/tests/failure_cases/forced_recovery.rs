@@ -104,9 +104,14 @@ async fn a_merged_token_reports_a_lost_write() -> Result<()> {
         ] {
             body["token"] = merge_with_latest(&lost.kept.token)?.into();
             (client.call_until_success(Method::POST, path, body.clone())).await?;
-            body["token"] = merge_with_latest(&lost.commit.token)?.into();
-            let reply = client.call_until_final(Method::POST, path, body).await?;
-            assert_eq!(reply.get_error_code(), Some("INVALID_TOKEN"), "{reply:?}");
+            for token in [
+                lost.commit.token.clone(),
+                merge_with_latest(&lost.commit.token)?,
+            ] {
+                body["token"] = token.into();
+                let reply = (client.call_until_final(Method::POST, path, body.clone())).await?;
+                assert_eq!(reply.get_error_code(), Some("INVALID_TOKEN"), "{reply:?}");
+            }
         }
     }
 

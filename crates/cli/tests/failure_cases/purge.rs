@@ -220,6 +220,7 @@ async fn check_duplicates_after_purge(mut write: Value) -> Result<()> {
     client.write(json!({"deletes": ["ticket"]})).await?;
     let (is_success, output) = run_purge(&fixture.cluster.nodes[0])?;
     assert!(is_success, "{output}");
+    let mut keys = 0..;
     for event in ["purge", "state transfer", "restart"] {
         if event == "state transfer" {
             fixture.cluster.nodes[2].kill().await?;
@@ -228,7 +229,7 @@ async fn check_duplicates_after_purge(mut write: Value) -> Result<()> {
         } else if event == "restart" {
             fixture.restart_cluster().await?;
         }
-        for (key, client) in (0..).zip(&fixture.clients) {
+        for (client, key) in fixture.clients.iter().zip(&mut keys) {
             let response =
                 (client.call_until_success(Method::POST, "/write", write.clone())).await?;
             for field in ["commit_timestamp", "deleted_count"] {
