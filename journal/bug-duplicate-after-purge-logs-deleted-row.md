@@ -12,7 +12,7 @@ a node did the same after a purge that succeeded everywhere.
 **Partial fix.** At a requested purge, a start and a state transfer, a node records the newest time in its stored
 `request_id`s. The leader looks up only ids up to that time. If one has succeeded or its result has been dropped, it
 appends a command with that id and no rows. Applying it still decides the result. The parts of a staged write have no
-id, so the receiving node does the same lookup before it stages them.
+id, so the receiving node does the same lookup [before each part](bug-queued-duplicate-logs-purged-row.md).
 
 **Why it is safe.** The replacement has a condition that never holds, in a form that both releases apply. All replicas get the same
 entry, and a stored success or an expiry does not depend on the rows. If the lookup is wrong, as on a node whose history a forced
@@ -31,6 +31,7 @@ client's clock is ahead, the other clients' ids count as older for that long aft
   attribute the parts. Closing this needs the id in each part, which changes the log's format, or a catch-up before every
   staged write. Neither was tried.
 - A node that missed the purge leads.
+- A part is in transit to the leader during both passes of the purge.
 - The purge was a periodic one, or the node was divergent when it applied the first copy.
 - The first copy was refused, whose message is derived from the repeat's rows, or it expired at cluster version 1.
 

@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use tidegate_check::cluster::{ClusterOptions, Node, NodeDescription};
 use tidegate_check::faults::disk::{copy_directory, empty_directory, list_files};
 use tidegate_check::rows::{Key, generate_vector};
-use tidegate_check::transport::Method;
+use tidegate_check::transport::{Method, Reply};
 use tidegate_check::wait::wait_until;
 use uuid::Uuid;
 
@@ -252,6 +252,55 @@ async fn a_duplicate_after_a_purge_logs_no_rows() -> Result<()> {
 #[tokio::test]
 async fn a_duplicate_of_a_staged_write_after_a_purge_logs_no_rows() -> Result<()> {
     check_duplicates_after_purge(json!({"delete_filter": {"text": "absent"}})).await
+}
+
+#[tokio::test]
+async fn a_staged_duplicate_that_waits_during_a_purge_logs_no_rows() -> Result<()> {
+    let mut fixture = Fixture::start_with(&ClusterOptions::new(BINARY, 3)).await?;
+    let client = fixture.clients[0].clone();
+    let write = json!({
+        "request_id": Uuid::now_v7().to_string(),
+        "upserts": [{"id": "ticket", "vector": vec![COMPONENT_MARKER; DIMENSION]}],
+        "delete_filter": {"text": "absent"},
+        "timeout_ms": 30_000,
+    });
+    let first_response = (client.call_until_success(Method::POST, "/write", write.clone())).await?;
+    let token = client.write(json!({"deletes": ["ticket"]})).await?.token;
+    for client in &fixture.clients {
+        let search = json!({"vector": generate_vector(0, DIMENSION), "k": 1, "token": token});
+        (client.call_until_success(Method::POST, "/search", search)).await?;
+    }
+
+    // The index backlog of the peers delays every staged write on node 0.
+    for peer in &mut fixture.cluster.nodes[1..] {
+        (peer.inject_faults(json!({"index_delay_ms": 60_000}))).await?;
+    }
+    client.load_rows(0..1000).await?;
+    wait_until("the refusal of a new write", async || {
+        let body = json!({"delete_filter": {"text": "absent"}, "timeout_ms": 200});
+        let reply = client.call(Method::POST, "/write", body).await?;
+        ensure!(reply.get_error_code() == Some("OVERLOADED"), "{reply:?}");
+        Ok(())
+    })
+    .await?;
+    let mut duplicate = Box::pin(client.call(Method::POST, "/write", write));
+    let early_reply = tokio::time::timeout(Duration::from_millis(500), &mut duplicate).await;
+    assert!(early_reply.is_err(), "{early_reply:?}");
+
+    let (is_success, output) = run_purge(&fixture.cluster.nodes[0])?;
+    assert!(is_success, "{output}");
+    check_no_markers(&fixture).context("after the purge")?;
+    for peer in &mut fixture.cluster.nodes[1..] {
+        peer.clear_faults().await?;
+    }
+    let response = match duplicate.await? {
+        Reply::Success(response) => response,
+        Reply::Error(error) => panic!("{error}"),
+    };
+    for field in ["commit_timestamp", "deleted_count"] {
+        assert_eq!(response[field], first_response[field], "{field}");
+    }
+    check_no_markers(&fixture).context("after the duplicate")
 }
 
 #[tokio::test]

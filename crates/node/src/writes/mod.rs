@@ -39,6 +39,9 @@ enum Backpressure {
     Log,
     /// That queue, and the backlog of the collection's indexes.
     Indexes,
+    /// The log's queue, for a part of a staged write. A part has no `request_id`, so the leader cannot
+    /// remove the rows of a duplicate. It gets `UNAVAILABLE` here instead once its write is purged.
+    StagedPart,
 }
 
 /// A write that can be encoded as a log command.
@@ -140,6 +143,14 @@ impl LogNode {
     /// Returns whether this node knows that the log has decided an earlier copy of `write`.
     fn is_repeat(&self, write: &PreparedWrite) -> bool {
         (write.request_id).is_some_and(|id| self.replica.log.has_result(id))
+    }
+
+    /// Returns whether an earlier copy of `write` has completed, and may have been purged from the log.
+    async fn is_purged(&self, write: &PreparedWrite) -> Result<bool> {
+        match write.request_id {
+            Some(id) => self.replica.log.is_purged_request(id, write.deadline).await,
+            None => Ok(false),
+        }
     }
 
     /// Returns the first result of `write` without logging its rows. If it has none,
@@ -273,6 +284,12 @@ impl LogNode {
         let propose = || async {
             if backpressure == Backpressure::Indexes {
                 self.check_index_backlog(|| Ok(Command::decode(command)?.collection))?;
+            }
+            // Boxed, so that the future of a single-row write stays small.
+            if backpressure == Backpressure::StagedPart && Box::pin(self.is_purged(write)).await? {
+                return Err(Error::unavailable(
+                    "an earlier copy of the write was purged",
+                ));
             }
             self.replica.log.submit(command.clone(), deadline).await
         };

@@ -161,12 +161,8 @@ impl LogNode {
         collection: &str,
         changes: &RowChanges<'_>,
     ) -> Result<CommandOutcome> {
-        // The parts have no `request_id`, so the leader cannot remove the rows of a duplicate.
-        if let Some(request_id) = write.request_id
-            && (self.replica.log)
-                .is_purged_request(request_id, write.deadline)
-                .await?
-        {
+        // This spares a duplicate the waits below. Each part repeats the lookup after them.
+        if self.is_purged(write).await? {
             return self.fetch_first_result(write).await;
         }
         let updated_ids = list_updated_ids(changes);
@@ -236,7 +232,11 @@ impl LogNode {
             max_row_bytes: compute_row_limit(version, changes, updated_bytes),
             is_committed: false,
         };
-        let part_count = staged.prepare_commit(changes).await.map_err(|error| match error.code {
+        let preparation = staged.prepare_commit(changes).await;
+        if preparation.is_err() && self.is_purged(write).await.unwrap_or(false) {
+            return self.fetch_first_result(write).await.map(Some);
+        }
+        let part_count = preparation.map_err(|error| match error.code {
             // Only the commit changes rows, and it has not been sent.
             ErrorCode::OutcomeUnknown | ErrorCode::Unavailable => Error::unavailable(
                 "the write was not applied: its preparation exceeded timeout_ms or lost the leader",
@@ -329,10 +329,14 @@ impl<'a> StagedWrite<'a> {
     }
 
     async fn propose_action(&self, action: StagedAction<'_>) -> Result<Progress> {
+        let backpressure = match action {
+            StagedAction::AddPart { .. } => Backpressure::StagedPart,
+            _ => Backpressure::Log,
+        };
         let command = self.create_command(action);
         let outcome = self
             .node
-            .propose_by_cost(&command, self.write, Backpressure::Log);
+            .propose_by_cost(&command, self.write, backpressure);
         Ok(outcome.await?.progress)
     }
 
