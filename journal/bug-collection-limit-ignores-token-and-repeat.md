@@ -13,7 +13,6 @@ later copies from applying.
 **Cost.** A refusal needs a quorum and a log entry. It is stored as the query's `NOT_FOUND`, which a node of an earlier release
 returns unchanged to a repeat.
 
-**Unchanged.** A node below the limit does not wait, so one that lags can still accept creations beyond it. Counting in the state
-machine would prevent that, but changes the meaning of a command.
+A lagging node still accepted creations beyond the limit, which was [fixed separately](bug-lagging-node-exceeds-collection-limit.md).
 
 **Test.** `the_collection_limit_respects_acknowledged_deletions_and_first_results` failed before the fix.

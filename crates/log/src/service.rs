@@ -140,6 +140,10 @@ pub(crate) async fn handle_request(
             let ids = Vec::from_iter(ids.iter().map(String::as_str));
             Response::RowBytes(context.store.pin_latest().measure_rows(&collection, &ids))
         }
+        Request::CountCollections => {
+            confirm_commit(context, &consensus, true).await?;
+            Response::CollectionCount(context.store.pin_latest().count_tables())
+        }
         Request::FetchChunk(request) => {
             Response::Chunk(transfer::read_chunk(context, request).await?)
         }

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use tidegate_core::command::restore::is_staging_name;
 use tidegate_core::limits::{DEFAULT_MAX_STALENESS_MS, MAX_COLLECTIONS};
 use tidegate_core::validation::validate_range;
 use tidegate_core::{ClusterIdentity, ClusterVersion, Result, SessionToken, Timestamp, Watermark};
@@ -68,8 +67,7 @@ impl Replica {
     /// Refuses to create the collection `name` beyond the limit. Concurrent creations can exceed it.
     pub(crate) fn check_collection_count(&self, name: &str) -> Result<()> {
         let snapshot = self.store.pin_latest();
-        // Every backup must be restorable, also beside the collections that it replaces.
-        if is_staging_name(name) || snapshot.find_table(name).is_some() {
+        if snapshot.find_table(name).is_some() {
             return Ok(());
         }
         validate_range(

@@ -149,5 +149,13 @@ async fn the_collection_limit_respects_acknowledged_deletions_and_first_results(
     write_until_final(leader, &build_deletion("replacement")).await??;
     let repeat = write_until_final(leader, &refused).await?.unwrap_err();
     assert_eq!(repeat.code, ErrorCode::InvalidArgument);
+
+    // The follower applies neither creation, so its own count stays below the limit.
+    wait_for_follower(&fixture).await?;
+    let faults = json!({"log_delay_ms": 60_000});
+    (fixture.cluster.nodes[follower_index].inject_faults(faults)).await?;
+    write_until_final(follower, &build_creation("last")).await??;
+    let error = follower.call(build_creation("excess")).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::Unavailable);
     Ok(())
 }

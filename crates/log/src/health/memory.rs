@@ -1,4 +1,5 @@
-//! Asks the leader for the size of the rows that a write copies, and the voters for their free memory.
+//! Asks the leader for the size of the rows that a write copies and for the number of collections,
+//! and the voters for their free memory.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -39,6 +40,18 @@ impl ReplicatedLog {
         };
         match self.query_leader(request, deadline).await {
             Some(Response::RowBytes(size_bytes)) => Ok(size_bytes),
+            _ => Err(make_no_leader_error()),
+        }
+    }
+
+    /// Returns the number of collections after every write that was acknowledged before this call,
+    /// or `UNAVAILABLE` at `deadline`. Returns `None` below cluster version 3.
+    pub async fn count_collections(&self, deadline: Instant) -> Result<Option<usize>> {
+        if self.resolve_cluster_version(deadline).await? < ClusterVersion::V3 {
+            return Ok(None);
+        }
+        match self.query_leader(Request::CountCollections, deadline).await {
+            Some(Response::CollectionCount(count)) => Ok(Some(count)),
             _ => Err(make_no_leader_error()),
         }
     }

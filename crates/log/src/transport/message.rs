@@ -171,6 +171,8 @@ pub(crate) enum Request {
         url: String,
         report: NodeReport,
     },
+    /// Asks the leader for the number of collections. It needs cluster version 3.
+    CountCollections,
 }
 
 /// The body of an envelope.
@@ -289,6 +291,7 @@ pub(crate) enum Response {
     RecoveredLog(Option<RecoveredLog>),
     /// A voter and its free bytes, or `None` if a quorum has enough.
     MemoryShortage(Option<(ReplicaId, u64)>),
+    CollectionCount(usize),
 }
 
 impl Response {

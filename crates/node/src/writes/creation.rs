@@ -2,6 +2,7 @@
 
 use std::time::Instant;
 
+use tidegate_core::command::restore::is_staging_name;
 use tidegate_core::limits::MAX_COLLECTIONS;
 use tidegate_core::{Error, ErrorCode, Result};
 use tidegate_proto::{CreateCollectionRequest, WriteResponse};
@@ -16,11 +17,15 @@ impl LogNode {
         mut request: CreateCollectionRequest,
     ) -> Result<WriteResponse> {
         let write = PreparedWrite::new(&mut request, Instant::now())?;
-        let find_refusal = || (self.replica.check_collection_count(&request.collection)).err();
-        let mut refusal = find_refusal();
-        if refusal.is_some() {
+        let mut refusal = None;
+        // Every backup must be restorable, also beside the collections that it replaces.
+        if !is_staging_name(&request.collection)
+            // The leader counts, so that a lagging node need not catch up below the limit.
+            && (self.replica.log.count_collections(write.deadline).await?)
+                .is_none_or(|count| count >= MAX_COLLECTIONS)
+        {
             self.wait_for_acknowledged_writes(write.deadline).await?;
-            refusal = find_refusal();
+            refusal = (self.replica.check_collection_count(&request.collection)).err();
         }
         let response = if refusal.is_some() {
             // Another copy may have applied. Otherwise the query ensures that none does later.
