@@ -302,6 +302,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A joining node refused a restore for the cluster version](bug-joining-node-refuses-restore.md)
 - [A killed index node skipped a `rebuild` that it had missed](bug-killed-copy-skips-rebuild.md)
 - [A lagging follower admitted an update that aborted the majority](bug-lagging-replica-admits-wide-update.md)
+- [A lagging node accepted creations beyond 10,000 collections](bug-lagging-node-exceeds-collection-limit.md)
 - [A LangChain delete that had partly applied raised a "did not apply" code](bug-langchain-partial-delete-reports-not-applied.md)
 - [A leader that only a minority can connect to keeps leading](bug-unreachable-zone-keeps-leader.md)
 - [A leader whose port was unreachable kept leading](bug-unreachable-leader-keeps-leading.md)
@@ -375,6 +376,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A small delete ended an index node's alarm, and the resumed load destroyed its copy](bug-small-delete-lets-load-destroy-copy.md)
 - [A small replica blocked a change of layout](bug-small-replica-blocks-relayout.md)
 - [A sole voter from an earlier release set its damaged rows aside](bug-upgraded-sole-voter-drops-rows.md)
+- [A staged duplicate that waited during `purge` logged a deleted row](bug-queued-duplicate-logs-purged-row.md)
 - [A valid CSV file was refused for citations in its text](bug-csv-citations-refused.md)
 - [A write that is too large for the index nodes timed out without naming the accepted size](bug-oversized-write-reports-unknown-outcome.md)
 - [A write that waited during `proceed-without` accepted the token of a lost write](bug-write-accepts-lost-token.md)
@@ -468,6 +470,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [One temporary read error cut a replica's log for good](bug-transient-read-error-cuts-log.md)
 - [One write larger than the index nodes' free memory makes them discard their copies](bug-large-write-discards-index-copies.md)
 - [Only the first array of a `.npy` file saved in batches was imported](bug-npy-appended-arrays-dropped.md)
+- [Ordinary batches on shards stalled during a rebuild](bug-ordinary-batches-stall-during-rebuild.md)
 - [Padded CSV kept quotes in values and spaces in ids](bug-csv-padded-cells-change-values.md)
 - [Parquet import dropped the keys of a map's null values](bug-parquet-drops-nested-nulls.md)
 - [Parquet maps with integer keys were refused, and three errors named no column](bug-parquet-map-keys-refused.md)

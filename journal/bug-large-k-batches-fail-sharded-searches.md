@@ -6,7 +6,7 @@ while 32 clients repeated a batch of 256 searches on another collection.
 **Cause.** Without shards, a large batch is one long read of low priority. A shard saw only its subqueries, each too short to count as long. Hundreds of them
 filled the queue of the ordinary reads, which then shed both.
 
-**Fix.** From cluster version 3, a coordinator marks the subqueries of a batch of over 16 searches. A shard gives them their own queue and workers, at the priority of long reads.
+**Fix.** From cluster version 3, a coordinator marks the subqueries of a batch [for over 16,000 hits](bug-ordinary-batches-stall-during-rebuild.md). A shard gives them their own queue and workers, at the priority of long reads.
 
 | Where the subqueries run, on an overloaded machine | Other searches that failed |
 |---|---|

@@ -14,6 +14,9 @@ three times with 43d0a14. Every run passed, with no failed request and no violat
 43d0a14 had a recall of 0.959 to 0.970, a search p99 of 10 to 12 ms and a write p99 of 15 to 16 ms. A row takes 15 to 20 more bytes.
 The time of the bulk load is within the spread of the runs.
 
+For 42a9798 only the machine's CPU time was recorded, with the load and its generator: 1,021 to 1,137 s a run, against 604 to 671 s. Its recall was
+0.977 to 0.979, its search p99 25 to 29 ms and its write p99 23 ms.
+
 The fixes were not timed one by one. The likeliest cause is [the effort for hard queries](bug-rare-unfiltered-query-recall.md), since
 the recall rose. [Sixteen own rows](bug-clock-jump-drops-own-rows.md) add to every search too. Filtered searches, shards and 768
 dimensions were not timed.

@@ -448,7 +448,13 @@ mod tests {
 
     fn list_positions(token: &SessionToken) -> Vec<(u32, u64)> {
         let decoded: SessionToken = token.encode().parse().unwrap();
-        Vec::from_iter((decoded.iter_positions()).map(|own| (own.epoch, own.timestamp.0)))
+        let mut positions = Vec::new();
+        let record_position = |identity: ClusterIdentity, timestamp: Timestamp| {
+            positions.push((identity.epoch, timestamp.0));
+            Ok(())
+        };
+        decoded.validate_positions(record_position).unwrap();
+        positions
     }
 
     #[test]
@@ -501,10 +507,13 @@ mod tests {
             expected.push((epoch, timestamp));
         }
         expected.rotate_right(1);
+        merged = merge(&merged, &create_epoch_token(3, 5));
         assert_eq!(list_positions(&merged), expected);
         let error = merged.merge(&create_epoch_token(9, 99)).unwrap_err();
         assert_eq!(error.code, ErrorCode::InvalidToken);
         assert_eq!(list_positions(&merged), expected);
+        merged.advance(merged.identity, Timestamp::ZERO);
+        assert_eq!(list_positions(&merged), expected[..1]);
     }
 
     #[test]

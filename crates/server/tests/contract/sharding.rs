@@ -142,6 +142,10 @@ async fn every_node_answers_like_a_cluster_without_shards() {
         (batch, json!({"searches": [query, {"id": "row-9", "k": 2}]})),
         (batch, json!({"searches": [query, {"vector": [1], "k": 2}]})),
         (batch, json!({"searches": vec![&query; 100]})),
+        (
+            batch,
+            json!({"searches": vec![json!({"id": "row-5", "k": 1000}); 17]}),
+        ),
         (batch, json!({"searches": []})),
         (absent_batch, json!({"searches": [query]})),
         (GET, json!({"ids": ["row-1", "absent"]})),
