@@ -125,9 +125,11 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [An emptied node of 0.2.0 revives an abandoned epoch](bug-emptied-old-node-revives-abandoned-epoch.md)
 - [An import fails if its link suddenly slows](bug-import-fails-after-link-slows.md)
 - [Another busy process starves a node's costly requests](bug-busy-machine-starves-costly-requests.md)
+- [Batches with a `k` of 1,000 make other searches on shards fail](bug-large-k-batches-fail-sharded-searches.md)
 - [From 90% of a node's memory, its alarm outlasts scattered deletes](bug-exhausted-node-ignores-deletes.md)
 - [Large batches and bulk writes of long rows make other searches on shards fail](bug-costly-requests-fail-sharded-searches.md)
 - [On a graph under `l2`, rare off-topic queries miss the recall if norms vary widely](bug-graph-off-topic-recall-varied-norms.md)
+- [Ordinary batches on shards stall during a rebuild](bug-ordinary-batches-stall-during-rebuild.md)
 - [Round trips of 1 s stop writes](bug-one-second-round-trips-stop-writes.md)
 - [Stray quotes merge a comma-separated row that has too few cells](bug-csv-stray-quote-merges-short-row.md)
 - [The log of a leader whose replication stalled can make the tokens of lost writes valid](bug-stalled-leader-validates-lost-tokens.md)
@@ -419,7 +421,6 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [`backup --overwrite` during a restore put rows into other collections](bug-restore-reads-replaced-backup.md)
 - [`backup` and `export` never ended if their node fell silent](bug-backup-hangs-on-silent-node.md)
 - [`backup` and `export` wait 20 s if the first URL is a removed node that still runs](bug-backup-waits-for-removed-node.md)
-- [Batches with a `k` of 1,000 made other searches on shards fail](bug-large-k-batches-fail-sharded-searches.md)
 - [Beside many small rows, the history of large rows raised the memory alarm](bug-small-rows-hide-large-history.md)
 - [Bulk writes to many collections made searches fail](bug-bulk-writes-to-many-collections-add-up.md)
 - [Cancelled reads counted as server failures](bug-cancelled-reads-fire-failure-alert.md)
@@ -430,6 +431,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [`cluster up` waited forever for a member that does not vote](bug-cluster-up-counts-learners.md)
 - [`cluster up` waits for a seed without naming it](bug-cluster-up-hides-awaited-seed.md)
 - [Commands stayed with a first URL that had no leader](bug-commands-stay-with-leaderless-node.md)
+- [Concurrent creations stalled a leader with many collections](bug-concurrent-creations-stall-leader.md)
 - [Concurrent updates that add attributes to the same rows time out](bug-concurrent-growing-updates-time-out.md)
 - [Copies on dead index nodes suppressed the memory alarm](bug-dead-copies-suppress-memory-alarm.md)
 - [CSV rows with the missing id `NA` overwrote each other](bug-csv-missing-ids-merge-rows.md)
@@ -440,6 +442,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Every purge failed after an index node's disk had been full](bug-purge-fails-after-full-index-disk.md)
 - [Forced recoveries by two releases marked the healthy majority as diverged](bug-mixed-recoveries-stop-majority.md)
 - [Founding a cluster from restored rows could fail a debug assertion of Raft](bug-founding-from-rows-fails-assertion.md)
+- [Four clients with batches failed single searches on nodes with their own cores](bug-ordinary-batches-fail-sharded-searches.md)
 - [From 85% of a node's memory, its alarm outlasts scattered deletes](bug-high-memory-alarm-ignores-deletes.md)
 - [If no seed names a replacement, one old disk revives the old membership](bug-unnamed-replacement-loses-writes.md)
 - [`import notes/*` gave all partitions the same ids](bug-parquet-glob-repeats-range-index.md)
@@ -470,7 +473,6 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [One temporary read error cut a replica's log for good](bug-transient-read-error-cuts-log.md)
 - [One write larger than the index nodes' free memory makes them discard their copies](bug-large-write-discards-index-copies.md)
 - [Only the first array of a `.npy` file saved in batches was imported](bug-npy-appended-arrays-dropped.md)
-- [Ordinary batches on shards stalled during a rebuild](bug-ordinary-batches-stall-during-rebuild.md)
 - [Padded CSV kept quotes in values and spaces in ids](bug-csv-padded-cells-change-values.md)
 - [Parquet import dropped the keys of a map's null values](bug-parquet-drops-nested-nulls.md)
 - [Parquet maps with integer keys were refused, and three errors named no column](bug-parquet-map-keys-refused.md)

@@ -12,8 +12,8 @@ Found by a developer (a model) who [reproduced the documented limits](admitted-l
 
 The errors are `OVERLOADED`, `NOT_READY` and `UNAVAILABLE`.
 
-**Cause.** [A low priority](bug-large-k-batches-fail-sharded-searches.md) fixed the batches for 1,000 hits. With a small `k` it did not suffice, and the first row was measured with it: up to
-8,192 subqueries at once are still decoded, answered and merged like ordinary requests. It also [stalled such batches](bug-ordinary-batches-stall-during-rebuild.md), so they do not get it.
+**Cause.** A batch's subqueries now [run at a low priority](bug-large-k-batches-fail-sharded-searches.md), which helps most at 1,000 hits. But they are still
+decoded, answered and merged at the priority of ordinary requests, and with a small `k` there are up to 8,192 at once.
 
 Pacing admits 250 MB/s of long rows, while a copy pulls 1 MiB at a time. Searches got `NOT_READY` at about 80 MB/s. The log node also spends up to half a core on reading the uploads.
 

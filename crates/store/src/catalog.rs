@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
+use tidegate_core::command::restore::is_staging_name;
 use tidegate_core::{CollectionId, CollectionSettings, IndexKind, Timestamp};
 
 use crate::Metadata;
@@ -33,6 +34,8 @@ pub(crate) struct CatalogEntry {
 pub(crate) struct Catalog {
     by_name: RedBlackTreeMapSync<String, CatalogEntry>,
     by_id: RedBlackTreeMapSync<CollectionId, CatalogEntry>,
+    /// The number of names in `by_name` that are not staging names.
+    collection_count: usize,
     pub metadata: RedBlackTreeMapSync<String, Metadata>,
     /// The commit timestamp of each collection's last `rebuild` request. A checkpoint from before
     /// cluster version 3 has none, so replicas can differ in this, and no checksum covers it.
@@ -41,14 +44,24 @@ pub(crate) struct Catalog {
 
 impl Catalog {
     pub fn insert(&mut self, entry: CatalogEntry) {
+        let name = &entry.collection.name;
+        if !is_staging_name(name) && !self.by_name.contains_key(name) {
+            self.collection_count += 1;
+        }
         self.by_name
             .insert_mut(entry.collection.name.clone(), entry.clone());
         self.by_id.insert_mut(entry.collection.id, entry);
     }
 
     pub fn remove(&mut self, collection: &Collection) {
-        self.by_name.remove_mut(&collection.name);
+        if self.by_name.remove_mut(&collection.name) && !is_staging_name(&collection.name) {
+            self.collection_count -= 1;
+        }
         self.by_id.remove_mut(&collection.id);
+    }
+
+    pub fn get_collection_count(&self) -> usize {
+        self.collection_count
     }
 
     pub fn find_by_name(&self, name: &str) -> Option<&CatalogEntry> {

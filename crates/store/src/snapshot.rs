@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use tidegate_core::command::restore::is_staging_name;
 use tidegate_core::{CollectionId, RowKey, Timestamp};
 use tidegate_kernels::prefetch_address;
 use xxhash_rust::xxh3::{xxh3_128, xxh3_128_with_seed};
@@ -49,10 +48,7 @@ impl Snapshot {
 
     /// Returns the number of collections, without the staging collections of restores.
     pub fn count_tables(&self) -> usize {
-        let entries = self.0.get_catalog().iter();
-        entries
-            .filter(|entry| !is_staging_name(&entry.collection.name))
-            .count()
+        self.0.get_catalog().get_collection_count()
     }
 
     /// Returns the collections in name order.

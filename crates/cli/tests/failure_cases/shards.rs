@@ -230,7 +230,7 @@ async fn a_fifth_copy_follows_a_sibling_and_outlives_it() -> Result<()> {
 async fn a_shard_runs_a_large_batch_on_its_bulk_workers() -> Result<()> {
     let fixture = Fixture::start_with(&ClusterOptions::new(BINARY, 1).with_shards(1, 1)).await?;
     let token = fixture.clients[0].load_rows(0..100).await?.token;
-    let batch = json!({"searches": vec![build_search(0, 100); 256], "token": token});
+    let batch = json!({"searches": vec![build_search(0, 10); 256], "token": token});
     let count_context_switches = || -> Result<u64> {
         let mut statuses = read_thread_statuses(fixture.cluster.nodes[1].description.pid)?;
         statuses.retain(|status| status.contains("read-bulk"));

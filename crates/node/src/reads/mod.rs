@@ -20,7 +20,9 @@ use tidegate_proto::{ReadOperation, ReadReceipt};
 pub(crate) use self::execution::{Read, execute_read};
 pub(crate) use self::framed::{FramedSearch, execute_search, start_searches};
 pub(crate) use self::rows::copy_row;
-pub(crate) use self::search::{Hits, SearchRead, copy_hits, find_hits, select_target, write_hits};
+pub(crate) use self::search::{
+    Hits, MAX_INLINE_SEARCHES, SearchRead, copy_hits, find_hits, select_target, write_hits,
+};
 use crate::executor::{Executor, ReadSchedule, ViewCache, ViewOrigin, end_cheap_time_slice};
 use crate::gate::{GateOutcome, ReadRequirements};
 use crate::reader::Reader;

@@ -22,7 +22,7 @@ use crate::Node;
 use crate::gate::ReadRequirements;
 
 /// The largest batch of cheap searches that runs on an I/O thread.
-const MAX_INLINE_SEARCHES: usize = 16;
+pub(crate) const MAX_INLINE_SEARCHES: usize = 16;
 
 /// A read that shards can answer.
 pub(crate) trait SearchRead: LocalRead {

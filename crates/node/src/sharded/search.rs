@@ -8,15 +8,9 @@ use tidegate_shard::coordinator::{LocalSearch, Search, SearchBatch, is_single_un
 
 use crate::gate::{GateOutcome, GateSource, ReadRequirements};
 use crate::reader::Reader;
-use crate::reads::{SearchRead, admit_response, build_no_cluster_error, collect_own_rows};
-
-/// The highest sum of `k` in a batch that runs among a shard's ordinary reads.
-const MAX_ORDINARY_BATCH_HITS: usize = 16_000;
-
-/// Returns whether a batch whose searches have `k_values` must run behind other reads.
-fn is_bulk_batch(k_values: impl IntoIterator<Item = usize>) -> bool {
-    k_values.into_iter().sum::<usize>() > MAX_ORDINARY_BATCH_HITS
-}
+use crate::reads::{
+    MAX_INLINE_SEARCHES, SearchRead, admit_response, build_no_cluster_error, collect_own_rows,
+};
 
 /// A node whose gate admits coordinated searches. Its watermark is the newest commit it knows of.
 pub(crate) trait CoordinatorSource: GateSource {
@@ -83,7 +77,7 @@ impl Admission {
             may_wait: requirements.on_lag != tidegate_proto::OnLag::Fail,
             deadline: requirements.get_deadline(),
             is_deadline_strict: requirements.is_deadline_strict,
-            is_bulk: is_bulk_batch(searches.iter().map(|search| search.query.k))
+            is_bulk: searches.len() > MAX_INLINE_SEARCHES
                 && self.cluster_version >= ClusterVersion::V3,
         }
     }
@@ -172,17 +166,4 @@ fn find_minimum(
         .as_ref()
         .map(|token| token.get_timestamp());
     floor.min(admitted.0).max(token.unwrap_or_default())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::is_bulk_batch;
-
-    #[test]
-    fn only_a_batch_with_many_hits_is_bulk_work() {
-        assert!(!is_bulk_batch([10; 256]));
-        assert!(!is_bulk_batch([1000; 16]));
-        assert!(is_bulk_batch([1000; 17]));
-        assert!(is_bulk_batch([100; 256]));
-    }
 }
